@@ -48,7 +48,7 @@ Caller::Pointer present_task() {
 struct ThreadsJob {
   py::weakref context;
   py::object is_running;  // None unless it is a standard pool's.
-  Caller::Pointer hearer;
+  Caller::Pointer listener;
 };
 
 py::handle watch_present_job;
@@ -58,21 +58,24 @@ Caller::Pointer present_job() {
   const ThreadsJob* const known = variable.get();
   if (known != nullptr && known->context().is(present_context()) &&
       (known->is_running.is_none() || call_python(known->is_running).cast<bool>()))
-    return known->hearer;
+    return known->listener;
   std::ignore = checked(PyContext_CopyCurrent());  // It gives the thread a context if it has none.
-  auto hearer = std::make_shared<Caller>();
-  variable.set({py::weakref(present_context()), call_python(watch_present_job), hearer});
-  return hearer;
+  auto listener = std::make_shared<Caller>();
+  variable.set({py::weakref(present_context()), call_python(watch_present_job), listener});
+  return listener;
 }
 
-Caller::Pointer& named_hearer() { return detail::system_platform().locals().get<detail::Hearer>().named; }
+Caller::Pointer& named_listener() {
+  return detail::system_platform().locals().get<detail::LossListener>().named;
+}
 
 }  // namespace
 
 Hearing::Hearing()
-    : before_(std::exchange(named_hearer(), on_main_thread() || present_task() ? nullptr : present_job())) {}
+    : before_(std::exchange(named_listener(), on_main_thread() || present_task() ? nullptr : present_job())) {
+}
 
-Hearing::~Hearing() { named_hearer() = std::move(before_); }
+Hearing::~Hearing() { named_listener() = std::move(before_); }
 
 SharedCaller SharedCaller::present() {
   const Caller::Pointer task = present_task();

@@ -74,8 +74,9 @@ void Client::flush() {
 // It looks behind the public calls, since each of them would help.
 void Client::await_submissions() {
   if (!session_) return;
-  detail::Backlog& backlog = detail::Submitter::of(detail::Access::peer(session_->table)).backlog;
-  while (backlog.pending(detail::Lock(backlog)) != 0) process_.sleep_for(std::chrono::microseconds(200));
+  detail::Submitter& submitter = detail::Submitter::of(detail::Access::peer(session_->table));
+  while (submitter.queue.backlog.pending(detail::Lock(submitter.context.mutex)) != 0)
+    process_.sleep_for(std::chrono::microseconds(200));
 }
 
 // So that the peers who meet it serve each other afterwards.

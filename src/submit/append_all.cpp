@@ -27,20 +27,21 @@ void wait_for_earlier_rows(const Column& column, const Fence& fence, Time deadli
   Peer& peer = open.peer();
   require_not_pinned(peer, open.entry());
   Submitter& submitter = Submitter::of(peer);
-  const ColumnQueue& queue = submitter.queue_of(column.domain());
+  const ColumnQueue& queue = submitter.queue.column_of(column.domain());
   if (queue.pending == 0) return;
   const std::uint64_t caller = Caller::current(peer.platform())->serial;
-  submitter.require_no_wait_for_self(Lock(submitter.backlog), queue, Waiter::thread,
-                                     [&](const Job& job) { return job.caller == caller; });
+  submitter.queue.require_no_wait_for_self(Lock(submitter.context.mutex), queue, Waiter::thread,
+                                           [&](const Job& job) { return job.caller == caller; });
   const Backlog::Flush earlier{.column = &queue,
                                .overtaker = works_under_a_guard(peer, fence, caller) ? caller : 0};
   for (;;) {
-    const bool wary = earlier.overtaker != 0 && follows_joint_row(Lock(submitter.backlog), queue, caller);
-    const Time until = wary ? std::min(deadline, submitter.resolve(kPatienceUnderAGuard)) : deadline;
-    if (submitter.wait_for(earlier, until) == 0) return;
+    const bool wary =
+        earlier.overtaker != 0 && follows_joint_row(Lock(submitter.context.mutex), queue, caller);
+    const Time until = wary ? std::min(deadline, submitter.context.resolve(kPatienceUnderAGuard)) : deadline;
+    if (submitter.queue.wait_for(earlier, until) == 0) return;
     if (peer.platform().expired(deadline))
       fail(Errc::timeout, "earlier submissions to the column '", open.entry().name, "' are still on the way");
-    if (follows_joint_row(Lock(submitter.backlog), queue, caller)) {
+    if (follows_joint_row(Lock(submitter.context.mutex), queue, caller)) {
       fail(Errc::busy, "this peer has a guard open, and this thread's earlier rows for the column '",
            open.entry().name,
            "' wait for other locks, whose holders may want that guard: unlock it and try again, or submit");

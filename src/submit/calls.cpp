@@ -22,7 +22,7 @@ Error forked_error() {
 Peer& peer_of(const Column& column) { return Access::open(column.domain())->peer(); }
 
 Job::Part part_for(Submitter& submitter, const Column& column) {
-  return {&submitter.queue_of(column.domain()), column.on_dirty()};
+  return {&submitter.queue.column_of(column.domain()), column.on_dirty()};
 }
 
 void require_column(const Column& column) { require_no_dataset(Access::open(column.domain())->entry()); }
@@ -50,17 +50,28 @@ void add_rows(Job& job, std::span<const Bytes> rows) {
   for (const Bytes row : rows) job.add_row(row);
 }
 
+// Runs `body(queue, job)` as a public call.
+template <class Body>
+auto with_job(const Submission& submission, Body&& body) {
+  const std::shared_ptr<Job>& job = Submitter::job_of(submission);
+  return job->submitter->maker.call([&] { return body(job->submitter->queue, job); });
+}
+
 enum class Room : bool { await, leave_to_caller };
 
 Submission queue_job(Submitter& submitter, const std::shared_ptr<Job>& job, const SubmitOptions& options,
                      const TiedCall& tied, Room room) {
-  Submission submission = tied.wait([&] {
-    Submission placed = submitter.submit(job, options);
-    if (room == Room::await) Submitter::wait_for_room(placed, options.room);
-    return placed;
+  job->submitter = submitter.shared_from_this();
+  if (options.receipts != nullptr) {
+    job->receipts = submitter.own_receipts(*options.receipts);
+    job->tag = options.tag;
+  }
+  tied.wait([&] {
+    submitter.queue.submit(job, options.room);
+    if (room == Room::await) submitter.queue.wait_for_room(job, options.room);
   });
   hand_to_guard(tied, submitter, job);
-  return submission;
+  return Submitter::submission_of(job);
 }
 
 Result<Submission> queue_for(const Column& column, const SubmitOptions& options, const FillJob& fill,
@@ -89,9 +100,9 @@ Receipt detail::append_job(const Column& column, Deadline deadline, const FillJo
     const TiedCall tied({&column, 1});
     const std::shared_ptr<Job> job = job_for(submitter, column, tied);
     fill(*job);
-    const Time until = submitter.resolve(deadline);
+    const Time until = submitter.context.resolve(deadline);
     Receipt ended = tied.wait([&] {
-      std::optional<Receipt> queued = submitter.append(job, until);
+      std::optional<Receipt> queued = submitter.queue.append(job, until);
       if (queued) return *std::move(queued);
       job->for_each_row([&](Bytes row) { queued = append_all({&column, 1}, row, until); });
       return *std::move(queued);
@@ -124,28 +135,30 @@ Result<Submission> detail::place_rows(const Column& column, std::span<const Byte
 }
 
 bool detail::has_room(const Submission& submission) {
-  return !Submitter::maker_of(submission).forked() && Submitter::has_room(submission);
+  const Result<bool> admitted =
+      with_job(submission, [](RowQueue& queue, const auto& job) { return queue.has_room(*job); });
+  return admitted && *admitted;
 }
 
 Result<> detail::wait_for_room(const Submission& submission, Deadline deadline) {
-  return Submitter::maker_of(submission).call([&] { Submitter::wait_for_room(submission, deadline); });
+  return with_job(submission, [&](RowQueue& queue, const auto& job) { queue.wait_for_room(job, deadline); });
 }
 
 Result<> detail::check_room(const Submission& submission) {
-  return Submitter::maker_of(submission).call([&] {
-    Submitter::require_no_room_from_self(submission, Waiter::caller);
+  return with_job(submission, [](RowQueue& queue, const auto& job) {
+    queue.require_no_room_from_self(*job, Waiter::caller);
   });
 }
 
 Result<> detail::check_await(const Submission& submission) {
-  return Submitter::maker_of(submission).call([&] {
-    Submitter::require_no_wait_for_self(submission, Waiter::caller);
+  return with_job(submission, [](RowQueue& queue, const auto& job) {
+    queue.require_no_wait_for_self(*job, Waiter::caller);
   });
 }
 
 Result<std::optional<Receipt>> detail::abandon(const Submission& submission, bool at_any_cost) {
-  return Submitter::maker_of(submission).call([&] {
-    std::optional<Receipt> left = Submitter::abandon(submission, at_any_cost);
+  return with_job(submission, [&](RowQueue& queue, const auto& job) {
+    std::optional<Receipt> left = queue.abandon(*job, at_any_cost);
     if (left) left->error = Interruption::explain(left->error.value());
     return left;
   });
@@ -211,11 +224,12 @@ bool Submission::done() const {
 Result<Receipt> Submission::wait(Deadline deadline) const {
   Submitter& submitter = *job_->submitter;
   return submitter.maker.call([&] {
-    const Time until = submitter.resolve(deadline);
-    if (job_->state != Job::kDone && until > submitter.platform().now())
-      submitter.require_no_wait_for_self(*job_, Waiter::thread);
-    if (!submitter.wait(*job_, until)) fail(Errc::timeout, "the submission is still on its way");
-    if (job_->receipt.error) submitter.backlog.losses(Lock(submitter.backlog)).acknowledge(job_->loss);
+    const Time until = submitter.context.resolve(deadline);
+    if (job_->state != Job::kDone && until > submitter.context.platform.now())
+      submitter.queue.require_no_wait_for_self(*job_, Waiter::thread);
+    if (!submitter.queue.wait(*job_, until)) fail(Errc::timeout, "the submission is still on its way");
+    if (job_->receipt.error)
+      submitter.queue.backlog.losses(Lock(submitter.context.mutex)).acknowledge(job_->loss);
     return job_->receipt;
   });
 }
@@ -223,11 +237,10 @@ Result<Receipt> Submission::wait(Deadline deadline) const {
 Result<> Submission::report_to(const Receipts& receipts, std::uint64_t tag) const {
   Submitter& submitter = *job_->submitter;
   return submitter.maker.call([&] {
-    if (receipts.queue_->submitter != job_->submitter)
-      fail(Errc::invalid_argument, "the Receipts belong to another Table::open call");
-    Lock lock(submitter.backlog);
-    if (job_->state != Job::kDone) return void(job_->later_receipts.emplace_back(receipts.queue_, tag));
-    receipts.queue_->add(tag, job_->receipt);
+    const std::shared_ptr<ReceiptQueue>& queue = submitter.own_receipts(receipts);
+    Lock lock(submitter.context.mutex);
+    if (job_->state != Job::kDone) return void(job_->later_receipts.emplace_back(queue, tag));
+    queue->add(tag, job_->receipt);
     lock.note_progress();
   });
 }
@@ -241,13 +254,14 @@ Receipts::Receipts(const Table& table) : queue_(std::make_shared<ReceiptQueue>()
 Result<std::size_t> Receipts::take(std::vector<TaggedReceipt>& into, Deadline deadline) const {
   if (!queue_->submitter) return forked_error();
   Submitter& submitter = *queue_->submitter;
-  return submitter.maker.call([&] { return submitter.take(*queue_, into, submitter.resolve(deadline)); });
+  return submitter.maker.call(
+      [&] { return submitter.queue.take_receipts(*queue_, into, submitter.context.resolve(deadline)); });
 }
 
 Result<int> Receipts::descriptor() const {
   if (!queue_->submitter) return forked_error();
   return queue_->submitter->maker.call([&] {
-    const Lock lock(queue_->submitter->backlog);
+    const Lock lock(queue_->submitter->context.mutex);
     if (!queue_->beacon) queue_->beacon = std::make_unique<Beacon>();
     if (!queue_->ready.empty()) queue_->beacon->light();
     return queue_->beacon->descriptor();
@@ -257,9 +271,9 @@ Result<int> Receipts::descriptor() const {
 AppendCounts append_counts(const Table& table) {
   Peer& peer = Access::peer(table);
   if (peer.forked()) return {};
-  Backlog& backlog = Submitter::of(peer).backlog;
-  const Lock lock(backlog);
-  return backlog.counts;
+  SubmitContext& context = Submitter::of(peer).context;
+  const Lock lock(context.mutex);
+  return context.counts;
 }
 
 }  // namespace fablock

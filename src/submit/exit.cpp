@@ -15,21 +15,21 @@ struct Register {
   std::weak_ptr<void> hook{};
 };
 
-void see_all_out() {
+void flush_all_at_exit() {
   const std::vector<std::shared_ptr<Submitter>> submitters = Submitter::of_this_process();
-  for (const auto& submitter : submitters) submitter->begin_closing();
-  for (const auto& submitter : submitters) submitter->see_out();
+  for (const auto& submitter : submitters) submitter->queue.begin_closing();
+  for (const auto& submitter : submitters) submitter->flush_at_exit();
 }
 
 }  // namespace
 
-void Submitter::enlist() {
-  if (&platform_ != &system_platform()) return;
+void Submitter::register_for_exit() {
+  if (&context.platform != &system_platform()) return;
   Register& all = per_process<Register>();
   const std::lock_guard lock(all.mutex);
   constexpr std::chrono::seconds kTimeToReport{2};
   exit_hook_ = all.hook.lock();
-  if (!exit_hook_) all.hook = exit_hook_ = call_at_exit(see_all_out, kCloseTimeout + kTimeToReport);
+  if (!exit_hook_) all.hook = exit_hook_ = call_at_exit(flush_all_at_exit, kCloseTimeout + kTimeToReport);
   std::erase_if(all.submitters, [](const auto& submitter) { return submitter.expired(); });
   all.submitters.push_back(weak_from_this());
 }
@@ -40,17 +40,17 @@ std::vector<std::shared_ptr<Submitter>> Submitter::of_this_process() {
   const std::lock_guard lock(all.mutex);
   for (const auto& known : all.submitters) {
     std::shared_ptr<Submitter> submitter = known.lock();
-    if (submitter && !submitter->stopping()) open.push_back(std::move(submitter));
+    if (submitter && !submitter->context.stopping()) open.push_back(std::move(submitter));
   }
   return open;
 }
 
-void Submitter::see_out() {
-  const bool told = begin_closing() <= platform_.now();  // By the flush that used up the time.
+void Submitter::flush_at_exit() {
+  const bool told = queue.begin_closing() <= context.platform.now();  // By the flush that used up the time.
   const std::uint64_t left = await_last_rows();
   if (left != 0 && !told)
     std::cerr << "fablock: the process is exiting with " << left << " of its submissions still on the way\n";
-  const Losses unseen = backlog.losses(Lock(backlog)).take_unseen();
+  const Losses unseen = queue.backlog.losses(Lock(context.mutex)).take_unseen();
   if (unseen.first) std::cerr << "fablock: the process is exiting, and " << unseen.describe() << '\n';
 }
 

@@ -1,4 +1,4 @@
-// One call of submit() or append(), and the queue of a column's calls.
+// One call of submit() or append().
 #pragma once
 
 #include <boost/container/small_vector.hpp>
@@ -10,7 +10,6 @@
 #include "offer/parcel.hpp"
 #include "packed/packer.hpp"
 #include "submit/losses.hpp"
-#include "submit/tries.hpp"
 #include "table/fence.hpp"
 
 namespace fablock::detail {
@@ -70,9 +69,9 @@ struct Job {
   std::shared_ptr<ReceiptQueue> receipts;
   std::uint64_t tag = 0;
   std::uint64_t caller = 0;  // The serial of a submission's Caller.
-  std::uint64_t sender = 0;  // That of its Hearer.
+  std::uint64_t sender = 0;  // That of its LossListener.
 
-  // The backlog's lock guards these.
+  // The queue's mutex guards these.
   std::optional<LossLog::Loss> loss;  // If it is one, until its receipt has been read.
   std::vector<std::pair<std::shared_ptr<ReceiptQueue>, std::uint64_t>> later_receipts;  // With their tags.
   std::uint64_t serial = 0;
@@ -97,67 +96,6 @@ inline void prefetch(const Job& job) {
     __builtin_prefetch(reinterpret_cast<const std::byte*>(&job) + at, /*for writing*/ 1);
 }
 
-// Jobs that share one fate, and are on their way back from a hold that has ended.
-struct Returned {
-  Jobs jobs;
-  std::optional<Token> doubt{};  // If they may have been committed.
-  bool offered = false;
-  std::optional<Error>
-      refusal{};  // What they end with if they were not, since another try would only meet it again.
-};
-
-// The backlog's lock guards it. Whoever has it in its stage moves it on with Submitter::dispatch().
-struct ColumnQueue {
-  enum class Stage : std::uint8_t {
-    idle,      // It has no jobs.
-    due,       // It waits for its next try, by whichever thread comes first.
-    claimed,   // A thread or a task is working on it.
-    parked,    // A joint job is first, and waits to be first in its other columns.
-    offering,  // The exchange offers its jobs to `route`.
-    served     // The exchange holds its lock.
-  };
-
-  explicit ColumnQueue(std::shared_ptr<OpenDomain> open) : open(std::move(open)) {}
-  const DomainEntry& entry() const { return open->entry(); }
-
-  const std::shared_ptr<OpenDomain> open;
-  Stage stage = Stage::idle;
-  Jobs waiting;
-  std::size_t charged = 0;
-  std::atomic<std::uint64_t> pending{0};  // Submissions that have no receipt.
-
-  LifeId pruned_for = 0;  // The jobs that were tied to earlier lives than this one have been taken out.
-  Tries tries;
-  Sight last_sight;  // When this peer unlocked it after a visit, or read its record to find a route.
-  Traffic traffic;
-  std::optional<Route> route;
-  bool may_be_served = true;    // Nothing has shown otherwise since its last route, or its first use.
-  std::uint32_t undecided = 0;  // Parcels.
-  bool listed = false;          // The exchange knows that it has jobs to offer.
-  std::vector<Returned> returned;
-  std::optional<std::pair<Epoch, Error>>
-      damage;     // That hold cannot be made to end, since its lock is damaged.
-  Packer packer;  // For a dataset. The holder of its lock uses it.
-};
-
-// Says which of a column's first jobs one commit has room for. A dataset's log is small, so making this may
-// pack it, and jobs that do not fit then wait for the next commit. Bulk goes first, since it packs the rows
-// before it.
-class CommitRoom {
- public:
-  CommitRoom(ColumnQueue& column, Holding& holding)
-      : free_(holding.entry().dataset ? column.packer.make_room(holding) : kMaxPosition) {}
-
-  bool takes(const Job& job) {
-    const bool first = std::exchange(used_, used_ + job.lines) == 0;
-    return first || (!job.bulk && used_ <= free_);
-  }
-
- private:
-  std::uint64_t free_;
-  std::uint64_t used_ = 0;
-};
-
 // Whether work that has met this error should go on, if need be in the next life.
 inline bool passes(const Error& error) {
   return error.code() == Errc::revoked || error.code() == Errc::timeout ||
@@ -167,16 +105,5 @@ inline bool passes(const Error& error) {
 inline Error revoked_error() { return {Errc::revoked, "this peer was revoked and has lost its locks"}; }
 inline Error unlocked_error() { return {Errc::cancelled, kGuardUnlocked}; }
 inline Error closed_error() { return {Errc::timeout, "the table was closed before the row was committed"}; }
-
-// Stores the jobs' rows from `at` on, without flushing them, and returns their end. Each job's receipt then
-// says what a commit would give, or has the error for which the job was left out.
-Position store_jobs(Holding& holding, Position at, const Jobs& jobs);
-// Fills in the receipts of offered jobs, whose rows the token's hold has put side by side from that position
-// on.
-void place_jobs(const Jobs& jobs, const Token& token, Position position, bool dirty);
-// The same for those of which only the offer is known.
-void leave_jobs_unplaced(const Jobs& jobs, bool dirty);
-// Fails unless that many lines fit at `at`.
-void require_lines(const ColumnQueue& column, Owner& owner, Position at, std::uint64_t lines);
 
 }  // namespace fablock::detail

@@ -13,18 +13,18 @@ struct Listening {
 
 }  // namespace
 
-void LeftOffer::note(Submitter& submitter, const std::shared_ptr<Job>& job, const Receipt& receipt) {
-  LeftOffer* const offer = call_locals(submitter.platform()).get<Listening>().offer;
+void LeftOffer::note(Peer& peer, const std::shared_ptr<Job>& job, const Receipt& receipt) {
+  LeftOffer* const offer = call_locals(peer.platform()).get<Listening>().offer;
   if (offer == nullptr || receipt.outcome != Outcome::unknown || !offer_in(receipt.token)) return;
-  offer->submitter_ = submitter.shared_from_this();
+  offer->submitter_ = Submitter::of(peer).shared_from_this();
   offer->job_ = job;
   offer->in_doubt_ = receipt;
 }
 
 Receipt LeftOffer::append_or_resume(Platform& platform, Deadline deadline, const Append& append) {
   if (job_) {
-    const Result<bool> ended =
-        submitter_->maker.call([&] { return submitter_->wait(*job_, submitter_->resolve(deadline)); });
+    const Result<bool> ended = submitter_->maker.call(
+        [&] { return submitter_->queue.wait(*job_, submitter_->context.resolve(deadline)); });
     if (!ended || !*ended) {
       in_doubt_.error = ended ? Interruption::explain(*in_doubt_.error) : ended.error();
       return in_doubt_;

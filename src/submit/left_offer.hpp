@@ -20,7 +20,7 @@ class LeftOffer {
   bool pending() const { return job_ != nullptr; }
 
   // For an append that is ending with that receipt.
-  static void note(Submitter& submitter, const std::shared_ptr<Job>& job, const Receipt& receipt);
+  static void note(Peer& peer, const std::shared_ptr<Job>& job, const Receipt& receipt);
 
  private:
   std::shared_ptr<Submitter> submitter_;

@@ -16,9 +16,9 @@ namespace fablock::detail {
 
 // Who sends rows and hears of losses: the present caller, unless a binding has named another for the job
 // that a pool's thread is running.
-struct Hearer {
+struct LossListener {
   static Caller& current(Platform& platform) {
-    const Caller::Pointer& named = platform.locals().get<Hearer>().named;
+    const Caller::Pointer& named = platform.locals().get<LossListener>().named;
     return named ? *named : *Caller::current(platform);
   }
 
@@ -39,7 +39,7 @@ struct LossEntry {
   std::optional<Error> error{};  // Empty until that loss happens.
 };
 
-// The backlog's lock guards it.
+// The queue's mutex guards it.
 class LossLog {
  public:
   struct Loss {

@@ -45,7 +45,7 @@ inline Duration backoff(Duration age) { return std::clamp<Duration>(age / 2, 20u
 // A verdict is polled without a pause for this long.
 inline constexpr Duration kEagerFor = 40us;
 // A hold that has just answered is offered to without a look.
-inline constexpr Duration kRouteLasts = 10us;
+inline constexpr Duration kTargetLasts = 10us;
 // A thread offers its core between two locks, at most this often.
 inline constexpr Duration kRestEvery = 50us;
 // So many submits, each so soon after the last, are a burst.

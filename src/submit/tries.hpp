@@ -20,7 +20,7 @@ class Traffic {
   Duration for_each_line_ = std::chrono::seconds(1);
 };
 
-struct Sight {
+struct SeenTail {
   Time time = Time::min();
   Position tail = 0;
 };
@@ -53,7 +53,7 @@ struct Tries {
 };
 
 // A hold that was seen serving.
-struct Route {
+struct OfferTarget {
   Seat holder = 0;
   Epoch epoch = 0;
   Position floor = 0;  // A tail that it has reached.

@@ -59,3 +59,29 @@ def test_the_servers_front_end_cannot_reach_its_store():
     while more := {Path(header).name for file, header in core if file.name in reached} - reached:
         reached |= more
     assert {"stripe_view.hpp", "pipeline.hpp"} <= reached and "store.hpp" not in reached
+
+
+def reached_from(file):
+    """Every header under src/ that the file includes, directly or not."""
+    found, left = set(), [CHECKOUT / file]
+    while left:
+        for header in re.findall(r'^#include "(.*)"', left.pop().read_text(), re.MULTILINE):
+            if header not in found and (CHECKOUT / "src" / header).exists():
+                found.add(header)
+                left.append(CHECKOUT / "src" / header)
+    return found
+
+
+def test_no_path_of_a_row_sees_the_queue():
+    paths = {file for file, _ in includes("src/submit/paths")} | {Path("tests/submit/row_by_row_path.hpp")}
+    assert [(file, header) for file in sorted(paths) for header in reached_from(file)
+            if header.startswith("submit/queue/")] == []
+
+
+def test_the_queue_sees_no_path():
+    assert [(file, header) for file, _ in includes("src/submit/queue") for header in reached_from(file)
+            if header.startswith("submit/paths/")] == []
+
+
+def test_the_router_depends_on_nothing():
+    assert reached_from("src/submit/router.cpp") == {"submit/router.hpp"}

@@ -46,7 +46,7 @@ void stop(const fablock::Table& table, std::string_view how) {
   if (how == "signalled") {
     const fablock::Guard guard = begin_section(table);
     auto& submitter = fablock::detail::Submitter::of(fablock::detail::Access::peer(table));
-    const fablock::detail::Backlog::Lock as_in_a_submit(submitter.backlog);
+    const fablock::detail::QueueLock as_in_a_submit(submitter.context.mutex);
     std::signal(SIGTERM, [](int) { std::exit(1); });
     std::raise(SIGTERM);
   }

@@ -20,6 +20,7 @@ ACCESS_FILES = (
     "src/raw/*",
     "src/offer/*",
     "src/submit/*",
+    "src/submit/*/*",
 )
 # In these, every decision that cuts a step short is removed too.
 DECISION_FILES = (
@@ -34,7 +35,7 @@ DECISION_FILES = (
 )
 
 VERBS = (
-    r"flush|invalidate|fence|complete|publish|withdraw|set_flag|commit|"
+    r"flush|invalidate|fence|complete|publish|withdraw|set_flag|commit|answer(?=\(lock)|"
     r"(?:request(?!_stop)|post|write|ring|secure)"
 )
 ACCESS = re.compile(

@@ -141,7 +141,7 @@ class Pass:
         if self.arguments.recheck:
             return [parse_judge(self.catchers[removal.name])]
         last = None if self.arguments.afresh else self.catchers.get(removal.name)
-        judges = [*NEAREST.get(Path(removal.path).parent.name, ()), *self.judges]
+        judges = [*NEAREST.get(Path(removal.path).parts[1], ()), *self.judges]
         return list(dict.fromkeys([parse_judge(last), *judges] if last else judges))
 
     def judge(self, removal: Removal) -> str:

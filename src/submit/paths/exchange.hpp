@@ -4,16 +4,16 @@
 // memory whoever calls the library drives it, and the task only picks up what callers have left.
 #pragma once
 
-#include "submit/agenda.hpp"
-#include "submit/sender.hpp"
-#include "submit/server.hpp"
-#include "submit/spare_core.hpp"
+#include "submit/paths/agenda.hpp"
+#include "submit/paths/mailbox_sender.hpp"
+#include "submit/paths/mailbox_server.hpp"
+#include "submit/paths/spare_core.hpp"
 
 namespace fablock::detail {
 
 class Exchange {
  public:
-  Exchange(Submitter& submitter, std::uint32_t stripe) : submitter_(submitter), stripe_(stripe) {}
+  Exchange(MailboxPath& path, std::uint32_t stripe) : path_(path), stripe_(stripe) {}
 
   // Looks for the stripe's mailboxes, unless it knows. False if the region has no room for them.
   bool find_mailboxes(Member& member);
@@ -21,9 +21,9 @@ class Exchange {
   std::size_t max_offer_bytes() const { return max_offer_bytes_; }
 
   // These take over the column. The last is for memory.
-  void offer(Lock& lock, ColumnQueue& column);
-  void serve(Lock& lock, Adoption adoption);
-  void visit_at(Lock& lock, ColumnQueue& column, Time time);
+  void offer(Lock& lock, ColumnState& column);
+  void serve(Lock& lock, HoldToServe hold);
+  void visit_at(Lock& lock, ColumnState& column, Time time);
 
   // On memory: does the work that is due, and says when there will be more.
   Time drive() { return drive(Driver::caller); }
@@ -33,10 +33,10 @@ class Exchange {
   bool has_spare_core(Lock& lock, Time now);
   bool has_work() const { return due_.load() != kNever; }
   // A caller is leaving work behind.
-  void mind(Lock& lock);
+  void wake_task(Lock& lock);
   // Once nothing else drives it: ends its holds and its undecided jobs, and closes its mailboxes.
   void close(const Error& error);
-  // Wakes the task, to see that the submitter is stopping.
+  // Wakes the task, to see that the table is closing.
   void stop();
 
  private:
@@ -46,7 +46,7 @@ class Exchange {
   void run();
   Time drive(Driver driver);
   void take_turn();
-  ColumnQueue* claim_due(Time now);
+  ColumnState* claim_due(Time now);
   // Runs passes for as long as they cannot wait. False if another thread is the driver.
   bool run_passes(Time now, Driver driver);
   void begin_pass(const Lock& lock);
@@ -57,11 +57,11 @@ class Exchange {
   bool find_life(Time now);
   bool can_serve(Time now);
   void end_life(const Error& error, Time now);
-  void leave(std::vector<Adoption>& adoptions);
+  void leave(std::vector<HoldToServe>& holds);
   void tidy(Time since);
   Time next_due(const Lock& lock) const;
 
-  Submitter& submitter_;
+  MailboxPath& path_;
   const std::uint32_t stripe_;
   std::atomic<std::size_t> max_offer_bytes_{0};
   std::atomic<std::uint32_t> nudges_{0};
@@ -69,11 +69,11 @@ class Exchange {
   SpareCore spare_core_;
   std::atomic<Time> due_{kNever};  // A copy of next_due().
 
-  // The backlog's lock guards these.
+  // The queue's mutex guards these.
   std::optional<MailboxMap> map_;  // It is set once.
   Time looked_for_map_ = Time::min();
-  std::vector<ColumnQueue*> to_offer_;
-  std::vector<Adoption> to_serve_;
+  std::vector<ColumnState*> to_offer_;
+  std::vector<HoldToServe> to_serve_;
   Agenda to_visit_;
   Time next_pass_ = kNever;
   bool driving_ = false;
@@ -85,10 +85,10 @@ class Exchange {
 
   // These belong to the driver.
   std::shared_ptr<Tenure> tenure_;
-  Sender sender_{submitter_};
-  std::optional<Server> server_;
-  std::vector<ColumnQueue*> offering_;
-  std::vector<Adoption> adopting_;
+  MailboxSender sender_{path_};
+  std::optional<MailboxServer> server_;
+  std::vector<ColumnState*> offering_;
+  std::vector<HoldToServe> adopting_;
 };
 
 }  // namespace fablock::detail

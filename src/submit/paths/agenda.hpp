@@ -7,13 +7,13 @@
 #include <deque>
 #include <queue>
 
-#include "submit/job.hpp"
+#include "submit/column_state.hpp"
 
 namespace fablock::detail {
 
 class Agenda {
  public:
-  void add(ColumnQueue& column, Time due) {
+  void add(ColumnState& column, Time due) {
     if (column.tries.count != 0) return retries_.emplace(due, &column);
     first_tries_.emplace_back(due, &column);
   }
@@ -21,22 +21,29 @@ class Agenda {
   Time next_due() const { return std::min(first_try_due(), retry_due()); }
 
   // Null if none is due.
-  ColumnQueue* take(Time now) {
+  ColumnState* take(Time now) {
     if (next_due() > now) return nullptr;
     retried_ = retry_due() <= now && (!retried_ || first_try_due() > now);
-    ColumnQueue* const column = retried_ ? retries_.top().second : first_tries_.front().second;
+    ColumnState* const column = retried_ ? retries_.top().second : first_tries_.front().second;
     retried_ ? retries_.pop() : first_tries_.pop_front();
     return column;
   }
 
  private:
-  using Entry = std::pair<Time, ColumnQueue*>;
+  using Entry = std::pair<Time, ColumnState*>;
+  // Addresses would break ties differently in each run of a simulation.
+  struct Later {
+    bool operator()(const Entry& one, const Entry& other) const {
+      return one.first != other.first ? one.first > other.first
+                                      : one.second->entry().index > other.second->entry().index;
+    }
+  };
 
   Time first_try_due() const { return first_tries_.empty() ? kNever : first_tries_.front().first; }
   Time retry_due() const { return retries_.empty() ? kNever : retries_.top().first; }
 
   std::deque<Entry> first_tries_;
-  std::priority_queue<Entry, std::vector<Entry>, std::greater<>> retries_;
+  std::priority_queue<Entry, std::vector<Entry>, Later> retries_;
   bool retried_ = false;
 };
 

@@ -1,15 +1,15 @@
 // An exchange's own task. It starts when work is left behind, and ends once the mailboxes are closed and
 // nothing is due, so an idle peer has none.
-#include "submit/submitter.hpp"
+#include "submit/paths/mailbox_path.hpp"
 
 namespace fablock::detail {
 
-void Exchange::mind(Lock& lock) {
+void Exchange::wake_task(Lock& lock) {
   const bool work = next_due(lock) != kNever || spare_core_.is_asked_for();
   if (work) left_behind_ = true;
-  if (!has_task_ && (work || open_) && !submitter_.stopping()) {
+  if (!has_task_ && (work || open_) && !path_.context.stopping()) {
     has_task_ = task_is_alert_ = true;
-    submitter_.start_task(
+    path_.context.start_task(
         lock, [this] { run(); }, [this](Lock&, const Error&) { has_task_ = false; });
   } else if (has_task_ && work && !std::exchange(task_is_alert_, true)) {
     ++nudges_;
@@ -19,25 +19,25 @@ void Exchange::mind(Lock& lock) {
 
 void Exchange::stop() {
   ++nudges_;
-  submitter_.platform().wake(&nudges_);
+  path_.context.platform.wake(&nudges_);
 }
 
 bool Exchange::has_spare_core(Lock& lock, Time now) {
   if (spare_core_.is_known(now)) return spare_core_.is_there(now);
   spare_core_.ask();
-  mind(lock);
+  wake_task(lock);
   return false;
 }
 
 void Exchange::run() {
-  Platform& platform = submitter_.platform();
-  const bool network = submitter_.over_network();
+  Platform& platform = path_.context.platform;
+  const bool network = path_.context.over_network;
   Time alert_until{};
   Time tidied = platform.now();
   Duration tick = pacing::kTick;
   for (;;) {
     const std::uint32_t ticket = nudges_;
-    if (submitter_.stopping()) return;
+    if (path_.context.stopping()) return;
     // While callers come and do the work, it keeps out of their way.
     const bool attended = called_.exchange(false) && !resident_ && !spare_core_.is_asked_for();
     if (!attended) take_turn();
@@ -48,7 +48,7 @@ void Exchange::run() {
     const Time now = platform.now();
     Time wake_at = now + pacing::kSlowTick;
     {
-      const Lock lock(submitter_.backlog);
+      const Lock lock(path_.context.mutex);
       if (std::exchange(left_behind_, false)) alert_until = now + pacing::kTicksFor;
       const Time due = next_due(lock);
       if (due == kNever && !open_ && !driving_ && now >= alert_until) {
@@ -71,12 +71,12 @@ void Exchange::run() {
 }
 
 void Exchange::take_turn() {
-  Platform& platform = submitter_.platform();
+  Platform& platform = path_.context.platform;
   const Time until = platform.now() + pacing::kTurn;
   for (bool more = true; more;) {
     const Time due = drive(Driver::task);
     const Time now = platform.now();
-    more = due <= now && now < until && !submitter_.over_network();
+    more = due <= now && now < until && !path_.context.over_network;
   }
   if (resident_ || spare_core_.is_asked_for()) spare_core_.look(platform);
 }

@@ -1,7 +1,7 @@
-#include "submit/exchange.hpp"
+#include "submit/paths/exchange.hpp"
 
 #include "catalogue/offer_space.hpp"
-#include "submit/submitter.hpp"
+#include "submit/paths/mailbox_path.hpp"
 
 namespace fablock::detail {
 namespace {
@@ -13,33 +13,30 @@ constexpr std::chrono::seconds kLookForRoomAgain{1};
 bool Exchange::find_mailboxes(Member& member) {
   if (max_offer_bytes_ != 0) return true;
   const Time now = member.platform.now();
-  if (const Lock lock(submitter_.backlog); now < looked_for_map_ + kLookForRoomAgain) return false;
+  if (const Lock lock(path_.context.mutex); now < looked_for_map_ + kLookForRoomAgain) return false;
   const Extent space = offer_space(member.fabric, member.layout, stripe_);
   const Costs costs = member.pool.costs();
-  const Lock lock(submitter_.backlog);
+  const Lock lock(path_.context.mutex);
   if (space.size == 0) looked_for_map_ = now;
   if (space.size != 0 && !map_)
     max_offer_bytes_ = Outbox::max_row_bytes(map_.emplace(member.layout, space, costs));
   return map_.has_value();
 }
 
-void Exchange::offer(Lock& lock, ColumnQueue& column) {
-  column.stage = ColumnQueue::Stage::offering;
+void Exchange::offer(Lock& lock, ColumnState& column) {
   if (std::exchange(column.listed, true)) return;
   to_offer_.push_back(&column);
   due_ = next_pass_ = Time::min();
-  if (submitter_.over_network()) mind(lock);
+  if (path_.context.over_network) wake_task(lock);
 }
 
-void Exchange::serve(Lock& lock, Adoption adoption) {
-  adoption.column->stage = ColumnQueue::Stage::served;
-  to_serve_.push_back(std::move(adoption));
+void Exchange::serve(Lock& lock, HoldToServe hold) {
+  to_serve_.push_back(std::move(hold));
   due_ = next_pass_ = Time::min();
-  if (submitter_.over_network()) mind(lock);
+  if (path_.context.over_network) wake_task(lock);
 }
 
-void Exchange::visit_at(Lock& lock, ColumnQueue& column, Time time) {
-  column.stage = ColumnQueue::Stage::due;
+void Exchange::visit_at(Lock& lock, ColumnState& column, Time time) {
   to_visit_.add(column, time);
   due_ = next_due(lock);
 }
@@ -48,49 +45,48 @@ Time Exchange::next_due(const Lock& /*lock*/) const { return std::min(next_pass_
 
 Time Exchange::drive(Driver driver) {
   if (due_.load() == kNever) return kNever;
-  const Time now = submitter_.platform().now();
+  const Time now = path_.context.platform.now();
   if (due_.load() > now) return due_;
   // A resident task has no time for visits, unless its peer's callers have left them.
   const Time due_by = resident_ && driver != Driver::caller ? now - pacing::kTick : now;
   if (driver == Driver::caller) called_.store(true, std::memory_order_relaxed);
-  if (ColumnQueue* column = claim_due(due_by)) submitter_.visit_briefly(*column);
+  if (ColumnState* column = claim_due(due_by)) path_.visit_briefly(*column);
   if (due_.load() != kNever && !run_passes(now, driver))
-    return submitter_.platform().now() + pacing::backoff({});
+    return path_.context.platform.now() + pacing::backoff({});
   return due_;
 }
 
-ColumnQueue* Exchange::claim_due(Time now) {
-  const Lock lock(submitter_.backlog);
+ColumnState* Exchange::claim_due(Time now) {
+  const Lock lock(path_.context.mutex);
   // A lock that has just been taken for serving must not wait for other columns.
-  ColumnQueue* const column = !to_serve_.empty() && !driving_ && !resident_ ? nullptr : to_visit_.take(now);
+  ColumnState* const column = !to_serve_.empty() && !driving_ && !resident_ ? nullptr : to_visit_.take(now);
   if (column == nullptr) return nullptr;
   due_ = next_due(lock);
-  column->stage = ColumnQueue::Stage::claimed;
   column->tries.others_due = to_visit_.next_due() <= now;
-  if (!column->waiting.empty()) prefetch(*column->waiting.front());
+  if (const Job* first = column->first()) prefetch(*first);
   return column;
 }
 
 bool Exchange::run_passes(Time now, Driver driver) {
   const bool tidying = driver == Driver::tidier;
   {
-    const Lock lock(submitter_.backlog);
-    if (driving_ || submitter_.stopping() || (resident_ && driver == Driver::caller)) return false;
+    const Lock lock(path_.context.mutex);
+    if (driving_ || path_.context.stopping() || (resident_ && driver == Driver::caller)) return false;
     if (next_pass_ > now && !(tidying && open_)) return true;
     begin_pass(lock);
   }
   for (bool again = true; again;) {
-    for (ColumnQueue* column : offering_) sender_.add(*column);
+    for (ColumnState* column : offering_) sender_.add(*column);
     offering_.clear();
     const Result<> passed = attempt([&] {
       if (!find_life(now)) return;
       pass(now);
       if (tidying) tidy(now - pacing::kCloseAfter);
     });
-    now = submitter_.platform().now();
+    now = path_.context.platform.now();
     if (!passed) end_life(passed.error(), now);
     leave(adopting_);
-    Lock lock(submitter_.backlog);
+    Lock lock(path_.context.mutex);
     again = end_pass(lock, now);
     if (again) begin_pass(lock);
   }
@@ -106,7 +102,7 @@ void Exchange::begin_pass(const Lock& /*lock*/) {
 // On memory a caller's hold ends before the caller leaves, or else the task takes it over.
 bool Exchange::end_pass(Lock& lock, Time now) {
   const bool holds = server_ && server_->has_holds();
-  const bool hands_over = holds && !resident_ && spare_core_.is_there(now) && !submitter_.stopping() &&
+  const bool hands_over = holds && !resident_ && spare_core_.is_there(now) && !path_.context.stopping() &&
                           now - server_->serving_since() > pacing::kHandOverAfter;
   driving_ = false;
   resident_ = holds && (resident_ || hands_over);
@@ -114,8 +110,8 @@ bool Exchange::end_pass(Lock& lock, Time now) {
   if (to_offer_.empty() && to_serve_.empty()) next_pass_ = pause_after_pass(now);
   due_ = next_due(lock);
   if (hands_over) task_is_alert_ = false;
-  if (hands_over || (open_ && !has_task_)) mind(lock);
-  return !submitter_.over_network() && !resident_ && (holds || !to_serve_.empty());
+  if (hands_over || (open_ && !has_task_)) wake_task(lock);
+  return !path_.context.over_network && !resident_ && (holds || !to_serve_.empty());
 }
 
 Time Exchange::pause_after_pass(Time now) const {
@@ -123,7 +119,7 @@ Time Exchange::pause_after_pass(Time now) const {
   if (!work) return kNever;
   if (!tenure_) return now + pacing::kRetryLife;
   const Duration age = now - sender_.last_sent();
-  return submitter_.over_network() || (server_ && server_->has_holds()) || age < pacing::kEagerFor
+  return path_.context.over_network || (server_ && server_->has_holds()) || age < pacing::kEagerFor
              ? now
              : now + pacing::backoff(age);
 }
@@ -131,20 +127,20 @@ Time Exchange::pause_after_pass(Time now) const {
 // False while the peer has no life, or none that the exchange needs.
 bool Exchange::find_life(Time now) {
   if (tenure_ && tenure_->member->over) end_life(revoked_error(), now);
-  for (Adoption& adoption : adopting_) {
-    if (!tenure_ && !adoption.tenure->member->over) tenure_ = adoption.tenure;
+  for (HoldToServe& hold : adopting_) {
+    if (!tenure_ && !hold.tenure->member->over) tenure_ = hold.tenure;
   }
   if (!tenure_ && sender_.has_work()) {
-    const auto found = submitter_.life(now);
+    const auto found = path_.context.life(now);
     if (found) tenure_ = *found;
     if (!found && !found.is(Errc::timeout)) sender_.give_up(found.error(), now);
   }
   while (!adopting_.empty()) {
-    const Adoption& adoption = adopting_.back();
-    if (adoption.tenure == tenure_ && can_serve(now)) {
-      server_->adopt(adoption, now);
+    const HoldToServe& hold = adopting_.back();
+    if (hold.tenure == tenure_ && can_serve(now)) {
+      server_->adopt(hold, now);
     } else {
-      submitter_.leave(*adoption.column, adoption.holding);
+      path_.leave(*hold.column, hold.holding);
     }
     adopting_.pop_back();
   }
@@ -154,15 +150,15 @@ bool Exchange::find_life(Time now) {
 // Its tables may need pages that a full disk does not have.
 bool Exchange::can_serve(Time now) {
   if (server_) return true;
-  const Result<> made = attempt([&] { server_.emplace(submitter_, *tenure_->member, *map_); });
+  const Result<> made = attempt([&] { server_.emplace(path_, *tenure_->member, *map_); });
   if (!made.is(Errc::no_space)) return made.value(), true;
-  submitter_.pause_offers(now);
+  path_.pause_offers(now);
   return false;
 }
 
 void Exchange::pass(Time now) {
   Member& member = *tenure_->member;
-  const bool network = submitter_.over_network();
+  const bool network = path_.context.over_network;
   const pacing::Stay stay = network ? pacing::network_stay(member.pool.costs())
                             : resident_ && spare_core_.is_there(now) ? pacing::kTasksStay
                                                                      : pacing::kCallersStay;
@@ -190,24 +186,23 @@ void Exchange::tidy(Time since) {
 // Whatever went wrong, writes may be in doubt, and so the life ends.
 void Exchange::end_life(const Error& error, Time now) {
   if (tenure_) tenure_->member->over = true;
-  if (error.code() != Errc::revoked) submitter_.pause_offers(now);
+  if (error.code() != Errc::revoked) path_.pause_offers(now);
   if (server_) server_->drop(error, now);
   server_.reset();
   sender_.end_life();
   tenure_.reset();
 }
 
-void Exchange::leave(std::vector<Adoption>& adoptions) {
-  for (const Adoption& adoption : std::exchange(adoptions, {}))
-    submitter_.leave(*adoption.column, adoption.holding);
+void Exchange::leave(std::vector<HoldToServe>& holds) {
+  for (const HoldToServe& hold : std::exchange(holds, {})) path_.leave(*hold.column, hold.holding);
 }
 
 void Exchange::close(const Error& error) {
-  const Time now = submitter_.platform().now();
-  for (ColumnQueue* column : std::exchange(to_offer_, {})) sender_.add(*column);
+  const Time now = path_.context.platform.now();
+  for (ColumnState* column : std::exchange(to_offer_, {})) sender_.add(*column);
   leave(to_serve_);
   if (tenure_ && !tenure_->member->over) {
-    const SilenceLimit bounded(submitter_.platform(), tenure_->member->fabric, now);
+    const SilenceLimit bounded(path_.context.platform, tenure_->member->fabric, now);
     const Result<> closed = attempt([&] {
       if (server_) server_->leave_all();
       tidy(kNever);

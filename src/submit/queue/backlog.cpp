@@ -1,4 +1,4 @@
-#include "submit/backlog.hpp"
+#include "submit/queue/backlog.hpp"
 
 namespace fablock::detail {
 namespace {
@@ -20,17 +20,6 @@ std::optional<std::uint64_t> last_to_follow(const ColumnQueue& column, std::uint
 }
 
 }  // namespace
-
-Backlog::Lock::~Lock() {
-  if (progressed_ && backlog_.sleepers != 0) {
-    ++backlog_.progress;
-    wake(backlog_.progress);
-  }
-  Platform& platform = backlog_.platform_;
-  lock_.unlock();
-  for (const auto* word : words_) platform.wake(word);
-  for (const auto& action : actions_) action();
-}
 
 bool Backlog::fits(const Job& job, std::size_t in_all) {
   const auto within = [&](std::size_t charged, std::size_t limit) {
@@ -69,19 +58,20 @@ void Backlog::give_back(Lock& lock, ColumnQueue& column, Jobs jobs) {
   const bool abandoned = std::ranges::any_of(jobs, &Job::abandoned);
   column.waiting.splice(column.waiting.begin(), jobs);
   if (abandoned)
-    refuse_if(lock, column, {Errc::timeout, "the caller has left"}, std::mem_fn(&Job::abandoned));
+    refuse_if(lock, column, {Errc::timeout, "the caller has left"},
+              [](const Job& job) { return job.abandoned; });
 }
 
 void Backlog::commit(Lock& lock, Jobs& jobs) {
   if (jobs.empty()) return;
-  const Time now = platform_.now();
+  const Time now = context_.platform.now();
   for (const auto& job : jobs) {
     if (job->receipt.error) continue;
     job->receipt.outcome = Outcome::committed;
     const std::uint64_t rows = job->row_count;
-    counts.rows += rows;
-    tally_.count_commit(now - job->queued_at);
-    if (job->place == Job::Place::offered) counts.offered += rows;
+    context_.counts.rows += rows;
+    context_.peer.tally.count_commit(now - job->queued_at);
+    if (job->place == Job::Place::offered) context_.counts.offered += rows;
   }
   finish(lock, jobs);
 }
@@ -90,6 +80,15 @@ void Backlog::refuse(Lock& lock, Jobs& jobs, const Error& error) {
   for (const auto& job : jobs)
     job->receipt = {.error = job->fence.explain(error), .dirty = job->receipt.dirty};
   finish(lock, jobs);
+}
+
+void Backlog::refuse_if(Lock& lock, ColumnQueue& column, const Error& error, JobTest chosen) {
+  Jobs refused;
+  for (auto next = column.waiting.begin(); next != column.waiting.end();) {
+    const auto job = next++;
+    if (!(*job)->joint() && chosen(**job)) refused.splice(refused.end(), column.waiting, job);
+  }
+  refuse(lock, refused, error);
 }
 
 void Backlog::doubt(Lock& lock, Jobs& jobs, const Error& error) {
@@ -116,9 +115,9 @@ void Backlog::finish(Lock& lock, Jobs& jobs) {
     job->admitted = !job->withdrawn;
     job->state = Job::kDone;
     if (job->sleeping != 0) lock.wake(job->state);
-    lock.progressed_ = true;
+    lock.note_progress();
   }
-  lock.finished_.splice(lock.finished_.end(), jobs);
+  lock.free_later(jobs);
 }
 
 void Backlog::account_for(const std::shared_ptr<Job>& job) {

@@ -1,19 +1,19 @@
-#include "submit/server.hpp"
+#include "submit/paths/mailbox_server.hpp"
 
 #include "column/token.hpp"
-#include "submit/submitter.hpp"
+#include "submit/paths/mailbox_path.hpp"
 
 namespace fablock::detail {
 
-void Server::adopt(Adoption adoption, Time now) {
-  const DomainIndex index = adoption.column->entry().index;
-  adoption.holding->seen_served = true;
-  served_.emplace(index, Served{adoption.column, std::move(adoption.holding), now, now})
+void MailboxServer::adopt(HoldToServe hold, Time now) {
+  const DomainIndex index = hold.column->entry().index;
+  hold.holding->seen_served = true;
+  served_.emplace(index, Served{hold.column, std::move(hold.holding), now, now})
       .first->second.last_row_in_pass = pass_;
 }
 
 // A hold that has not said that it serves has no parcels yet.
-void Server::fetch() {
+void MailboxServer::fetch() {
   if (std::ranges::none_of(served_, [](const auto& served) { return served.second.declared; })) return;
   inbox_.request_heads();
   member_.fabric.fence();
@@ -25,25 +25,25 @@ void Server::fetch() {
 }
 
 // A large one would hold up the other columns.
-bool Server::takes(const Job& job, Holding& holding) {
+bool MailboxServer::takes(const Job& job, Holding& holding) {
   return !job.joint() && !job.lent && !job.bulk && job.bytes() <= pacing::kBatchBytes &&
          !job.clears_notice(holding.hold().grant().dirty) && !job.fence.has_other_tables() &&
          job.fence.may_land_in(life_id(*holding.tenure().member));
 }
 
-void Server::take_own_jobs() {
+void MailboxServer::take_own_jobs() {
   for (auto& [index, served] : served_) served.room.emplace(*served.column, *served.holding);
-  Lock lock(submitter_.backlog);
+  Lock lock(path_.context.mutex);
   for (auto& [index, served] : served_) {
-    if (served.column->waiting.empty()) continue;
-    served.own = submitter_.backlog.take(
+    if (served.column->first() == nullptr) continue;
+    served.own = path_.rows.take(
         lock, *served.column, Job::Place::written, pacing::kBatchBytes,
         [&hold = served](const Job& job) { return takes(job, *hold.holding) && hold.room->takes(job); });
     if (served.own.empty()) served.closing = true;
   }
 }
 
-void Server::commit(Time now) {
+void MailboxServer::commit(Time now) {
   Fabric& fabric = member_.fabric;
   if (has_holds() && !is_open()) inbox_.post_open(true);
   take_own_jobs();
@@ -89,23 +89,25 @@ void Server::commit(Time now) {
 }
 
 // Rows that meet a full disk leave nothing in doubt. The hold ends, and each peer meets that in a visit.
-bool Server::found_space(Served& served, const Result<>& stored, Time now) {
+bool MailboxServer::found_space(Served& served, const Result<>& stored, Time now) {
   if (!stored.is(Errc::no_space)) return stored.value(), true;
-  submitter_.pause_offers(now);
+  path_.pause_offers(now);
   served.closing = true;
   return false;
 }
 
-void Server::store_own_jobs(Served& served, const Owner& owner, Time now) {
+void MailboxServer::store_own_jobs(Served& served, const Owner& owner, Time now) {
   served.end = owner.tail();
-  if (found_space(served,
-                  attempt([&] { served.end = store_jobs(*served.holding, owner.tail(), served.own); }), now))
+  if (found_space(served, attempt([&] {
+                    served.end = store_run(*served.column, *served.holding, owner.tail(), served.own);
+                  }),
+                  now))
     return;
-  Lock lock(submitter_.backlog);
-  submitter_.backlog.give_back(lock, *served.column, std::exchange(served.own, {}));
+  Lock lock(path_.context.mutex);
+  path_.rows.put_back(lock, *served.column, std::exchange(served.own, {}));
 }
 
-void Server::store_parcel(Served& served, Owner& owner, const Parcel& parcel, Time now) {
+void MailboxServer::store_parcel(Served& served, Owner& owner, const Parcel& parcel, Time now) {
   if (parcel.header.epoch != owner.grant().epoch || served.closing) return;  // O1
   std::uint64_t lines = 0;
   for_each_row(parcel.rows, [&](Bytes row) { lines += frame_lines(row.size()); });
@@ -132,9 +134,9 @@ void Server::store_parcel(Served& served, Owner& owner, const Parcel& parcel, Ti
   rows_served_ += rows;
 }
 
-void Server::request(const pacing::Stay& stay) {
+void MailboxServer::request(const pacing::Stay& stay) {
   ++pass_;
-  if (submitter_.over_network()) {
+  if (path_.context.over_network) {
     inbox_.request_parcels();
     if (has_holds()) inbox_.request_heads();
   }
@@ -146,18 +148,19 @@ void Server::request(const pacing::Stay& stay) {
   }
 }
 
-void Server::load(const pacing::Stay& stay, Time now) {
+void MailboxServer::load(const pacing::Stay& stay, Time now) {
   {
-    Lock lock(submitter_.backlog);
-    submitter_.backlog.counts.served += std::exchange(rows_served_, 0);
+    Lock lock(path_.context.mutex);
+    path_.context.counts.served += std::exchange(rows_served_, 0);
     for (auto& [index, served] : served_) {
       // Its caller's guards are kept until this hold ends.
-      if (std::ranges::any_of(served.own, &Job::abandoned)) served.closing = true;
-      submitter_.backlog.commit(lock, served.own);
+      if (served.own.any_abandoned()) served.closing = true;
+      if (!served.own.empty())
+        path_.rows.answer(lock, *served.column, std::exchange(served.own, {}), RunAnswer::committed());
       served.posted = false;
     }
   }
-  if (submitter_.over_network()) {
+  if (path_.context.over_network) {
     const auto parcels = inbox_.load_parcels();
     parcels_.assign(parcels.begin(), parcels.end());
     if (has_holds()) inbox_.load_heads();
@@ -167,32 +170,34 @@ void Server::load(const pacing::Stay& stay, Time now) {
     const auto served = next++;
     if (!should_leave(served->second, stay, now)) continue;
     const auto left = served_.extract(served);
-    submitter_.leave(*left.mapped().column, left.mapped().holding);
+    path_.leave(*left.mapped().column, left.mapped().holding);
   }
 }
 
-bool Server::should_leave(Served& served, const pacing::Stay& stay, Time now) {
+bool MailboxServer::should_leave(Served& served, const pacing::Stay& stay, Time now) {
   Hold& hold = served.holding->hold();
-  if (served.closing || submitter_.stopping() || hold.wanted_locally()) return true;
+  if (served.closing || path_.context.stopping() || hold.wanted_locally()) return true;
   const bool idle = now - served.last_row > stay.idle && pass_ - served.last_row_in_pass >= stay.idle_passes;
   if (idle || now - served.since > stay.longest) return true;
   return served.looks_at_bell && hold.wanted();
 }
 
-void Server::close_idle(Time since) {
+void MailboxServer::close_idle(Time since) {
   if (is_open() && !has_holds() && last_held_ <= since) inbox_.post_open(false);
 }
 
-void Server::leave_all() {
-  for (auto& [index, served] : std::exchange(served_, {})) submitter_.leave(*served.column, served.holding);
+void MailboxServer::leave_all() {
+  for (auto& [index, served] : std::exchange(served_, {})) path_.leave(*served.column, served.holding);
 }
 
-void Server::drop(const Error& error, Time now) {
+void MailboxServer::drop(const Error& error, Time now) {
   for (auto& [index, served] : std::exchange(served_, {})) {
     served.holding->take_hold();
-    Lock lock(submitter_.backlog);
-    submitter_.take_back(lock, *served.column, std::move(served.own),
-                         served.posted ? std::optional(served.token) : std::nullopt, error, now);
+    Lock lock(path_.context.mutex);
+    // A serving hold shares its writes with other columns, so not even a full disk is a cause that lasts.
+    path_.rows.answer(lock, *served.column, std::move(served.own),
+                      failed_commit(served.posted ? std::optional(served.token) : std::nullopt, error));
+    path_.rows.hand_back(lock, *served.column, now);
   }
 }
 

@@ -5,17 +5,18 @@
 #include "offer/kept_verdicts.hpp"
 #include "offer/life_table.hpp"
 #include "offer/outbox.hpp"
-#include "submit/backlog.hpp"
-#include "submit/pacing.hpp"
+#include "submit/path.hpp"
 
 namespace fablock::detail {
 
-class Sender {
- public:
-  explicit Sender(Submitter& submitter) : submitter_(submitter) {}
+class MailboxPath;
 
-  // The column has a route, and jobs for it.
-  void add(ColumnQueue& column) { listed_.push_back(&column); }
+class MailboxSender {
+ public:
+  explicit MailboxSender(MailboxPath& path) : path_(path) {}
+
+  // The column has a target, and jobs for it.
+  void add(ColumnState& column) { listed_.push_back(&column); }
   bool has_work() const { return !busy_.empty() || !listed_.empty(); }
   bool is_open() const { return open_mailboxes_ != 0; }
   // When the newest undecided parcel was sent.
@@ -34,11 +35,11 @@ class Sender {
 
  private:
   struct Offer {
-    ColumnQueue* column;  // Null once it is decided.
-    Jobs jobs;
+    ColumnState* column;  // Null once it is decided.
+    JobRun run;
     Stub stub;
     Time sent;
-    bool route_was_fresh;
+    bool target_was_fresh;
     std::uint32_t passes = 0;
     bool lost = false;  // It may never have reached the mailbox.
   };
@@ -54,7 +55,7 @@ class Sender {
   // Null while an earlier life's parcels are undecided.
   Mailbox* mailbox_for(const Member& member, const MailboxMap& map, Seat holder, Time now);
   // False if jobs are left that could be offered later.
-  bool pack(Lock& lock, ColumnQueue& column, Member& member, const MailboxMap& map, Time fresh_since,
+  bool pack(Lock& lock, ColumnState& column, Member& member, const MailboxMap& map, Time fresh_since,
             Time now);
   // These two keep O5. The first comes before a mailbox's verdicts are first read, and the second as a parcel
   // is decided.
@@ -66,19 +67,19 @@ class Sender {
   void discard_mailbox(Seat holder);
   void set_open(const Member& member, Mailbox& mailbox, bool open);
   void decide(Lock& lock, Member& member, Mailbox& mailbox, Offer& offer, Time now);
-  void read_route(Member& member, ColumnQueue& column, Time now);
-  void check_route(Member& member, ColumnQueue& column, Time now);
-  void give_up_on(Lock& lock, ColumnQueue& column, const Error& error, Time now);
-  void give_up_on_damage(Lock& lock, const Member& member, ColumnQueue& column, const Error& error, Time now);
-  Token token_for(const ColumnQueue& column, Position position) const;
-  void let_go(Lock& lock, ColumnQueue& column, Time now);
+  void read_target(Member& member, ColumnState& column, Time now);
+  void check_target(Member& member, ColumnState& column, Time now);
+  void give_up_on(Lock& lock, ColumnState& column, const Error& error, Time now);
+  void give_up_on_damage(Lock& lock, const Member& member, ColumnState& column, const Error& error, Time now);
+  Token token_for(const ColumnState& column, Position position) const;
+  void let_go(Lock& lock, ColumnState& column, Time now);
 
-  Submitter& submitter_;
-  std::vector<ColumnQueue*> listed_;
+  MailboxPath& path_;
+  std::vector<ColumnState*> listed_;
   std::vector<std::unique_ptr<Mailbox>> mailboxes_;  // By holder.
   std::vector<Mailbox*> busy_;                       // Those with offers.
-  std::vector<ColumnQueue*> checking_;               // Those whose records this pass reads.
-  std::vector<ColumnQueue*> unread_;                 // The same, for those with no route yet.
+  std::vector<ColumnState*> checking_;               // Those whose records this pass reads.
+  std::vector<ColumnState*> unread_;                 // The same, for those with no target yet.
   std::vector<Mailbox*> new_;                        // Those that this life has yet to take over.
   std::optional<LifeTable> openings_;
   std::optional<KeptVerdicts> kept_;

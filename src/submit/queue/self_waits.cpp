@@ -1,11 +1,11 @@
 // A row needs its columns' locks, and those of every row for several columns that is ahead of it, or of
 // such a row in its turn. A caller that has pinned one of them would wait for itself.
-#include "submit/submitter.hpp"
+#include "submit/queue/queue.hpp"
 
 namespace fablock::detail {
 
-void Submitter::require_no_wait_for_self(const Lock& /*lock*/, const ColumnQueue& column, Waiter waiter,
-                                         const std::function<bool(const Job&)>& awaited) const {
+void RowQueue::require_no_wait_for_self(const Lock& /*lock*/, const ColumnQueue& column, Waiter waiter,
+                                        JobTest awaited) const {
   const auto last = std::find_if(column.waiting.rbegin(), column.waiting.rend(),
                                  [&](const auto& job) { return awaited(*job); });
   if (last == column.waiting.rend()) return;
@@ -14,7 +14,7 @@ void Submitter::require_no_wait_for_self(const Lock& /*lock*/, const ColumnQueue
   for (std::vector<const ColumnQueue*> grown{&column}; !grown.empty();) {
     const ColumnQueue& next = *grown.back();
     grown.pop_back();
-    require_not_pinned(peer_, next.entry(), waiter);
+    require_not_pinned(context_.peer, next.entry(), waiter);
     for (const auto& job : next.waiting) {
       if (job->serial > reach[&next]) break;
       job->for_each_part([&](const Job::Part& part) {
@@ -27,21 +27,21 @@ void Submitter::require_no_wait_for_self(const Lock& /*lock*/, const ColumnQueue
 }
 
 // The peer is there for as long as the job has not ended.
-void Submitter::require_no_wait_for_self(const Job& job, Waiter waiter) {
-  if (job.state == Job::kDone || !has_pins(platform_)) return;
-  const Lock lock(backlog);
+void RowQueue::require_no_wait_for_self(const Job& job, Waiter waiter) {
+  if (job.state == Job::kDone || !has_pins(context_.platform)) return;
+  const Lock lock(context_.mutex);
   if (job.state == Job::kDone) return;
   job.for_each_part([&](const Job::Part& part) {
-    require_not_pinned(peer_, part.column->entry(), waiter);
+    require_not_pinned(context_.peer, part.column->entry(), waiter);
     require_no_wait_for_self(lock, *part.column, waiter, [&](const Job& other) { return &other == &job; });
   });
 }
 
 // Rows for other columns may drain, and so make room under the peer's limit.
-void Submitter::require_no_room_from_self(const Job& job, Waiter waiter) {
+void RowQueue::require_no_room_from_self(const Job& job, Waiter waiter) {
   const Result<> may_wait = attempt([&] { require_no_wait_for_self(job, waiter); });
   if (may_wait) return;
-  const Lock lock(backlog);
+  const Lock lock(context_.mutex);
   if (job.state == Job::kDone) return;
   std::size_t stuck = 0;
   for (const auto& [index, column] : columns_) {
@@ -52,11 +52,11 @@ void Submitter::require_no_room_from_self(const Job& job, Waiter waiter) {
   if (!Backlog::fits(job, stuck)) may_wait.value();
 }
 
-void Submitter::require_no_flush_for_self(Waiter waiter) {
-  if (!has_pins(platform_)) return;
-  const Lock lock(backlog);
+void RowQueue::require_no_flush_for_self(Waiter waiter) {
+  if (!has_pins(context_.platform)) return;
+  const Lock lock(context_.mutex);
   for (const auto& [index, column] : columns_) {
-    if (column->pending != 0) require_not_pinned(peer_, column->entry(), waiter);
+    if (column->pending != 0) require_not_pinned(context_.peer, column->entry(), waiter);
   }
 }
 

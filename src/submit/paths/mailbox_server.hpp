@@ -5,27 +5,28 @@
 #include <map>
 
 #include "offer/inbox.hpp"
-#include "submit/backlog.hpp"
-#include "submit/pacing.hpp"
+#include "submit/paths/own_commit.hpp"
 
 namespace fablock::detail {
 
+class MailboxPath;
+
 // A column's lock, on its way to the exchange.
-struct Adoption {
-  ColumnQueue* column;
+struct HoldToServe {
+  ColumnState* column;
   std::shared_ptr<Tenure> tenure;
   std::shared_ptr<Holding> holding;
 };
 
-class Server {
+class MailboxServer {
  public:
-  Server(Submitter& submitter, Member& member, const MailboxMap& map)
-      : submitter_(submitter), member_(member), inbox_(member, map) {}
+  MailboxServer(MailboxPath& path, Member& member, const MailboxMap& map)
+      : path_(path), member_(member), inbox_(member, map) {}
 
   // Whether a hold that is serving commits such a job of its own peer. The others are left for a visit.
   static bool takes(const Job& job, Holding& holding);
 
-  void adopt(Adoption adoption, Time now);
+  void adopt(HoldToServe hold, Time now);
   bool has_holds() const { return !served_.empty(); }
   Time serving_since() const { return served_.begin()->second.since; }
   bool is_open() const { return inbox_.is_open(); }
@@ -46,12 +47,12 @@ class Server {
 
  private:
   struct Served {
-    ColumnQueue* column;
+    ColumnState* column;
     std::shared_ptr<Holding> holding;
     Time since;
     Time last_row;
     std::optional<Position> end{};  // Of this pass's commit, if it has one.
-    Jobs own{};                     // In that commit.
+    JobRun own{};                   // In that commit.
     std::optional<CommitRoom> room{};
     Token token{};
     std::uint32_t passes = 0;
@@ -68,7 +69,7 @@ class Server {
   bool found_space(Served& served, const Result<>& stored, Time now);
   bool should_leave(Served& served, const pacing::Stay& stay, Time now);
 
-  Submitter& submitter_;
+  MailboxPath& path_;
   Member& member_;
   Inbox inbox_;
   std::map<DomainIndex, Served> served_;

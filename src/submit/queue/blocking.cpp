@@ -1,87 +1,94 @@
-// A blocking append. Its caller makes the column's visits while its job is first, and waits otherwise.
+// A blocking append. Its caller does a path's work when it is asked to, and waits otherwise.
 #include "column/offered.hpp"
 #include "column/tied_call.hpp"
 #include "submit/left_offer.hpp"
-#include "submit/submitter.hpp"
+#include "submit/queue/queue.hpp"
 #include "submit/tied.hpp"
 
 namespace fablock::detail {
 
-std::optional<Receipt> Submitter::append(const std::shared_ptr<Job>& job, Time deadline) {
+std::optional<Receipt> RowQueue::append(const std::shared_ptr<Job>& job, Time deadline) {
   Fence& fence = job->fence;
   const std::shared_ptr<Tenure> tenure =
-      fence.is_tied() ? tenure_within(fence, peer_) : peer_.tenure(deadline);
+      fence.is_tied() ? tenure_within(fence, context_.peer) : context_.peer.tenure(deadline);
   job->blocking = true;
-  const std::uint64_t caller = peer_.process_guards()->any_open() ? Caller::current(platform_)->serial : 0;
+  const std::uint64_t caller =
+      context_.peer.process_guards()->any_open() ? Caller::current(context_.platform)->serial : 0;
   fence.require_life(life_id(*tenure->member));
   fence.keep_to(life_id(*tenure->member));
-  const Time now = platform_.now();
+  const Time now = context_.platform.now();
   if (deadline != kNever &&
       deadline - now < pacing::kAccessesForAnOffer * tenure->member->pool.costs().access)
     job->may_offer = false;
   {
-    Lock lock(backlog);
+    Lock lock(context_.mutex);
     if (caller != 0 && std::ranges::any_of(job->part.column->waiting, &Job::joint) &&
-        works_under_a_guard(peer_, fence, caller))
+        works_under_a_guard(context_.peer, fence, caller))
       return std::nullopt;
     enqueue(lock, job, now);
   }
   if (!lead_or_wait(*job, *tenure->member, deadline)) {
     if (std::optional<Receipt> left = give_up(*job, *tenure->member)) {
-      LeftOffer::note(*this, job, *left);
+      LeftOffer::note(context_.peer, job, *left);
       return left;
     }
   }
-  leave_work_to_tasks();
+  paths_.leave_work_to_tasks();
   // A revocation may be that of another table.
   if (job->receipt.error && (!fence.has_other_tables() || tenure->member->over))
-    peer_.report(*tenure, *job->receipt.error);
+    context_.peer.report(*tenure, *job->receipt.error);
   return std::move(job->receipt);
 }
 
 // Even a call with no time makes one try.
-bool Submitter::lead_or_wait(Job& job, Member& member, Time deadline) {
+bool RowQueue::lead_or_wait(Job& job, Member& member, Time deadline) {
   for (bool tried = false; job.state != Job::kDone; tried = true) {
     if (job.state == Job::kWaiting) {
       const QueuedThreads::Entry seen_waiting(member.queued_threads, job.queued_at,
                                               job.part.column->entry().index);
       wait_until(deadline, &job, [&](Lock&) { return job.state != Job::kWaiting; });
     }
-    if (job.state != Job::kLeading || (tried && platform_.expired(deadline))) return job.state == Job::kDone;
+    if (job.state != Job::kLeading || (tried && context_.platform.expired(deadline)))
+      return job.state == Job::kDone;
     job.state = Job::kWaiting;
-    visit(*job.part.column, &job, deadline);
+    job.part.column->path->work_as_caller(*job.part.column, job, deadline);
   }
   return true;
 }
 
 // If this peer is committing the job, that is soon done unless a server has gone silent.
-std::optional<Receipt> Submitter::give_up(Job& job, Member& member) {
+std::optional<Receipt> RowQueue::give_up(Job& job, Member& member) {
   std::optional<Interruption> held_off;
   for (bool waited = false;; waited = true) {
     std::optional<Receipt> left = withdraw(job, member.fabric.trouble(), /*at_any_cost=*/waited);
-    leave_work_to_tasks();
+    paths_.leave_work_to_tasks();
     if (left) return left;
     if (!held_off && Interruption::current() != nullptr) held_off.emplace([] { return false; });
-    const Time until = platform_.now() + (waited ? pacing::kSlowTick : pacing::kCommitAfterDeadline);
+    const Time until = context_.platform.now() + (waited ? pacing::kSlowTick : pacing::kCommitAfterDeadline);
     if (lead_or_wait(job, member, until)) return std::nullopt;
   }
 }
 
-std::optional<Receipt> Submitter::abandon(const Submission& submission, bool at_any_cost) {
-  Submitter& submitter = *submission.job_->submitter;
-  std::optional<Receipt> left = submitter.withdraw(*submission.job_, {}, at_any_cost);
-  submitter.leave_work_to_tasks();
-  if (left) note_if_in_doubt(submission.job_->fence, *left);
+void RowQueue::wake_caller(Lock& lock, ColumnState& column) {
+  Job& first = *own(column).waiting.front();
+  first.state = Job::kLeading;
+  if (first.sleeping != 0) lock.wake(first.state);
+}
+
+std::optional<Receipt> RowQueue::abandon(Job& job, bool at_any_cost) {
+  std::optional<Receipt> left = withdraw(job, {}, at_any_cost);
+  paths_.leave_work_to_tasks();
+  if (left) note_if_in_doubt(job.fence, *left);
   return left;
 }
 
-std::optional<Receipt> Submitter::withdraw(Job& job, const std::string& trouble, bool at_any_cost) {
+std::optional<Receipt> RowQueue::withdraw(Job& job, const std::string& trouble, bool at_any_cost) {
   ColumnQueue& column = *job.part.column;
   const auto timeout = [&](const auto&... cause) {
     return Error(Errc::timeout, trouble.empty() ? text(cause...) : trouble);
   };
-  const Time now = platform_.now();
-  Lock lock(backlog);
+  const Time now = context_.platform.now();
+  Lock lock(context_.mutex);
   if (job.state == Job::kDone) return std::nullopt;
   if (job.place == Job::Place::written) {
     if (!at_any_cost) return std::nullopt;
@@ -109,7 +116,7 @@ std::optional<Receipt> Submitter::withdraw(Job& job, const std::string& trouble,
   const bool leads = job.state == Job::kLeading;
   backlog.refuse_if(lock, column, timeout("domain '", column.entry().name, "' is held by another owner"),
                     [&](const Job& other) { return &other == &job; });
-  if (leads) dispatch(lock, column, now);
+  if (leads) move_on(lock, column, now);
   return job.receipt;
 }
 

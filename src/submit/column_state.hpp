@@ -1,0 +1,42 @@
+// One column of a peer, as its paths and the router see it.
+#pragma once
+
+#include "packed/packer.hpp"
+#include "submit/context.hpp"
+#include "submit/router.hpp"
+#include "submit/tries.hpp"
+
+namespace fablock::detail {
+
+// The queue's mutex guards it. Only the path that has the column changes it.
+class ColumnState {
+ public:
+  explicit ColumnState(std::shared_ptr<OpenDomain> open) : open(std::move(open)) {}
+
+  const DomainEntry& entry() const { return open->entry(); }
+  // Of the jobs that no path has taken yet. Null if there is none.
+  const Job* first() const { return waiting.empty() ? nullptr : waiting.front().get(); }
+  // For the first job. It leaves out what only the paths know: whether each accepts that job.
+  Situation situation(const SubmitContext& context, Time now) const;
+
+  const std::shared_ptr<OpenDomain> open;
+  Packer packer;  // For a dataset. The holder of its lock uses it.
+
+  // What this peer has learnt of the column's lock.
+  Tries tries;
+  SeenTail last_tail;  // When this peer unlocked it after a visit, or read its record to find a holder.
+  Traffic traffic;
+  std::optional<OfferTarget> target;
+  bool may_be_served = true;  // Nothing has shown otherwise since its last target, or its first use.
+
+  // The mailboxes' own.
+  std::uint32_t undecided = 0;  // Parcels.
+  bool listed = false;          // The exchange knows that it has jobs to offer.
+  // That hold cannot be made to end, since its lock is damaged.
+  std::optional<std::pair<Epoch, Error>> damage;
+
+ protected:
+  Jobs waiting;  // Only the queue changes it.
+};
+
+}  // namespace fablock::detail

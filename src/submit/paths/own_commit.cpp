@@ -1,0 +1,79 @@
+#include "submit/paths/own_commit.hpp"
+
+#include "column/token.hpp"
+
+namespace fablock::detail {
+namespace {
+
+// What the guards of the process's other tables say to each job (F2). Empty if no job is bound to one. It
+// comes before the first store, since a silent server ends the whole commit.
+std::vector<std::optional<Error>> ask_other_tables(Holding& holding, const JobRun& run) {
+  std::vector<std::optional<Error>> refusals;
+  if (std::none_of(run.begin(), run.end(), [](const Job& job) { return job.fence.has_other_tables(); }))
+    return refusals;
+  Fence::Answers answers;
+  for (Job& job : run) {
+    const Result<> allowed =
+        attempt([&] { job.fence.confirm(*holding.tenure().member, holding.entry().index, answers); });
+    if (!allowed.is(Errc::revoked)) allowed.value();
+    refusals.push_back(allowed ? std::nullopt : std::optional(allowed.error()));
+  }
+  return refusals;
+}
+
+}  // namespace
+
+void require_lines(const ColumnState& column, Owner& owner, Position at, std::uint64_t lines) {
+  if (owner.ring.entry.dataset) return column.packer.require_room(owner, at, lines);
+  owner.require_room(at, 0, lines - frame_lines(0));
+}
+
+Position store_run(ColumnState& column, Holding& holding, Position at, const JobRun& run) {
+  Owner owner(holding);
+  const Token token = owner.token();
+  const std::vector<std::optional<Error>> refusals = ask_other_tables(holding, run);
+  std::size_t next = 0;
+  for (Job& job : run) {
+    job.receipt = {.epoch = token.epoch, .dirty = owner.grant().dirty};
+    if (!refusals.empty()) job.receipt.error = refusals[next++];
+    if (job.receipt.error) continue;
+    const Result<> room = attempt_in_memory([&] {
+      require_lines(column, owner, at, job.lines);
+      if (job.bulk) column.packer.store(holding, *job.bulk);
+    });
+    if (!room && passes(room.error())) {
+      std::ignore = attempt([&] { owner.ring.publish(owner.tail(), at); });  // See Owner::store().
+      room.value();
+    }
+    if (!room) {
+      job.receipt.error = room.error();
+      continue;
+    }
+    job.receipt.token = token_at(token, at);
+    job.receipt.position = at;
+    if (!job.seal(Job::Fate::stored)) {
+      job.receipt = {.error = Error(Errc::timeout, "the caller has left")};
+      continue;
+    }
+    if (job.bulk) {
+      at += job.lines;
+    } else {
+      job.for_each_row([&](Bytes row) { at = owner.store(at, {}, row); });
+    }
+  }
+  return at;
+}
+
+// On memory a plain release might yield or back off. A visit does less of that, once the receipts are out.
+void release_column(const SubmitContext& context, Holding& holding, const Grant& outcome) {
+  if (context.over_network) return holding.release(outcome);
+  Member& member = *holding.tenure().member;
+  std::ignore = attempt([&] {
+    holding.hold().request_bell();
+    member.fabric.fence();
+  });
+  holding.post_release(outcome);
+  member.or_end([&] { member.fabric.complete(); });
+}
+
+}  // namespace fablock::detail

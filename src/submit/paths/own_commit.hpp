@@ -1,0 +1,38 @@
+// What a path needs to commit this peer's jobs under its own hold of the column.
+#pragma once
+
+#include "column/owner.hpp"
+#include "submit/path.hpp"
+
+namespace fablock::detail {
+
+// Says which of a column's first jobs one commit has room for. A dataset's log is small, so making this may
+// pack it, and jobs that do not fit then wait for the next commit. Bulk goes first, since it packs the rows
+// before it.
+class CommitRoom {
+ public:
+  CommitRoom(ColumnState& column, Holding& holding)
+      : free_(holding.entry().dataset ? column.packer.make_room(holding) : kMaxPosition) {}
+
+  bool takes(const Job& job) {
+    const bool first = std::exchange(used_, used_ + job.lines) == 0;
+    return first || (!job.bulk && used_ <= free_);
+  }
+
+ private:
+  std::uint64_t free_;
+  std::uint64_t used_ = 0;
+};
+
+// Fails unless that many lines fit at `at`.
+void require_lines(const ColumnState& column, Owner& owner, Position at, std::uint64_t lines);
+// Stores the run's rows from `at` on, without flushing them, and returns their end. Each job's receipt then
+// says what a commit would give, or has the error for which the job was left out.
+Position store_run(ColumnState& column, Holding& holding, Position at, const JobRun& run);
+// For a commit that has met that error. There is a token if it may have landed.
+inline RunAnswer failed_commit(const std::optional<Token>& token, const Error& cause) {
+  return token ? RunAnswer::in_doubt(*token, cause) : RunAnswer::not_committed(cause);
+}
+void release_column(const SubmitContext& context, Holding& holding, const Grant& outcome);
+
+}  // namespace fablock::detail

@@ -1,0 +1,56 @@
+// The path on which this peer takes the column's lock, commits its jobs and unlocks. A visit may also find a
+// holder to offer to, or a column that is worth serving, which it leaves to the mailboxes.
+#pragma once
+
+#include "submit/paths/mailbox_path.hpp"
+
+namespace fablock::detail {
+
+class VisitPath final : public Path {
+ public:
+  VisitPath(SubmitContext& context, RowSource& rows, MailboxPath& mailboxes)
+      : context_(context),
+        rows_(rows),
+        mailboxes_(mailboxes),
+        first_visits_(context.layout.geometry().stripes) {}
+
+  bool accepts(const ColumnState& /*column*/, const Job& /*job*/) const override { return true; }
+  void take_column(Lock& lock, ColumnState& column, Way way, Time now) override;
+  void work_as_caller(ColumnState& column, Job& job, Time deadline) override {
+    visit(column, &job, deadline);
+  }
+
+  void visit_briefly(ColumnState& column) { visit(column, nullptr, Time::min()); }
+
+ private:
+  // Of one stripe, over a network. A first try ends within pacing::look_for(), so columns can take turns at a
+  // few tasks.
+  struct FirstVisits {
+    ColumnState* next_or_retire(const Lock& lock);
+
+    std::deque<ColumnState*> columns;
+    std::uint32_t tasks = 0;
+  };
+
+  void queue_first_visit(Lock& lock, ColumnState& column);
+  // One try at the lock. A `leader` is the job of a caller that waits. A visit with Time::min() is a brief
+  // one. It asks for the present life after the job whose serial is `asked_after`.
+  void visit(ColumnState& column, Job* leader, Time deadline);
+  std::optional<Call> plan_visit(ColumnState& column, const Member& member, std::uint64_t asked_after,
+                                 const Job* leader, Time deadline);
+  void turned_away(ColumnState& column, Member& member, const Call& call, const Visit& visit);
+  bool worth_serving(ColumnState& column, Holding& holding, const Visit& visit);
+  void commit_and_leave(ColumnState& column, Holding& holding, CommitRoom room, const Job* leader,
+                        Time deadline);
+  void rest(Member& member, Time now);
+  void visit_failed(ColumnState& column, const Job* leader, Tenure* tenure, std::uint64_t asked_after,
+                    const Error& error);
+
+  SubmitContext& context_;
+  RowSource& rows_;
+  MailboxPath& mailboxes_;
+  std::atomic<Time> rested_{};
+  std::vector<FirstVisits> first_visits_;  // The queue's mutex guards it.
+};
+
+}  // namespace fablock::detail

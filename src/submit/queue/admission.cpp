@@ -1,0 +1,72 @@
+// A submission takes its place in its columns at once, which keeps the order of the calls. If the queue is
+// full, it is its caller that waits.
+#include "platform/exit_hook.hpp"
+#include "submit/queue/queue.hpp"
+
+namespace fablock::detail {
+namespace {
+
+Error queue_full(const Job& job) {
+  return {Errc::timeout, text("the queue of rows for the column '", job.part.column->entry().name,
+                              "' is full: a peer queues ", kMaxQueuedBytesPerColumn >> 20,
+                              " MiB for each column, and ", kMaxQueuedBytes >> 20, " MiB in all")};
+}
+
+}  // namespace
+
+void RowQueue::submit(const std::shared_ptr<Job>& job, Deadline room) {
+  const Time now = context_.platform.now();
+  if (!take_place(job, now, room.from(now))) {
+    paths_.drive();
+    paths_.leave_work_to_tasks();
+    throw queue_full(*job);
+  }
+  if (context_.over_network) return;
+  // The first visit may be another column's, which was due.
+  if (!burst_.begin(now) && paths_.drive() <= now) paths_.drive();
+  paths_.leave_work_to_tasks();
+  burst_.end(context_.platform.now());
+}
+
+bool RowQueue::take_place(const std::shared_ptr<Job>& job, Time now, Time deadline) {
+  Caller& sender = LossListener::current(context_.platform);
+  job->sender = sender.serial;
+  job->caller = Caller::current(context_.platform)->serial;
+  call_at_exit_again();  // The row may come from a later handler of exit().
+  Lock lock(context_.mutex);
+  if (deadline <= now && !backlog.has_room(lock, *job)) return false;
+  backlog.losses(lock).meet(sender);
+  close_by_ = kNever;
+  enqueue(lock, job, now);
+  return true;
+}
+
+bool RowQueue::has_room(Job& job) { return job.admitted || backlog.admit(Lock(context_.mutex), job); }
+
+void RowQueue::wait_for_room(const std::shared_ptr<Job>& job, Deadline deadline) {
+  if (job->admitted) return;
+  const Time until = context_.resolve(deadline);
+  const Result<> may_wait = attempt([&] {
+    if (until > context_.platform.now()) require_no_room_from_self(*job, Waiter::thread);
+  });
+  if (!may_wait || !wait_until(until, nullptr, [&](Lock& lock) { return backlog.admit(lock, *job); }))
+    stop_waiting_for_room(job);
+  if (job->admitted) return;
+  if (!may_wait) fail(may_wait.error().code(), queue_full(*job).what(), ", and ", may_wait.error().what());
+  throw queue_full(*job);
+}
+
+// A job that is being committed cannot be taken back, so it stays, though the queue is then too long.
+void RowQueue::stop_waiting_for_room(const std::shared_ptr<Job>& job) {
+  const Time now = context_.platform.now();
+  {
+    Lock lock(context_.mutex);
+    if (job->admitted || job->state == Job::kDone) return;
+    if (job->place != Job::Place::queued) return backlog.charge(lock, *job);
+    job->withdrawn = true;
+    take_out(lock, job, queue_full(*job), now);
+  }
+  paths_.leave_work_to_tasks();
+}
+
+}  // namespace fablock::detail

@@ -1,0 +1,76 @@
+// The queue's accounts: its limits, its flushes, and the receipts and losses of the jobs that end.
+#pragma once
+
+#include "platform/beacon.hpp"
+#include "submit/losses.hpp"
+#include "submit/queue/column_queue.hpp"
+
+namespace fablock::detail {
+
+// What stands behind Receipts. The queue's mutex guards it.
+class ReceiptQueue {
+ public:
+  void add(std::uint64_t tag, const Receipt& receipt) {
+    if (ready.empty() && beacon) beacon->light();
+    ready.push_back({tag, receipt});
+  }
+
+  std::shared_ptr<Submitter> submitter;
+  std::vector<TaggedReceipt> ready;
+  std::vector<std::shared_ptr<Job>> lost;  // Those of them that were submitted with it, and are losses.
+  std::unique_ptr<Beacon> beacon;          // Lit while some are ready.
+};
+
+class Backlog {
+ public:
+  // The submissions that were queued when it began.
+  struct Flush {
+    const ColumnQueue* column = nullptr;  // If only one's count.
+    // If that caller is not to wait for another's joint job there, or for what stands behind one.
+    std::uint64_t overtaker = 0;
+    std::uint64_t last_serial = 0;
+    std::uint64_t remaining = 0;
+  };
+
+  explicit Backlog(SubmitContext& context) : context_(context) {}
+
+  std::uint64_t pending(const Lock& /*lock*/) const { return pending_; }
+  // Of the job that was queued last. It needs no lock.
+  std::uint64_t last_serial() const { return serial_; }
+  bool has_room(const Lock& /*lock*/, const Job& job) const { return fits(job, charged_); }
+  // The same, if the whole peer had only so much queued.
+  static bool fits(const Job& job, std::size_t in_all);
+  // The job takes its place whether or not there is room.
+  void add(Lock& lock, const std::shared_ptr<Job>& job);
+  // Counts the job in the queue's limits, if there is room. False while its caller must wait.
+  bool admit(const Lock& lock, Job& job);
+  // The same, even if there is none.
+  void charge(const Lock& lock, Job& job);
+  // Puts jobs that were not committed back at the front of their column.
+  void give_back(Lock& lock, ColumnQueue& column, Jobs jobs);
+
+  // These end the jobs. The first keeps the error of a job that has one.
+  void commit(Lock& lock, Jobs& jobs);
+  void refuse(Lock& lock, Jobs& jobs, const Error& error);
+  void doubt(Lock& lock, Jobs& jobs, const Error& error);  // Their receipts have their tokens.
+  // Ends those of the column's waiting jobs that `chosen` picks. A joint job is left to its own task.
+  void refuse_if(Lock& lock, ColumnQueue& column, const Error& error, JobTest chosen);
+
+  void begin(const Lock& lock, Flush& flush);
+  void end(const Lock& /*lock*/, Flush& flush) { std::erase(flushes_, &flush); }
+  LossLog& losses(const Lock& /*lock*/) { return losses_; }
+
+ private:
+  void finish(Lock& lock, Jobs& jobs);
+  void account_for(const std::shared_ptr<Job>& job);
+  static void report(Job& job);
+
+  SubmitContext& context_;
+  std::atomic<std::uint64_t> serial_{0};
+  std::uint64_t pending_ = 0;  // Submissions. A blocking job's caller answers for it.
+  std::size_t charged_ = 0;
+  std::vector<Flush*> flushes_;
+  LossLog losses_;
+};
+
+}  // namespace fablock::detail

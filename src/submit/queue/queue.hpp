@@ -1,0 +1,149 @@
+// A peer's jobs from their calls to their receipts. It admits them, keeps each column's in order, settles
+// those that are in doubt, and answers waits and flushes. It knows no path but through path.hpp.
+//
+// A column has one path at a time, and gets another only when none of its jobs is undecided. That keeps their
+// order.
+#pragma once
+
+#include <map>
+
+#include "submit/queue/backlog.hpp"
+#include "submit/queue/burst.hpp"
+
+namespace fablock::detail {
+
+// All of the paths, as the queue sees them.
+class Dispatcher {
+ public:
+  virtual ~Dispatcher() = default;
+
+  // Gives a path a column that has jobs, and notes which in the column.
+  virtual void dispatch(Lock& lock, ColumnQueue& column, Time now) = 0;
+  // As Path's, for each.
+  virtual Time drive() = 0;
+  virtual void leave_work_to_tasks() = 0;
+};
+
+class RowQueue final : public RowSource {
+ public:
+  RowQueue(SubmitContext& context, Dispatcher& paths) : backlog(context), context_(context), paths_(paths) {}
+
+  ColumnQueue& column_of(const Domain& domain);
+
+  // admission.cpp. The job takes its place at once, unless there is no room and no time to wait for any. Its
+  // caller must then call wait_for_room(), which takes it back at the deadline, and fails.
+  void submit(const std::shared_ptr<Job>& job, Deadline room);
+  bool has_room(Job& job);
+  void wait_for_room(const std::shared_ptr<Job>& job, Deadline deadline);
+
+  // blocking.cpp. The first is empty, and has done nothing, if its caller has a guard and the job would stand
+  // behind a joint one, which may need that guard. The second takes a submission back for a caller that has
+  // been stopped, as an append's deadline does.
+  std::optional<Receipt> append(const std::shared_ptr<Job>& job, Time deadline);
+  std::optional<Receipt> abandon(Job& job, bool at_any_cost);
+
+  // waits.cpp. These outlive the peer. The last gives the number of those submissions that are left at the
+  // deadline.
+  bool wait(Job& job, Time deadline);
+  std::size_t take_receipts(ReceiptQueue& queue, std::vector<TaggedReceipt>& into, Time deadline);
+  std::uint64_t wait_for(Backlog::Flush flush, Time deadline);
+  // Gives the time until which the rows that are queued are waited for, by all the calls that close.
+  Time begin_closing();
+
+  // self_waits.cpp. These fail with Errc::invalid_argument if the wait needs a lock that the waiter has
+  // pinned.
+  void require_no_wait_for_self(const Job& job, Waiter waiter);
+  void require_no_wait_for_self(const Lock& lock, const ColumnQueue& column, Waiter waiter,
+                                JobTest awaited) const;
+  void require_no_room_from_self(const Job& job, Waiter waiter);
+  void require_no_flush_for_self(Waiter waiter);
+
+  // Ends a submission with that error, unless it is being committed or settled.
+  void cancel(const std::shared_ptr<Job>& job, const Error& error);
+  // Once the paths have closed: ends every job that is left. Gives the losses that nobody can hear of.
+  Losses close(const Error& error);
+
+  Backlog backlog;
+
+ private:
+  // For the paths.
+  JobRun take(Lock& lock, ColumnState& column, Job::Place place, std::size_t max_bytes,
+              JobTest accept) override;
+  void answer(Lock& lock, ColumnState& column, JobRun run, const RunAnswer& answer) override;
+  void put_back(Lock& lock, ColumnState& column, JobRun run) override;
+  void hand_back(Lock& lock, ColumnState& column, Time now) override;
+  void hand_back_failed(Lock& lock, ColumnState& column, const Error& error) override;
+  void refuse(Lock& lock, ColumnState& column, const Error& error, JobTest chosen) override;
+  void refuse_outlived(Lock& lock, ColumnState& column, LifeId life, std::uint64_t up_to, Time now) override;
+  std::uint64_t last_serial() const override { return backlog.last_serial(); }
+  void wake_caller(Lock& lock, ColumnState& column) override;
+
+  // Every column that a path is given is one.
+  static ColumnQueue& own(ColumnState& column) { return static_cast<ColumnQueue&>(column); }
+  void enqueue(Lock& lock, const std::shared_ptr<Job>& job, Time now);
+  // For a column that has nothing undecided.
+  void move_on(Lock& lock, ColumnQueue& column, Time now);
+  // Ends a job that is queued.
+  void take_out(Lock& lock, const std::shared_ptr<Job>& job, const Error& error, Time now);
+  // Helps and sleeps until `ready(lock)`. False at the deadline. A `job` is all that `ready` depends on.
+  template <class Ready>
+  bool wait_until(Time deadline, Job* job, Ready&& ready);
+
+  // admission.cpp
+  bool take_place(const std::shared_ptr<Job>& job, Time now, Time deadline);
+  void stop_waiting_for_room(const std::shared_ptr<Job>& job);
+
+  // blocking.cpp. The first is false at the deadline, and the second empty if the job has ended after all.
+  bool lead_or_wait(Job& job, Member& member, Time deadline);
+  std::optional<Receipt> give_up(Job& job, Member& member);
+  // Takes a job out at its deadline. Empty if this peer is committing it, unless it is to end in doubt
+  // `at_any_cost` and has a token.
+  std::optional<Receipt> withdraw(Job& job, const std::string& trouble, bool at_any_cost);
+
+  // answers.cpp
+  void settle_returned(ColumnQueue& column);
+  void give_up_returned(Lock& lock, ColumnQueue& column, const Error& error);
+
+  // joint.cpp
+  void park(Lock& lock, ColumnQueue& column);
+  void run_joint(const std::shared_ptr<Job>& job);
+  void refuse_outlived_behind(const Job& joint, const Member& member);
+  void end_joint(Lock& lock, const std::shared_ptr<Job>& job, Receipt receipt, Time now);
+
+  SubmitContext& context_;
+  Dispatcher& paths_;
+  Burst burst_;
+  // The mutex guards these two.
+  Time close_by_ = kNever;
+  std::multimap<DomainIndex, std::unique_ptr<ColumnQueue>> columns_;
+};
+
+template <class Ready>
+bool RowQueue::wait_until(Time deadline, Job* job, Ready&& ready) {
+  Platform& platform = context_.platform;
+  const std::atomic<std::uint32_t>& word = job != nullptr ? job->state : context_.mutex.progress;
+  std::uint32_t& sleepers = job != nullptr ? job->sleeping : context_.mutex.sleepers;
+  bool done = false;
+  bool slept = false;
+  std::optional<Time> due;
+  for (;; due = paths_.drive()) {
+    const bool expired = due && platform.expired(deadline);
+    const bool sleeps = due && !expired && (*due == kNever || *due > platform.now());
+    std::uint32_t ticket = 0;
+    {
+      Lock lock(context_.mutex);
+      if (std::exchange(slept, false)) --sleepers;
+      done = ready(lock);
+      if (done || expired) break;
+      if ((slept = sleeps)) ++sleepers;
+      ticket = word;
+    }
+    const bool naps = sleeps && *due == kNever;
+    if (naps) platform.wait(word, ticket, deadline);
+    if (sleeps && !naps) platform.pause(word, ticket, std::min(*due, deadline));
+  }
+  if (due) paths_.leave_work_to_tasks();
+  return done;
+}
+
+}  // namespace fablock::detail

@@ -1,0 +1,47 @@
+// The waits for receipts, which do the work that is due meanwhile.
+#include "submit/queue/queue.hpp"
+
+namespace fablock::detail {
+
+bool RowQueue::wait(Job& job, Time deadline) {
+  return job.state == Job::kDone ||
+         wait_until(deadline, &job, [&](Lock&) { return job.state == Job::kDone; });
+}
+
+std::size_t RowQueue::take_receipts(ReceiptQueue& queue, std::vector<TaggedReceipt>& into, Time deadline) {
+  const std::size_t before = into.size();
+  const bool bursts = burst_.under_way(deadline) && deadline <= context_.platform.now();
+  std::vector<std::shared_ptr<Job>> lost;
+  wait_until(deadline, nullptr, [&](Lock& lock) {
+    if (queue.ready.empty()) return bursts;
+    lost.swap(queue.lost);
+    for (const auto& job : lost) backlog.losses(lock).acknowledge(job->loss);
+    if (queue.beacon) queue.beacon->put_out();
+    if (into.empty()) into.swap(queue.ready);
+    std::ranges::move(queue.ready, std::back_inserter(into));
+    queue.ready.clear();
+    return true;
+  });
+  return into.size() - before;
+}
+
+std::uint64_t RowQueue::wait_for(Backlog::Flush flush, Time deadline) {
+  backlog.begin(Lock(context_.mutex), flush);
+  struct End {
+    RowQueue& queue;
+    Backlog::Flush& flush;
+    ~End() { queue.backlog.end(Lock(queue.context_.mutex), flush); }
+  };
+  const End end{*this, flush};
+  std::uint64_t remaining = 0;
+  wait_until(deadline, nullptr, [&](Lock&) { return (remaining = flush.remaining) == 0; });
+  return remaining;
+}
+
+Time RowQueue::begin_closing() {
+  const Time until = context_.resolve(kCloseTimeout);
+  const Lock lock(context_.mutex);
+  return close_by_ = std::min(close_by_, until);
+}
+
+}  // namespace fablock::detail

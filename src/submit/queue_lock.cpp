@@ -1,0 +1,16 @@
+#include "submit/queue_lock.hpp"
+
+namespace fablock::detail {
+
+QueueLock::~QueueLock() {
+  if (progressed_ && mutex_.sleepers != 0) {
+    ++mutex_.progress;
+    wake(mutex_.progress);
+  }
+  Platform& platform = mutex_.platform_;
+  lock_.unlock();
+  for (const auto* word : words_) platform.wake(word);
+  for (const auto& action : actions_) action();
+}
+
+}  // namespace fablock::detail
