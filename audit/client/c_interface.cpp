@@ -1,6 +1,7 @@
 #include "c_interface.hpp"
 
 #include <map>
+#include <thread>
 
 #include "section.hpp"
 #include "workload.hpp"
@@ -56,6 +57,10 @@ void CPeer::use_ledger() const {
   call.end(result_of(error), {{"epoch", fablock_epoch(guard)}, {"dirty", error == EOWNERDEAD}});
 
   bool dirty = error == EOWNERDEAD;
+  // As outwait_dead_guards() in locks.cpp.
+  while (fablock_write(guard, 0, nullptr, 0) == FABLOCK_EREVOKED && fablock_check(guard) == 0)
+    std::this_thread::sleep_for(std::chrono::microseconds(100));
+  if (!dirty) fablock_consistent(guard);
   const auto write = [&](auto at, auto from) {
     const int failure = fablock_write(guard, at, from.data(), from.size());
     dirty |= failure != 0;

@@ -23,6 +23,16 @@ thread_local bool recovered = false;
 
 Json describe(const Guard& guard) { return {{"epoch", guard.epoch()}, {"dirty", guard.dirty()}}; }
 
+// The threads share one process, so another's dead guard refuses the changes of a live one until it is
+// dropped. The judge takes `revoked` for the guard's own death, so a new owner waits for that. An empty write
+// asks.
+void outwait_dead_guards(Guard& guard) {
+  const bool dirty = guard.dirty();
+  while (guard.write(0, {}).is(Errc::revoked) && guard.check())
+    std::this_thread::sleep_for(std::chrono::microseconds(100));
+  if (!dirty) guard.mark_clean();
+}
+
 void work(const Handles& handles, Guard& guard, std::uint64_t call) {
   const auto note_loss = [call](const fablock::Error& error) {
     Call("notice", {{"guard", call}}).end(std::string(fablock::name(error.code())));
@@ -100,6 +110,7 @@ std::optional<Grant> lock(const Domain& domain, std::uint64_t handle) {
   const Call call("lock", arguments);
   auto guard = at_once ? domain.try_lock() : domain.lock(timeout);
   if (!call.end(result_of(guard), guard ? describe(*guard) : Json::object())) return std::nullopt;
+  outwait_dead_guards(*guard);
   return Grant{std::move(*guard), call.number()};
 }
 
@@ -119,6 +130,7 @@ std::vector<Grant> lock_together(const std::vector<Domain>& domains) {
     calls[i].end(result_of(guards), guards ? describe((*guards)[i]) : Json::object());
     if (guards) grants.push_back({std::move((*guards)[i]), calls[i].number()});
   }
+  for (Grant& grant : grants) outwait_dead_guards(grant.guard);
   return grants;
 }
 
@@ -167,6 +179,7 @@ void use_mutex(const Handles& handles) {
     return void(call.end(std::string(fablock::name(error.code()))));
   }
   call.end("ok", {{"epoch", mutex.guard().epoch()}, {"dirty", recovered}});
+  outwait_dead_guards(mutex.guard());
   work(handles, mutex.guard(), call.number());
   drop(std::move(held), mutex.guard().dirty(), call.number());
 }

@@ -36,7 +36,8 @@ class Served {
   std::string url() const;
   // As on a machine of its own, so it knows nothing of what other clients have seen.
   std::shared_ptr<Pool> pool() const;
-  Table table() const { return Table::open(url()).value(); }
+  // Each stands for a process of its own.
+  Table table() const { return Table::open(url(), {.independent = true}).value(); }
 
   void stop(std::uint32_t stripe = 0) { servers_[stripe].reset(); }
   // From the region's own file, or from another.
