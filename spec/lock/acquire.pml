@@ -94,8 +94,8 @@ and_look:
       fi
     }
 
-say_not_outside:
-    atomic { mine.outside = 0; write_slot(); goto not_yet }
+say_not_outside:  /* It looks again at once, and goes on without that look if the record is changing. */
+    atomic { mine.outside = 0; write_slot(); if :: goto look :: goto not_yet fi }
 
 try_splitter:
     if

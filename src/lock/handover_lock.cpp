@@ -182,8 +182,8 @@ bool HandoverLock::outwait_repairer(Time until) {
   }
 }
 
-// False if the record is in the middle of a write, or must be read again. A waiter also asks for the slots
-// that it would look at first if it were the heir. They must not be older than the record (I5).
+// False if the record is in the middle of a write, or the caller stays outside. A waiter also asks for the
+// slots that it would look at first if it were the heir. They must not be older than the record (I5).
 bool HandoverLock::poll() {
   const Tuning tuning = view_.tuning();
   std::optional<Record> record;
@@ -203,7 +203,8 @@ bool HandoverLock::poll() {
   }
   if (!record) return false;
   see(*record);
-  return !view_.record_torn() && !stays_outside() && !say_outside(false);  // [whole]
+  // One that was outside reads again at once (I9). It may be the heir, for whom any pause stops the domain.
+  return !view_.record_torn() && !stays_outside() && (!say_outside(false) || poll());  // [whole]
 }
 
 void HandoverLock::see(const Record& record) {
