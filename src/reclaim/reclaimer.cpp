@@ -39,10 +39,15 @@ class SweepersPassage {
 
 }  // namespace
 
-Domains domains_of(Member& member, Part part) {
+Domains begin_pass(Member& member, Part part) {
   const ScopedDeadline bounded(member.fabric, member.platform.now() + patience::kSweep);
+  Cell record(member.layout.domain(kCatalogueIndex).record(), member.layout.salt());
+  record.request(member.fabric);
+  member.fabric.fence();
+  member.fabric.dispatch();
+  member.roster.ask_about(0, member.layout.seats() - 1);
   // If the count is damaged, every domain is tried; those never made then read as damaged, and are skipped.
-  const auto catalogue = attempt([&] { return read_record(member.fabric, member.layout, kCatalogueIndex); });
+  const auto catalogue = attempt([&] { return unpack<Record>(record.load(member.fabric)); });
   const std::uint64_t last =
       catalogue.is(Errc::corrupt) ? member.layout.geometry().domains : catalogue->cargo.value;
   Domains domains;

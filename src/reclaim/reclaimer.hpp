@@ -11,8 +11,10 @@ using Suspects = std::vector<Suspect>;
 // Which of them to repair.
 using Chosen = std::function<bool(const Suspect&)>;
 
-// The domains of the part that have been made.
-Domains domains_of(Member& member, Part part);
+// The domains of the part that have been made. In the same round trip it brings the roster's revocations up
+// to date. A sweeper may have heard of one death and not of an earlier, and would take a grant to that life
+// for a live one's.
+Domains begin_pass(Member& member, Part part);
 
 class Reclaimer {
  public:

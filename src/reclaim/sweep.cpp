@@ -69,7 +69,7 @@ void Sweep::sweep_share() {
   if (survivors <= 1 || !Tuning(member_.pool.costs()).shares_sweeps()) return;
   std::uint32_t rank = 0;
   for (Seat seat = 0; seat < member_.seat; ++seat) rank += roster.state(seat).live() ? 1 : 0;
-  const Domains share = domains_of(member_, duties_.part.share(rank, survivors));
+  const Domains share = begin_pass(member_, duties_.part.share(rank, survivors));
   reclaimer_.reclaim(share, dead_seats(roster), Look::quick, [](const Suspect&) { return true; });
 }
 

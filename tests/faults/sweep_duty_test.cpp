@@ -89,8 +89,10 @@ TEST(SweepsDuty, LargeClusterStallsAfterDeaths) {
 }
 
 // The holder has not heard of its waiter's death, grants to it after that death's pass, and dies too.
-TEST(SweepsDuty, TwoDeathsStrandAGrant) {
-  Cluster cluster(behind_a_server(4, 2ms));
+void strand_a_grant(std::uint64_t seed) {
+  ClusterOptions options = behind_a_server(4, 2ms);
+  options.world.seed = seed;
+  Cluster cluster(options);
   const std::vector<Peer*> peers = cluster.join_many(4);
   const Peer &waiter = *peers[1], &holder = *peers[3];
   Guard held = holder.lock();
@@ -112,6 +114,16 @@ TEST(SweepsDuty, TwoDeathsStrandAGrant) {
   cluster.crash(holder);
   cluster.world.run_for(hears_at - cluster.world.now());
   EXPECT_TRUE(cluster.world.run_until([&] { return !cluster.record().owned; }, kLimit));
+}
+
+TEST(SweepsDuty, TwoDeathsStrandAGrant) { strand_a_grant(1); }
+
+// The holder's sweeper may hear of that death a round trip before the waiter's.
+TEST(SweepsDuty, HalfTheNewsStrandsAGrant) {
+  for (std::uint64_t seed = 2; seed <= 24; ++seed) {
+    SCOPED_TRACE(seed);
+    strand_a_grant(seed);
+  }
 }
 
 // A bystander stalls across each death, more often than it has repair lives.
