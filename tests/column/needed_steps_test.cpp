@@ -63,6 +63,19 @@ TEST_F(NeededColumnStep, LetsReadersInWhileADeadWritersHeirOnlyHolds) {
   EXPECT_TRUE(join().column("x").domain().peek(std::array{Read{0, into}}, 1ms));
 }
 
+// A backup that finds the head line unchanged goes by comparing the bytes.
+TEST_F(NeededColumnStep, ChangesTheHeadLineBeforeAByteIsWrittenAgain) {
+  Guard guard = peer.column("x").domain().lock().value();
+  guard.write(0, kRow).value();
+  const Address head = head_line(layout, entry("x").index);
+  const Line before = detail::read_line(memory, head);
+  Line at_the_write = before;
+  peer.process.before_write(entry("x").extent.address,
+                            [&] { at_the_write = detail::read_line(memory, head); });
+  guard.write(0, kRow).value();
+  EXPECT_NE(at_the_write, before);
+}
+
 // The read may have seen the next owner's bytes.
 TEST_F(NeededColumnStep, DeniesPlainBytesToAnOwnerThatWasRevokedDuringTheRead) {
   peer.column("x").domain().lock()->write(0, kRow).value();

@@ -34,6 +34,7 @@ constexpr auto kOrders = std::to_array<Order>({
     {kRecord, kData | kHeadLine | kVerdicts, "what follows a commit must not overtake it"},
     {kRecord | kEntryState, kCatalogueRecord, "the catalogue's record says which entries exist"},
     {~std::uint32_t{0}, kRoot, "the root says that a change is whole"},
+    {kData, kDeliveries, "the count of blank lines says that those before them have been cleared"},
     {kData, kEntryState, "an entry says that its extent has been copied or erased"},
     {kEntryState, kData, "readers must be able to tell that an extent has gone, before its bytes go"},
     {kEntryState, kBucket, "a bucket leads only to entries that exist"},
@@ -116,7 +117,12 @@ class WatchedFabric final : public Fabric {
   }
   void store(Address address, std::span<const std::byte> bytes) override {
     check_store(address, bytes);
-    inner_->store(address, bytes);
+    inner_->store(address, bytes);  // One that fails has stored nothing.
+    for_each_line(address, bytes.size(), [&work = mine(), this](Address line) {
+      work.unflushed.insert(line);
+      work.unfenced[line] = &ledger_->kinds.part_at(line);
+      work.unconfirmed.insert(line);
+    });
   }
   void flush(Address address, std::size_t size) override {
     for_each_line(address, size, [&work = mine()](Address line) { work.unflushed.erase(line); });
@@ -166,11 +172,6 @@ class WatchedFabric final : public Fabric {
       ledger_->note(work, address, "is written twice with no fence between");
     if (meaning.is_one_word && words_changed(address, as_line(bytes)) > 1)
       ledger_->note(work, address, "changes in several words, which a crash can part");
-    for_each_line(address, bytes.size(), [&](Address line) {
-      work.unflushed.insert(line);
-      work.unfenced[line] = &part;
-      work.unconfirmed.insert(line);
-    });
   }
 
   Meaning meaning_of(const LineKinds::Part& part, const Line& line) const {

@@ -23,7 +23,7 @@ class DisciplineOfOffers : public testing::TestWithParam<Paths> {
     for (const Peer* peer : peers) offered += append_counts(peer->table).offered;
     EXPECT_GT(offered, 0U) << "the scene was not set";
 
-    scene.world.run_for(3 * detail::pacing::kCloseAfter);
+    scene.world.run_for(3s);
     scene.monitor.note_rest();
     for (const Peer* peer : peers) {
       if (peer->process.alive()) expect_shut(scene, peer->process.identity().seat);
@@ -31,13 +31,20 @@ class DisciplineOfOffers : public testing::TestWithParam<Paths> {
   }
 
  private:
-  static void append_rows(const WatchedScene& scene, const Peer& peer) {
+  static void append_rows(WatchedScene& scene, const Peer& peer) {
     const Column column = peer.column("x");
     for (int row = 0; row < 60 && peer.process.alive(); ++row) {
       const Receipt receipt = column.append(bytes("row"));
       EXPECT_TRUE(receipt || !peer.process.alive() || settle(peer.table, receipt.token));
       scene.monitor.note_return();
     }
+    // With gaps of many lengths, so that some rows find the holder known and some must look for it again.
+    for (int row = 0; row < 60 && peer.process.alive(); ++row) {
+      std::ignore = column.submit(bytes("row"));
+      scene.monitor.note_return();
+      scene.world.run_for(row % 8 * (peer.process.identity().seat + 1) * 2us);
+    }
+    EXPECT_TRUE(flush(peer.table) || !peer.process.alive());
   }
 
   // Or the sweep of one peer would wait for another that has nothing of it.

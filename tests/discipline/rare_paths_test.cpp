@@ -1,4 +1,5 @@
 // Paths that one crash of one call does not reach keep the rules of monitor.hpp too.
+#include "catalogue/deeds.hpp"
 #include "catalogue/erase.hpp"
 #include "catalogue/floors.hpp"
 #include "catalogue/offer_space.hpp"
@@ -74,6 +75,18 @@ TEST_F(DisciplineOfRarePaths, IsKeptByARowThatMeetsAFullDisk) {
   monitor.note_return();
 }
 
+// The first domain decides, and so is prepared last.
+TEST_F(DisciplineOfRarePaths, IsKeptByATransactionWhoseSecondRedoMeetsAFullDisk) {
+  std::vector<Guard> guards =
+      lock_all(std::array{peer.column("x").domain(), peer.column("y").domain()}).value();
+  world.on_step([full = entry("x").extent.address](sim::Process& /*process*/, const sim::Step& step) {
+    if (step.kind == sim::Step::store && step.address == full)
+      detail::fail(Errc::no_space, "the disk is full");
+  });
+  EXPECT_TRUE(Transaction().write(guards[0], 0, kRow).write(guards[1], 0, kRow).commit().is(Errc::no_space));
+  monitor.note_return();
+}
+
 class DisciplineOfParts : public DisciplineOfRarePaths {
  protected:
   detail::MailboxMap mailboxes(const detail::Costs& costs = {}) {
@@ -101,6 +114,14 @@ TEST_F(DisciplineOfParts, IsKeptByABackupsReadOfARedo) {
 TEST_F(DisciplineOfParts, IsKeptByAReadOfTheFloors) {
   column.append(kRow).value();
   EXPECT_EQ(read_floors(member.fabric, layout, domain.index).position, column.bounds()->tail);
+}
+
+TEST_F(DisciplineOfParts, IsKeptByTheDeedOfALaterTable) {
+  detail::Geometry later = layout.geometry();
+  ++later.table_id;
+  post_deeds(member.fabric, detail::Layout(later), /*floor=*/1);
+  member.fabric.fence();
+  EXPECT_EQ(later_table(member.fabric, member.pool.spec()), later);
 }
 
 TEST_F(DisciplineOfParts, IsKeptByAnErasureThatAsksForHoles) {

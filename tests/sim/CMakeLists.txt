@@ -11,4 +11,6 @@ if(NOT FABLOCK_SANITIZE)
   add_test(NAME sim.removal COMMAND ${pytest} ${CMAKE_CURRENT_SOURCE_DIR}/test_removal.py)
   set_tests_properties(sim.removal PROPERTIES PROCESSORS 4 TIMEOUT 1500 LABELS release-only
                        ENVIRONMENT FABLOCK_BUILD=${PROJECT_BINARY_DIR})
+  add_test(NAME sim.catchers COMMAND ${pytest} ${CMAKE_CURRENT_SOURCE_DIR}/test_catchers.py)
+  set_tests_properties(sim.catchers PROPERTIES LABELS release-only ENVIRONMENT FABLOCK_BUILD=${PROJECT_BINARY_DIR})
 endif()

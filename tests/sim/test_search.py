@@ -37,6 +37,7 @@ SEARCHES = [
     "swarm --runs 2 --peers 64 --calls 2000",
     "swarm --runs 1 --peers 256 --calls 1000",
 ]
+CELL_SEARCH = f"cells --runs {5 if SANITIZED else 300}"
 if "thread" in SANITIZED:
     # Runs share nothing but the list of jobs, and each of their fibers costs this sanitizer milliseconds.
     SEARCHES = ["swarm --runs 30"]
@@ -70,7 +71,7 @@ def test_no_run_breaks_a_promise(arguments):
 
 
 def test_a_cell_never_goes_back_in_time():
-    assert search(f"cells --runs {5 if SANITIZED else 300}")["faults"] > 0
+    assert search(CELL_SEARCH)["faults"] > 0
 
 
 def branches_given_to(function, folder):

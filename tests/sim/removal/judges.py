@@ -72,6 +72,7 @@ class Judge:
 OFFERS = Judge(SEARCHER, "swarm --runs 100 --mix offers", 90)
 SUBMISSIONS = Judge("submit_tests", "*")
 COLUMNS = Judge("column_tests", "-CatalogueCrash*:RandomTraffic*:SeveralColumns*:Mapped*", 90)
+DISCIPLINE = Judge("discipline_tests", "Discipline*")
 CATALOGUE_CRASHES = Judge("column_tests", "CatalogueCrash*", 240)
 CAPACITY = Judge(SEARCHER, "swarm --runs 60 --mix capacity")
 RAW = Judge(SEARCHER, "swarm --runs 60 --mix raw")
@@ -80,13 +81,13 @@ CALLS = Judge("leader_tests", "-DeadlinesIgnoredByBegunCalls*:SilentCall*")
 SWEEPS = Judge("fault_tests", "*Reclaim.*:Standby*:Spent*:Lease*:Exits*:Restful*:Silence*:Swept*:Ended*")
 # What goes first for a removal in each folder.
 NEAREST = {
-    "catalogue": (COLUMNS, CAPACITY, CATALOGUE_CRASHES),
-    "column": (COLUMNS, CAPACITY),
-    "offer": (SUBMISSIONS, OFFERS),
-    "raw": (RAW, TRANSACTIONS),
+    "catalogue": (DISCIPLINE, COLUMNS, CAPACITY, CATALOGUE_CRASHES),
+    "column": (DISCIPLINE, COLUMNS, CAPACITY),
+    "offer": (DISCIPLINE, SUBMISSIONS, OFFERS),
+    "raw": (DISCIPLINE, RAW, TRANSACTIONS),
     "reclaim": (SWEEPS,),
-    "submit": (SUBMISSIONS, OFFERS),
-    "table": (CALLS, COLUMNS),
+    "submit": (DISCIPLINE, SUBMISSIONS, OFFERS),
+    "table": (DISCIPLINE, CALLS, COLUMNS),
 }
 # The cheapest first, since the first to fail ends the test.
 QUICK = (
@@ -103,6 +104,7 @@ QUICK = (
     Judge("fault_tests", "Stale*:Paused*:SeatDamage*:*Visiting*"),
     Judge("sim_tests", "LongChain*"),
     Judge("edge_tests", "AnotherThread*:SilentServer.DoesNotKeep*"),
+    DISCIPLINE,
     SUBMISSIONS,
     CALLS,
     COLUMNS,
@@ -110,6 +112,7 @@ QUICK = (
     Judge(SEARCHER, "swarm --runs 300 --seed 1000 --calls 400", 120),
 )
 SLOW = (
+    Judge(SEARCHER, "swarm --runs 600", 600),
     CAPACITY,
     RAW,
     TRANSACTIONS,
