@@ -86,14 +86,16 @@ TEST_F(NeededColumnStep, DeniesPlainBytesToAnOwnerThatWasRevokedDuringTheRead) {
   EXPECT_TRUE(guard.read(0, into).is(Errc::revoked));
 }
 
-TEST_F(NeededColumnStep, DeniesATransactionOverANetworkToARevokedOwner) {
-  sim::Process& process = world.start_process();
-  process.state_latency(detail::Latency{});
-  Peer owner{process, process.open().value()};
-  Guard guard = owner.column("x").domain().lock().value();
-  Transaction().write(guard, 0, kRow).commit().value();
-  revoke(owner);
-  EXPECT_TRUE(Transaction().write(guard, 0, kRow).commit().is(Errc::revoked));
+TEST_F(NeededColumnStep, DeniesATransactionToARevokedOwnerThatHasNothingToRead) {
+  for (const bool network : {false, true}) {
+    sim::Process& process = world.start_process();
+    if (network) process.state_latency(detail::Latency{});
+    Peer owner{process, process.open().value()};
+    Guard guard = owner.column("x").domain().lock().value();
+    Transaction().write(guard, 0, kRow).commit().value();
+    revoke(owner);
+    EXPECT_TRUE(Transaction().write(guard, 0, kRow).commit().is(Errc::revoked)) << network;
+  }
 }
 
 // Another thread may commit the draft, and nothing orders its writes after this one's.
