@@ -35,7 +35,8 @@ The costs in this table are counted from the protocol, and only the last row was
 | The first life that joins after a start | One read for each life, in a round trip that it makes anyway. One write for each start | Kept |
 
 A start has a name that processes agree on. Through servers it is a hash of the stripes' random names of their terms, which each welcome had already, so no server and no message changed. By path it is the stamped boot and mounting.
-A container keeps its host's boot id, so a mark whose twin in memory is gone counts as a start too. A life that finds another name in the floor's line stores the clock's value there.
+A container keeps its host's boot id, so a peer that finds no twin of its mark in memory counts that as a start too. At first I also required the mark in the state folder, to spare a new user the skip. A model that tested it
+showed that a container which keeps neither, the very case with no witness, then never started. Now a program with no state folder skips at every join. A life that finds another name in the floor's line stores the clock's value there.
 
 A grant below the floor could be released with a jump, as a growth does, and taken again. That sends a waiter to the back of the queue, which breaks the bound on bypasses, and fails a `try_lock` of a free lock.
 Instead the holder writes the floor into the record as its own epoch, just as a commit does, and only then returns. So the protocol has no new state.

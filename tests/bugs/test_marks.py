@@ -83,7 +83,7 @@ def test_an_unrelated_folder_may_take_the_place_of_a_restored_one(scene):
     scene.fablock("restore", region)
     os.rename(scene.folder / "live", scene.folder / "aside")
     os.rename(scene.folder / "other", scene.folder / "live")
-    assert scene.grant(region, "nightly") == (epoch + 1, False)
+    scene.grant_after(region, "nightly", epoch)
 
 
 @pytest.mark.parametrize("by", ["a format", "a backup"])

@@ -42,10 +42,10 @@ class Place:
         with self.open(*options) as region:
             return self.scene.grant(region, "nightly")
 
-    def grant_after(self, last, *options):
+    def grant_after(self, last, *options, has_twin=True):
         with self.open(*options) as region:
             epoch = self.scene.grant_after(region, "nightly", last)
-        assert self.server or epoch == last + 1
+        assert self.server or not has_twin or epoch == last + 1
         return epoch
 
     def refused_until_a_restore(self, highest, *how):
@@ -143,9 +143,9 @@ def test_a_folder_or_a_file_that_is_moved_goes_on(scene, place):
     epoch = place.grant()[0]
     os.rename(scene.folder / "live", scene.folder / "moved")
     place.path = str(scene.folder / "moved/region")
-    epoch = place.grant_after(epoch)
+    epoch = place.grant_after(epoch, has_twin=False)
     place.path = shutil.move(place.path, str(scene.folder / "renamed"))
-    place.grant_after(epoch)
+    place.grant_after(epoch, has_twin=False)
 
 
 @pytest.mark.parametrize("state", ["unset", "a file", "damaged marks"])
@@ -160,7 +160,7 @@ def test_work_goes_on_without_the_second_mark(scene, place, monkeypatch, state):
         for mark in (scene.folder / "state/fablock/marks").rglob("*"):
             if mark.is_file():
                 mark.write_bytes(b"\xff" * 100)
-    place.grant_after(place.grant_after(epoch))
+    place.grant_after(place.grant_after(epoch, has_twin=False), has_twin=False)
 
 
 def test_the_second_marks_of_deleted_regions_do_not_pile_up(scene):

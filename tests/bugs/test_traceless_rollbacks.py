@@ -93,8 +93,20 @@ def test_machine_snapshot_repeats_epochs(scene, region, served):
         highest = second
 
 
+def test_container_rollback_repeats_epochs(scene, region):
+    """Each container has a state folder and memory of its own, neither of which lasts."""
+    def start_and_grant():
+        return grant(scene, region, XDG_STATE_HOME=tempfile.mkdtemp(dir=scene.folder))
+
+    start_and_grant()
+    snapshot = Snapshot(scene, "region*")
+    highest = max(start_and_grant() for _ in range(3))
+    snapshot.put_back()
+    promised(start_and_grant() > highest, "an epoch was granted again")
+
+
 @needs_namespaces
-def test_a_new_boot_raises_the_epochs_of_a_file_with_no_state_folder(scene, region, monkeypatch):
+def test_a_new_boot_raises_the_epochs_even_if_the_twin_comes_back(scene, region):
     def boot_and_grant():
         boot = scene.folder / "boot_id"
         boot.write_text(f"{uuid.uuid4()}\n")
@@ -106,12 +118,13 @@ def test_a_new_boot_raises_the_epochs_of_a_file_with_no_state_folder(scene, regi
         assert status == 0, said
         return int(said)
 
-    monkeypatch.delenv("XDG_STATE_HOME")
-    monkeypatch.delenv("HOME", raising=False)
     assert grant(scene, region) == 1
     snapshot = Snapshot(scene, "region*")
+    twins = {twin: twin.read_bytes() for twin in twins_of(region)}
     highest = boot_and_grant()
     snapshot.put_back()
+    for twin, contents in twins.items():
+        twin.write_bytes(contents)
     promised(boot_and_grant() > highest, "an epoch was granted again")
 
 

@@ -176,13 +176,6 @@ Testimony Marks::read(Reach reach) const {
   return said;
 }
 
-bool Marks::has_lost_its_twin() const {
-  if (!has_twin()) return false;
-  const DistantMark distant(state_folder_, path_, place_);
-  const DistantMark twin = distant.in_memory();
-  return !twin.path().empty() && !twin.read() && distant.read();
-}
-
 // Servers may share a home and a path, but not a host's name and a mirror's number too.
 std::optional<DistantMark> Marks::of_path(std::optional<std::uint32_t> mirror) const {
   const std::uint64_t table_id = stamped_table_id(medium_);

@@ -122,8 +122,6 @@ class Marks {
   // These fail, and say how to get the right, if this user may not use the mark beside the file.
   void require_writable() const;
   Testimony read(Reach reach = Reach::all) const;
-  // The state folder has a mark whose twin is gone. So this machine or container has started again.
-  bool has_lost_its_twin() const;
   // The one beside the file gets the file's access.
   OpenMarks write(const Mark& mark, Sync sync, Reach reach = Reach::all) const;
   // Those in the state folder alone, as far as they can be written.

@@ -94,8 +94,8 @@ Mark Visits::mark_after(const Testimony& said) const {
 // A write that was held up may lower the mark, so each writer goes on until its count is the latest.
 void Visits::add(Vouched vouched, Marks::Reach reach) const {
   const Testimony said = testimony_for_latest(vouched, reach);
-  // Before the twin is made again. A container has its host's boot id.
-  if (!said.twin && reach == Marks::Reach::all && marks_.has_lost_its_twin()) stamp_new_start(medium_);
+  // A new container has its host's boot id, but no twin that would show a rollback. So that is a start too.
+  if (!said.twin && reach == Marks::Reach::all && !medium_.in_memory()) stamp_new_start(medium_);
   Mark mark = mark_after(said);
   mark.written.count = mark.rank.count = ++counts_[0].count;
   mapping_.require_intact();
