@@ -65,6 +65,8 @@ def _plain(value: Any, kind: str, digits: int) -> int | float | str:
             return _since_epoch(value).days * (_MILLISECONDS_PER_DAY if kind == "date64" else 1)
     elif isinstance(value, (decimal.Decimal, int)) and kind.startswith("decimal"):
         return str(decimal.Decimal(value))
+    elif isinstance(value, str):
+        raise ValueError("text that is not UTF-8")
     elif _is_numpy_bool(value):
         return bool(value)
     elif isinstance(value, numbers.Integral):

@@ -48,8 +48,10 @@ std::optional<Value> plain_value(PyObject* object) {
   if (PyUnicode_Check(object)) {
     Py_ssize_t size = 0;
     const char* const text = PyUnicode_AsUTF8AndSize(object, &size);
-    if (text == nullptr) throw py::error_already_set();
-    return std::string_view(text, size);
+    if (text != nullptr) return std::string_view(text, size);
+    if (PyErr_ExceptionMatches(PyExc_UnicodeEncodeError) == 0) throw py::error_already_set();
+    PyErr_Clear();
+    return {};
   }
   if (!PyLong_Check(object)) return {};
   int overflow = 0;
@@ -77,6 +79,17 @@ py::tuple in_order(const detail::Shape& shape, const py::dict& row) {
     values[*column] = value;
   }
   return values;
+}
+
+// Whether it is a named tuple with a field that names some other column than the one in its place.
+bool contradicts_its_order(const detail::Shape& shape, py::handle row) {
+  if (PyTuple_CheckExact(row.ptr()) || !PyTuple_Check(row.ptr())) return false;
+  std::size_t place = 0;
+  for (const py::handle field : py::getattr(row, "_fields", py::tuple())) {
+    if (shape.find(py::str(field).cast<std::string>()).value_or(place) != place) return true;
+    ++place;
+  }
+  return false;
 }
 
 detail::DatasetInput input_from(const Dataset& dataset, const py::tuple& row) {
@@ -113,11 +126,13 @@ void prepare_rows() {
 }
 
 PreparedRows::PreparedRows(const Dataset& dataset, py::handle rows, Timeout for_each_batch) {
-  if (PyTuple_Check(rows.ptr()) || PyList_Check(rows.ptr())) {
+  const detail::Shape& shape = detail::DatasetInput::shape_of(dataset);
+  if (contradicts_its_order(shape, rows)) {
+    input_.emplace(input_from(dataset, in_order(shape, call_python(rows.attr("_asdict")))));
+  } else if (PyTuple_Check(rows.ptr()) || PyList_Check(rows.ptr())) {
     input_.emplace(input_from(dataset, py::reinterpret_borrow<py::object>(rows)));
   } else if (PyDict_Check(rows.ptr())) {
-    input_.emplace(input_from(
-        dataset, in_order(detail::DatasetInput::shape_of(dataset), py::reinterpret_borrow<py::dict>(rows))));
+    input_.emplace(input_from(dataset, in_order(shape, py::reinterpret_borrow<py::dict>(rows))));
   } else if (py::hasattr(rows, "__arrow_c_array__")) {
     capsules_ = call_python(rows.attr("__arrow_c_array__"));
     const auto [schema, batch] = schema_and_batch(capsules_);
@@ -147,17 +162,19 @@ void PreparedRows::read_batches(const Dataset& dataset, py::handle reader, Deadl
   const py::object declared = call_python(reader.attr("schema").attr("__arrow_c_schema__"));
   const detail::Importer wrong_columns_use_up_nothing(shape, inside<ArrowSchema>(declared, "arrow_schema"));
   call_python(begin_reading, py::make_tuple(reader));
-  py::list kept;
-  capsules_ = kept;
   std::optional<py::error_already_set> interrupt;
   const auto read_all = [&] {
     std::vector<detail::Slice> slices;
     try {
       for (py::object capsules; !(capsules = call_python(next_batch, py::make_tuple(reader))).is_none();) {
-        kept.append(capsules);
         const auto [schema, batch] = schema_and_batch(capsules);
         const Unlocked unlocked;
-        slices.push_back(detail::Importer(shape, schema).view(batch));
+        // A reader may fill the same memory again for its next batch.
+        const detail::Bulk lent({std::shared_ptr<void>(), &shape},
+                                {detail::Importer(shape, schema).view(batch)});
+        const std::vector<detail::Slice>& parts =
+            (lent.rows == 0 ? lent : copies_.emplace_back(lent.copy())).slices;
+        slices.insert(slices.end(), parts.begin(), parts.end());
       }
     } catch (const py::error_already_set& raised) {
       if (!raised.matches(PyExc_Exception)) interrupt = raised;

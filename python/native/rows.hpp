@@ -29,6 +29,7 @@ class PreparedRows {
 
   bool used_stream_ = false;
   py::object capsules_;
+  std::vector<detail::Bulk> copies_;  // Of a reader's batches.
   std::optional<detail::DatasetInput> input_;
 };
 

@@ -187,6 +187,12 @@ ArrayView Importer::view(std::size_t column, const ArrowArray& batch) const {
     if (const std::optional<Bytes> value = view.at(type, row); value && !fits_precision(type, *value))
       refuse(text("cannot hold ", decimal_text(type, *value)));
   }
+  const bool counts_milliseconds = type.kind == Type::date && type.width == sizeof(std::int64_t);
+  for (std::int64_t row = 0; counts_milliseconds && row < batch.length; ++row) {
+    const std::optional<Bytes> value = view.at(type, row);
+    if (const auto time = value ? load_as<std::int64_t>(value->data()) : 0; time % kMillisecondsPerDay != 0)
+      refuse(text("cannot hold ", time, ", which is no whole day"));
+  }
   return view;
 }
 

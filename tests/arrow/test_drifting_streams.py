@@ -4,6 +4,7 @@ import asyncio
 import decimal
 
 import fablock
+import numpy
 import pyarrow as pa
 import pytest
 from fablock import aio, errors
@@ -51,10 +52,15 @@ OTHER_TYPES = {
 
 
 @pytest.fixture
-def stock(tmp_path):
+def table(tmp_path):
     fablock.format(tmp_path / "region", peers=2, domains=4, size=2**26, dead_after=600, profile="free")
-    with fablock.Table(tmp_path / "region") as table:
-        yield table.dataset("stock", SCHEMA)
+    with fablock.Table(tmp_path / "region") as opened:
+        yield opened
+
+
+@pytest.fixture
+def stock(table):
+    return table.dataset("stock", SCHEMA)
 
 
 @pytest.mark.parametrize("fault", OTHER_LAYOUTS | OTHER_TYPES)
@@ -89,3 +95,27 @@ def test_a_snapshots_error_keeps_its_code_through_a_reader(stock):
     stock.drop_before(5000)
     with pytest.raises(errors.Truncated):
         stock.append(reader)
+
+
+@pytest.mark.parametrize("size", [0, 1, 5000])
+def test_a_reader_may_fill_one_buffer_again_and_again(table, size):
+    def refilled():
+        buffer = numpy.zeros(size, "int64")
+        for number in range(3):
+            buffer[:] = number
+            yield pa.record_batch({"n": buffer})
+
+    schema = pa.schema([("n", pa.int64())])
+    numbers = table.dataset("numbers", schema)
+    numbers.append(pa.RecordBatchReader.from_batches(schema, refilled()))
+    numbers.submit(pa.RecordBatchReader.from_batches(schema, refilled())).wait()
+    assert pa.table(numbers.snapshot())["n"].to_pylist() == ([0] * size + [1] * size + [2] * size) * 2
+
+
+def test_a_batchs_date_must_be_a_whole_day(table):
+    days = table.dataset("days", {"day": "date64"})
+    batch = pa.table({"day": pa.array([None, -86_400_000, 5], pa.int64()).view(pa.date64())})
+    with pytest.raises(errors.InvalidArgument, match="'day' cannot hold 5"):
+        days.append(batch)
+    days.append(batch.slice(0, 2))
+    assert len(days.snapshot()) == 2

@@ -1,4 +1,5 @@
 """A value is stored as it was given, or refused."""
+import collections
 import csv
 import datetime
 import io
@@ -109,3 +110,18 @@ def test_csv_hides_blank_rows(scene):
     text = printed(scene, "string", texts)
     promised(all(line.strip() for line in text.splitlines()), "pandas would pass over a blank line")
     assert [row["v"] for row in csv.DictReader(io.StringIO(text))] == texts
+
+
+def test_a_lone_surrogate_is_refused_by_its_column(scene):
+    assert stored(scene, "string", "\udc80") is None
+
+
+def test_a_named_tuple_is_never_stored_against_its_names(scene):
+    region = scene.region()
+    with fablock.Table(region) as table:
+        sales = table.dataset("sales", {"price": "int64", "count": "int64"})
+        for names, values in ("count price", (1, 99)), ("price count", (99, 1)), ("cost count", (99, 1)):
+            sales.append(collections.namedtuple("Row", names)(*values))
+        with pytest.raises(fablock.errors.InvalidArgument, match="'cost'"):
+            sales.append(collections.namedtuple("Row", "count cost")(1, 99))
+    promised(scene.fablock("cat", region, "sales").split()[1:] == ["99,1"] * 3, "its values were swapped")
