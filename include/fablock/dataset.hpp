@@ -63,7 +63,7 @@ class Snapshot {
  public:
   const Schema& schema() const noexcept;
   // A later snapshot from `range().end` goes on where this one stops. If `to` lay in a gap, that is its far
-  // side.
+  // side, unless no row follows the gap yet.
   RowRange range() const noexcept;
   // How many rows it has. That is the length of its range, unless a restore left a gap there.
   Result<std::uint64_t> count(Deadline deadline = Deadline::never()) const;
@@ -89,7 +89,8 @@ class DatasetReader {
   const Schema& schema() const noexcept;
   Result<RowRange> bounds(Deadline deadline = Deadline::never()) const;
   Result<Snapshot> snapshot(const Selection& selection = {}, Deadline deadline = Deadline::never()) const;
-  // Waits until the end is past `row`, and gives the bounds. It polls, since no host can wake another.
+  // Waits until there is a row from `row` on, or that one is known to be lost, and gives the bounds. It
+  // polls, since no host can wake another.
   Result<RowRange> wait(RowNumber row, Deadline deadline = Deadline::never()) const;
 
  protected:

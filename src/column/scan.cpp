@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cstring>
 
+#include "catalogue/lines.hpp"
 #include "column/damage.hpp"
 #include "column/gaps.hpp"
 #include "column/promise.hpp"
@@ -185,6 +186,12 @@ Rows read_owned(const Ring& ring, const Bounds& bounds, const Range& range, cons
   require_kept(ring, from, bounds.head);
   if (bounds.head > bounds.tail) fail_damaged(ring, "starts", bounds.head);
   if (from > bounds.tail) {
+    // A column with no rows crosses a restore's gap only with its first, but the gap is there already.
+    if (bounds.tail == ring.entry.origin &&
+        from / kGapGrid < read_root(ring.fabric, ring.layout).position_floor / kGapGrid) {
+      fail(Errc::truncated, "position ", from, " of the column '", ring.entry.name,
+           "' was lost in a restore; read again from ", bounds.tail);
+    }
     fail(Errc::out_of_range, "position ", from, " is past the tail of the column '", ring.entry.name, "', ",
          bounds.tail);
   }

@@ -104,6 +104,23 @@ RowNumber out_of_gap(const Store& store, const Log& log, const Place& place, Row
   return first_row_from(store, log, place, row);
 }
 
+// Where a reader stands once it has read every row. A restore moves the log's end to a multiple of the grid,
+// and from there a reader could not tell which copy had been restored. So it stays on the near side of that
+// gap.
+RowNumber end_of_rows(const Store& store, const Heads& heads, const Log& log) {
+  if (log.end % kGapGrid != 0 || log.end <= heads.first_row) return log.end;
+  const Result<RowNumber> end = attempt([&] { return end_of_rows_before(store, log, heads, log.end); });
+  return end.is(Errc::corrupt) ? log.end : end.value();
+}
+
+// Whether that row's number ends the rows, and only a gap follows.
+bool is_before_last_gap(const DatasetSource& source, const Store& store, Time deadline, RowNumber row) {
+  return row == at_one_moment(source, store, deadline,
+                              [](const Store& seen, const Heads& heads, const Bounds& bounds) {
+                                return end_of_rows(seen, heads, read_log(seen.log, bounds));
+                              });
+}
+
 void choose_rows(SnapshotData& snapshot, const Store& store, const Heads& heads, const Bounds& bounds,
                  const Selection& selection) {
   const RowNumber from = selection.from ? meant_by(store, *selection.from) : heads.first_row;
@@ -122,8 +139,7 @@ void choose_rows(SnapshotData& snapshot, const Store& store, const Heads& heads,
   // dropped.
   const bool in_first_blocks = from == heads.first_row && from < log.manifest.next_row;
   const Place place = in_first_blocks ? Place{heads.first_block} : seek(store, log.manifest, heads, from);
-  // Each restore moves the end to a multiple of the grid, where a snapshot may stop though no row ever
-  // follows.
+  // bounds() may have given a multiple of the grid, though no row ever follows it.
   if (from != heads.first_row && from != known.end && from % kGapGrid != 0) {
     if (const RowNumber next = out_of_gap(store, log, place, from); next != from) {
       fail(Errc::truncated, "row ", from, " of the dataset '", store.name(),
@@ -135,6 +151,8 @@ void choose_rows(SnapshotData& snapshot, const Store& store, const Heads& heads,
   // A later snapshot could not tell a start inside a gap from a lost row.
   if (snapshot.may_have_gaps && from < to && to < log.end)
     to = out_of_gap(store, log, seek(store, log.manifest, heads, to), to);
+  if (to == log.end && to % kGapGrid == 0)
+    to = std::max(from, end_of_rows(store, heads, known.manifest_at ? read_log(store.log, bounds) : log));
   snapshot.range = {from, to};
   const Place last =
       seek(store, log.manifest, heads, to > from && to < log.manifest.next_row ? to - 1 : log.end);
@@ -185,7 +203,10 @@ Result<RowRange> DatasetReader::wait(RowNumber row, Deadline deadline) const {
             row = meant_by(store, row);
             const LogCursor known = source_->last_bounds.get();
             if (known.end <= row && known.next == tail_of(store.log.read_cargo())) return {};
-            return read_bounds(*source_, store, until);
+            const RowRange range = read_bounds(*source_, store, until);
+            const bool idle = range.end > row && range.end % kGapGrid == 0 &&
+                              is_before_last_gap(*source_, store, until, row);
+            return idle ? std::nullopt : std::optional(range);
           });
       if (found && found->end > row) return *found;
       if (platform.expired(until)) fail(Errc::timeout, "the dataset has no row ", row, " yet");

@@ -105,6 +105,49 @@ def test_idle_dataset_cursor_called_lost(scene):
     promised(page(region, cursor) == (5, end), "an idle reader's cursor is called lost")
 
 
+def go_back(scene, region, backup):
+    scene.fablock("restore", scene.folder / backup)
+    os.rename(scene.folder / backup, region)
+
+
+@pytest.mark.parametrize("packed", [False, True], ids=["loose", "packed"])
+def test_dataset_reader_at_gap_skips_rows(scene, packed):
+    region, rows = scene.region(), 5000 if packed else 1
+    ingest(region, range(rows))
+    scene.fablock("backup", region, scene.folder / "monday")
+    ingest(region, range(5))
+    scene.fablock("backup", region, scene.folder / "tuesday")
+    go_back(scene, region, "monday")
+    count, cursor = page(region, 0)
+    assert count == rows and page(region, cursor) == (0, cursor)
+    with pytest.raises(TimeoutError):
+        fablock.DatasetReader(region, "events").wait(cursor, timeout=0)
+    go_back(scene, region, "tuesday")
+    fablock.DatasetReader(region, "events").wait(cursor, timeout=0)
+    count, cursor = page(region, cursor)
+    promised(count == 5, f"{count} of 5 unread rows came")
+    end = ingest(region, range(2))
+    fablock.DatasetReader(region, "events").wait(cursor, timeout=0)
+    assert page(region, cursor) == (2, end)
+
+
+def test_emptied_column_says_out_of_range(scene):
+    region = scene.region()
+    with fablock.Table(region) as table:
+        column = table.column("rows")
+        with pytest.raises(fablock.errors.OutOfRange):
+            column.read(1)
+        scene.fablock("backup", region, scene.folder / "backup")
+        column.append(b"row")
+        position = column.read().next
+    del column
+    go_back(scene, region, "backup")
+    with pytest.raises(Truncated, match="lost in a restore"):
+        fablock.ColumnReader(region, "rows").read(position)
+    with pytest.raises(fablock.errors.OutOfRange):
+        fablock.ColumnReader(region, "rows").read(2**45)
+
+
 def test_failed_drop_drops_rows(scene):
     with fablock.Table(scene.region()) as table:
         events = table.dataset("events", {"n": "int64", "vector": "fixed_size_binary[3072]"}, 256 << 10)
