@@ -10,6 +10,8 @@ from multiprocessing import util
 
 from fablock import _native
 
+_FLUSHER = "fablock-flush"
+
 
 @atexit.register
 def _flush() -> None:
@@ -21,7 +23,8 @@ def _flush() -> None:
 def _other_threads() -> list[threading.Thread]:
     """Those that the process waits for. The main one counts as ended once it has begun to wait."""
     return [thread for thread in threading.enumerate()
-            if thread.is_alive() and not thread.daemon and thread is not threading.current_thread()]
+            if thread.is_alive() and not thread.daemon and thread is not threading.current_thread()
+            and thread.name != _FLUSHER]
 
 
 def _flush_after_threads() -> None:
@@ -34,8 +37,8 @@ def _end_worker() -> None:
     """A worker leaves by os._exit(), which runs no exit handler. It waits for its threads only after this."""
     if multiprocessing.parent_process() is None:
         return
-    if _other_threads():
-        threading.Thread(target=_flush_after_threads, name="fablock-flush", daemon=False).start()
+    if _other_threads() or threading.current_thread() is not threading.main_thread():
+        threading.Thread(target=_flush_after_threads, name=_FLUSHER, daemon=False).start()
     else:
         _flush()
 
@@ -46,3 +49,5 @@ def _register_finalizer(_: object = None) -> None:
 
 _register_finalizer()
 util.register_after_fork(_register_finalizer, _register_finalizer)  # A new worker forgets its parent's.
+if util.is_exiting():  # A worker's thread is importing this, and the finalizers may have run already.
+    _end_worker()

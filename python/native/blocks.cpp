@@ -53,15 +53,15 @@ void run_in(py::handle context, const std::function<void()>& body) {
 
 }  // namespace
 
-detail::LostGuardScope::Guards Block::lost_guards() {
+std::vector<detail::GuardId> Block::lost_guards() {
   const Blocks* const known = blocks().get();
-  if (known == nullptr) return nullptr;
+  if (known == nullptr) return {};
   std::vector<detail::GuardId> lost;
   for (const auto& block : *known) {
     std::ranges::copy_if(block->guards, std::back_inserter(lost),
                          [](const detail::GuardId& guard) { return guard.life->has_lost(guard.number); });
   }
-  return lost.empty() ? nullptr : std::make_shared<const std::vector<detail::GuardId>>(std::move(lost));
+  return lost;
 }
 
 void Block::ask_awaiter(py::handle context, py::handle check) {

@@ -26,8 +26,8 @@ class Block {
   Block(const Block&) = delete;
   ~Block() { locks_->ended = true; }
 
-  // Those of the present context's blocks. Null if there are none.
-  static detail::LostGuardScope::Guards lost_guards();
+  // Those of the present context's blocks.
+  static std::vector<detail::GuardId> lost_guards();
   // Calls `check` for the task of that context, if the present one was started in a block of that task's. The
   // blocks that it has entered since pin nothing meanwhile.
   static void ask_awaiter(py::handle context, py::handle check);

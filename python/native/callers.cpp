@@ -79,19 +79,21 @@ Hearing::~Hearing() { named_listener() = std::move(before_); }
 
 SharedCaller SharedCaller::present() {
   const Caller::Pointer task = present_task();
-  return {task ? task : Caller::current(detail::system_platform()), Block::lost_guards()};
+  return {task ? task : Caller::current(detail::system_platform()),
+          {detail::EarlierGuards::open_now(detail::system_platform()), Block::lost_guards()}};
 }
 
 bool is_in_a_loop() { return present_task() != nullptr; }
 
 Acting::Acting() {
   if (Caller::Pointer task = present_task()) scope_.emplace(detail::system_platform(), std::move(task));
-  if (auto lost = Block::lost_guards()) lost_.emplace(detail::system_platform(), std::move(lost));
+  if (auto lost = Block::lost_guards(); !lost.empty())
+    guards_.emplace(detail::system_platform(), detail::EarlierGuards{{}, std::move(lost)});
 }
 
 Acting::Acting(const SharedCaller& caller)
     : scope_(std::in_place, detail::system_platform(), caller.pointer),
-      lost_(std::in_place, detail::system_platform(), caller.lost) {}
+      guards_(std::in_place, detail::system_platform(), caller.guards) {}
 
 py::handle Stops::variable() {
   static const py::handle made = PyContextVar_New("fablock.stops", py::tuple().ptr());

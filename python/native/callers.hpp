@@ -22,7 +22,7 @@ struct SharedCaller {
   static SharedCaller present();
 
   detail::Caller::Pointer pointer;
-  detail::LostGuardScope::Guards lost;  // Of the blocks that it was started in.
+  detail::EarlierGuards guards;  // What bound it then.
 };
 
 bool is_in_a_loop();
@@ -37,7 +37,7 @@ class Acting {
 
  private:
   std::optional<detail::ScopedCaller> scope_;
-  std::optional<detail::LostGuardScope> lost_;
+  std::optional<detail::EarlierGuardsScope> guards_;
 };
 
 // A pool's thread works for anybody, and its answers may be dropped. So while this exists, rows are sent and

@@ -13,6 +13,7 @@ Dataset tied(const Dataset& dataset, Under guard) {
 
 Receipt append_rows(const Dataset& dataset, py::handle rows, Timeout timeout) {
   deadline_for(timeout);  // Refuses a bad one, before a stream is used up.
+  const detail::EarlierGuardsScope before_reading(detail::system_platform());
   PreparedRows prepared(dataset, rows, timeout);
   return append_by(dataset.domain(), prepared.input().bytes(), timeout,
                    [&](Deadline deadline) { return prepared.outcome_of(prepared.input().append(deadline)); });
@@ -21,6 +22,7 @@ Receipt append_rows(const Dataset& dataset, py::handle rows, Timeout timeout) {
 SharedSubmission submit_rows(const Dataset& dataset, py::handle rows, Timeout timeout,
                              OptionalReceipts receipts, std::uint64_t tag) {
   deadline_for(timeout);
+  const detail::EarlierGuardsScope before_reading(detail::system_platform());
   PreparedRows prepared(dataset, rows);
   SharedSubmission shared = submit_by(
       dataset.domain(), prepared.input().bytes(), timeout, receipts, tag,

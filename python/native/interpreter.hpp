@@ -16,6 +16,7 @@
 #include "callers.hpp"
 #include "fablock/column.hpp"
 #include "platform/interruption.hpp"
+#include "platform/system.hpp"
 
 namespace fablock::python {
 
@@ -98,6 +99,7 @@ template <class Body>
 auto wait_in_line(Timeout timeout, Body&& body) {
   const detail::Time until = deadline_for(timeout).from(Deadline::Clock::now());
   const Acting acting;
+  const detail::EarlierGuardsScope at_first_try(detail::system_platform());
   const Stops stops;
   for (Patience patience;; patience.start_again()) {
     std::optional<decltype(body(until))> result;

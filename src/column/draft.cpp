@@ -26,7 +26,7 @@ template <class Body>
 std::optional<Error> call_with(std::span<Guard> guards, Body&& body) {
   const Result<> result = attempt([&] {
     Holding& holding = common_holding(guards);
-    confirm_process_fence(guards.front());
+    confirm_process_fence(guards);
     holding.call(body).value();
   });
   return result ? std::nullopt : std::optional(result.error());

@@ -121,6 +121,7 @@ Receipt Dataset::append(const ArrowSchema& schema, const ArrowArray& batch, Dead
 }
 
 Receipt Dataset::append(ArrowArrayStream& batches, Deadline deadline) const {
+  const detail::EarlierGuardsScope before_reading(source()->platform);
   const Result<DatasetInput> input = attempt([&] { return DatasetInput(*this, batches, deadline); });
   return input ? with_stream_used(input->append(deadline)) : Receipt{.error = input.error()};
 }
@@ -139,6 +140,7 @@ Result<Submission> Dataset::submit(const ArrowSchema& schema, const ArrowArray& 
 }
 
 Result<Submission> Dataset::submit(ArrowArrayStream& batches, const SubmitOptions& options) const {
+  const detail::EarlierGuardsScope before_reading(source()->platform);
   Result<DatasetInput> input = attempt([&] { return DatasetInput(*this, batches); });
   return input ? with_stream_used(input->submit(options)) : input.error();
 }

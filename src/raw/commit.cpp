@@ -70,7 +70,10 @@ class Commit {
       fail(Errc::invalid_argument, "a transaction has at most ", kMaxColumnsPerRow, " guards, not ",
            shares_.size());
     for (const Share& share : shares_) require_same_life(*shares_.front().guard, *share.guard);
-    if (std::ranges::none_of(shares_, &Share::ties)) confirm_process_fence(*shares_.front().guard);
+    if (std::ranges::any_of(shares_, &Share::ties)) return;
+    std::vector<std::reference_wrapper<Guard>> guards;
+    for (const Share& share : shares_) guards.emplace_back(*share.guard);
+    confirm_process_fence(guards);
   }
 
   // The commit may still be on its way. The guards that it changes are given up behind it, and the others'

@@ -7,42 +7,68 @@
 namespace fablock::detail {
 namespace {
 
-struct InheritedLosses {
-  LostGuardScope::Guards guards;
+struct Scopes {
+  std::shared_ptr<const EarlierGuardsScope::Link> innermost;
 };
 
-LostGuardScope::Guards& lost_guards(Platform& platform) {
-  return platform.locals().get<InheritedLosses>().guards;
+auto& innermost_scope(Platform& platform) { return platform.locals().get<Scopes>().innermost; }
+
+void add_open(ProcessGuards& process, std::vector<EarlierGuards::Open>& open) {
+  for (std::shared_ptr<LifeGuards>& life : process.lives_with_guards()) {
+    // In this order, so that a guard which is lost meanwhile is either not seen, or seen with its mark.
+    const GuardNumber mark = life->next_number();
+    if (life->any_open()) open.push_back({std::move(life), mark});
+  }
 }
 
 }  // namespace
 
-LostGuardScope::LostGuardScope(Platform& platform, Guards lost)
-    : current_(lost_guards(platform)), before_(std::exchange(current_, std::move(lost))) {}
+std::vector<EarlierGuards::Open> EarlierGuards::open_now(const Platform& platform) {
+  std::vector<Open> open;
+  for (const std::shared_ptr<ProcessGuards>& region : ProcessGuards::with_any_open(platform))
+    add_open(*region, open);
+  return open;
+}
 
-LostGuardScope::~LostGuardScope() { current_ = std::move(before_); }
+// An empty scope stays out of the chain, so that it costs the changes inside it nothing.
+EarlierGuardsScope::EarlierGuardsScope(Platform& platform, EarlierGuards guards)
+    : innermost_(innermost_scope(platform)), outer_(innermost_) {
+  if (guards.open.empty() && guards.lost.empty()) return;
+  innermost_ = std::make_shared<const Link>(Link{std::move(guards), outer_});
+}
+
+EarlierGuardsScope::~EarlierGuardsScope() { innermost_ = std::move(outer_); }
 
 Fence Fence::of_process(const Peer& peer) {
   ProcessGuards& process = *peer.process_guards();
-  const LostGuardScope::Guards& lost = lost_guards(peer.platform());
-  if (!process.any_open() && !lost) return {};
+  const EarlierGuardsScope::Link* scope = innermost_scope(peer.platform()).get();
+  if (!process.any_open() && scope == nullptr) return {};
 
-  const auto counts = [&](const LifeGuards& life) {
-    return life.peer == peer.serial || (!peer.is_independent() && life.process.get() == &process);
-  };
+  std::vector<EarlierGuards::Open> open;
+  add_open(process, open);
   Bonds bonds;
-  for (std::shared_ptr<LifeGuards>& life : process.lives_with_guards()) {
-    // In this order, so that a guard which is lost meanwhile is either not seen, or seen with its mark.
-    const GuardNumber mark = life->next_number();
-    const bool own = life->peer == peer.serial;
-    if (counts(*life) && life->any_open())
-      bonds.all.push_back({std::move(life), own, Kind::open_guards, mark});
-  }
+  const auto bind = [&](Bond bond) {
+    bond.own = bond.life->peer == peer.serial;
+    if (bond.own || (!peer.is_independent() && bond.life->process.get() == &process))
+      bonds.all.push_back(std::move(bond));
+  };
+  for (const auto& [life, mark] : open) bind({.life = life, .mark = mark});
   const std::size_t open_lives = bonds.all.size();
-  for (const GuardId& guard : lost ? std::span(*lost) : std::span<const GuardId>()) {
-    const auto holds_it_again = [&](const Bond& bond) { return bond.life->holds(guard.index, guard.domain); };
-    if (counts(*guard.life) && std::ranges::none_of(std::span(bonds.all).first(open_lives), holds_it_again))
-      bonds.all.push_back({guard.life, guard.life->peer == peer.serial, Kind::lost_guard, 0, guard.domain});
+  const auto any_present = [&](const auto& wanted) {
+    return std::ranges::any_of(std::span(bonds.all).first(open_lives), wanted);
+  };
+  for (; scope != nullptr; scope = scope->outer.get()) {
+    for (const EarlierGuards::Open& earlier : scope->guards.open) {
+      const auto is_same = [&](const Bond& bond) {
+        return bond.life == earlier.life && bond.mark == earlier.mark;
+      };
+      if (!any_present(is_same) && earlier.life->not_unlocked(earlier.mark))
+        bind({.life = earlier.life, .mark = earlier.mark});
+    }
+    for (const GuardId& guard : scope->guards.lost) {
+      if (!any_present([&](const Bond& bond) { return bond.life->holds(guard.index, guard.domain); }))
+        bind({.life = guard.life, .kind = Kind::lost_guard, .domain = guard.domain});
+    }
   }
   bonds.other_tables = !std::ranges::all_of(bonds.all, &Bond::own);
   Fence fence;
@@ -62,17 +88,22 @@ std::optional<std::string> Fence::Bond::binding_domain() const {
   return kind == Kind::open_guards ? life->not_unlocked(mark) : domain;
 }
 
-Error Fence::Bond::refusal(const std::string& name) const {
+std::optional<std::string> Fence::Bond::lost_domain() const {
+  if (kind == Kind::lost_guard) return domain;
+  return kind == Kind::open_guards ? life->lost_since(mark) : std::nullopt;
+}
+
+Error Fence::Bond::refusal(const std::string& name, const char* fate) const {
   constexpr const char* kOptOut =
       "work that does not rely on that lock can use independent() on its column, or an independent Table";
   const std::string message =
       kind == Kind::tie
           ? text("the column is tied to the guard of domain '", name, "', whose peer has been revoked since")
       : kind == Kind::lost_guard
-          ? text("this task was started under the guard of domain '", name,
-                 "', which was revoked: end the task, or lock that domain again; ", kOptOut)
+          ? text("this task was started under the guard of domain '", name, "', which was ", fate,
+                 ": end the task, or lock that domain again; ", kOptOut)
           : text("this process had the guard of domain '", name,
-                 "' open when the change began, and that guard was revoked: unlock or drop it first; ",
+                 "' open when the change began, and that guard was ", fate, ": unlock or drop it first; ",
                  kOptOut);
   return {Errc::revoked, message, false};
 }
@@ -81,6 +112,10 @@ bool Fence::own_bond_besides(LifeId life) const {
   return std::ranges::any_of(bonds_->all, [&](const Bond& bond) {
     return bond.own && bond.life->id != life && bond.binding_domain();
   });
+}
+
+bool Fence::has_lost_guard() const {
+  return std::ranges::any_of(bonds_->all, [](const Bond& bond) { return bond.lost_domain().has_value(); });
 }
 
 void Fence::require_life(LifeId life) const {
@@ -95,6 +130,7 @@ void Fence::confirm(const Member& member, DomainIndex held, Answers& answers) co
   require_life(life_id(member));
   if (!has_other_tables()) return;
   for (const Bond& bond : bonds_->all) {
+    if (const std::optional<std::string> lost = bond.lost_domain()) throw bond.refusal(*lost, "lost");
     if (bond.own) continue;
     auto answer = std::ranges::find(answers, bond.life.get(), &Answers::value_type::first);
     if (answer != answers.end() && answer->second) continue;
@@ -129,11 +165,13 @@ void Fence::note_in_doubt(DomainIndex column, Epoch epoch) const {
   }
 }
 
-void confirm_process_fence(const Guard& guard) {
+void confirm_fence_of(const Guard& guard) {
   Holding* const holding = Access::holding(guard);
   if (holding == nullptr || Access::open_guard(guard) == nullptr) return;
   const Peer& peer = holding->peer();
-  if (!peer.process_guards()->has_several_lives() && !lost_guards(peer.platform())) return;
+  if (!peer.process_guards()->has_several_lives() && !holding->tenure().guards->any_lost() &&
+      innermost_scope(peer.platform()) == nullptr)
+    return;
   if (!peer.forked()) Fence::of_process(peer).confirm(*holding->tenure().member, holding->entry().index);
 }
 

@@ -7,10 +7,14 @@
 //     access, no successor has begun, and whatever a successor does to that domain comes after the change.
 // F3  A change is free of a life once every guard of it that was open at the start has been unlocked. A lost
 //     guard binds it for good.
+// F4  A guard can be lost in a life that goes on, as when a commit or an unlock meets a silent server. That
+// is
+//     noted before its release, and looked for while the change's own domain is held, as in F2.
 //
 // journal/fences.md has the argument.
 #pragma once
 
+#include <ranges>
 #include <stop_token>
 
 #include "table/open_guards.hpp"
@@ -33,8 +37,8 @@ class Fence {
   void keep_to(LifeId life) { only_in_ = life; }
 
   bool has_guards() const { return bonds_ != nullptr; }
-  // Whether it needs confirm(), for a guard of another Table.
-  bool has_other_tables() const { return bonds_ && bonds_->other_tables; }
+  // Whether it needs confirm(), for a guard of another Table or a lost one. Once true, it stays so.
+  bool has_other_tables() const { return bonds_ && (bonds_->other_tables || has_lost_guard()); }
   bool is_cancelled() const { return bonds_ && bonds_->unlocking.stop_requested(); }
   std::stop_token unlocking() const { return bonds_ ? bonds_->unlocking : std::stop_token(); }
 
@@ -50,8 +54,8 @@ class Fence {
 
   // Fails with refusal() if this process knows that the change cannot land in that life.
   void require_life(LifeId life) const;
-  // The same, but it asks the other tables' lives (F2), for which that domain must be held. It fails with
-  // Errc::unavailable if one cannot be asked. Its Errc::revoked is no news of the member's own life, so keep
+  // The same, but for F2 and F4 too, for which that domain must be held. It fails with Errc::unavailable if
+  // another table's life cannot be asked. Its Errc::revoked is no news of the member's own life, so keep
   // it from Peer::report().
   void confirm(const Member& member, DomainIndex held, Answers& answers) const;
   void confirm(const Member& member, DomainIndex held) const;
@@ -71,12 +75,13 @@ class Fence {
   enum class Kind : std::uint8_t {
     open_guards,  // Those that were open at `mark`.
     tie,
-    lost_guard,  // See LostGuardScope.
+    lost_guard,  // See EarlierGuards.
   };
   struct Bond {
     // Of a guard that still binds the change, if any does.
     std::optional<std::string> binding_domain() const;
-    Error refusal(const std::string& name) const;
+    std::optional<std::string> lost_domain() const;
+    Error refusal(const std::string& name, const char* fate = "revoked") const;
 
     std::shared_ptr<LifeGuards> life;
     bool own = true;
@@ -91,28 +96,63 @@ class Fence {
   };
 
   bool own_bond_besides(LifeId life) const;
+  bool has_lost_guard() const;
 
   LifeId only_in_ = 0;
   std::shared_ptr<const Bonds> bonds_;
 };
 
-// Comes before a change through a guard that a public lock call gave, and outside Holding::call(). It is
-// Fence::of_process() and confirm(), at no cost if the guard's life is the only one.
-void confirm_process_fence(const Guard& guard);
+// Fence::of_process() and confirm() for a guard that a public lock call gave, at no cost if its life is the
+// only one and has lost nothing. Call it outside Holding::call().
+void confirm_fence_of(const Guard& guard);
 
-// For a binding whose tasks can outlive the guards that they were started under. While it lives, the calling
-// thread's changes stay bound to these lost guards, unless the process holds their domains again.
-class LostGuardScope {
+// Comes before a change through those guards. A refusal may have cut their holder's work in half, so it marks
+// them dirty.
+void confirm_process_fence(std::ranges::range auto&& guards) {
+  try {
+    confirm_fence_of(*std::ranges::begin(guards));
+  } catch (const Error&) {
+    for (Guard& guard : guards) guard.mark_dirty();
+    throw;
+  }
+}
+inline void confirm_process_fence(Guard& guard) { confirm_process_fence(std::span(&guard, 1)); }
+
+// The guards that bound a call when it began. It is for one that takes its fence only later, or again: after
+// it has read its rows, been interrupted by a signal, or waited to be awaited.
+struct EarlierGuards {
+  struct Open {
+    std::shared_ptr<LifeGuards> life;
+    GuardNumber mark = 0;
+  };
+
+  // Those that are open now, on every region.
+  static std::vector<Open> open_now(const Platform& platform);
+
+  std::vector<Open> open;
+  // For a binding whose tasks can outlive the guards that they were started under. These bind unless the
+  // process holds their domains again.
+  std::vector<GuardId> lost;
+};
+
+// While it lives, the calling thread's changes are bound to those guards too, and to those of outer scopes.
+class EarlierGuardsScope {
  public:
-  using Guards = std::shared_ptr<const std::vector<GuardId>>;
+  // With those that are open now.
+  explicit EarlierGuardsScope(Platform& platform)
+      : EarlierGuardsScope(platform, {.open = EarlierGuards::open_now(platform), .lost = {}}) {}
+  EarlierGuardsScope(Platform& platform, EarlierGuards guards);
+  EarlierGuardsScope(const EarlierGuardsScope&) = delete;
+  ~EarlierGuardsScope();
 
-  LostGuardScope(Platform& platform, Guards lost);
-  LostGuardScope(const LostGuardScope&) = delete;
-  ~LostGuardScope();
+  struct Link {
+    EarlierGuards guards;
+    std::shared_ptr<const Link> outer;
+  };
 
  private:
-  Guards& current_;
-  Guards before_;
+  std::shared_ptr<const Link>& innermost_;
+  std::shared_ptr<const Link> outer_;
 };
 
 }  // namespace fablock::detail

@@ -8,6 +8,15 @@
 #include "table/open_domain.hpp"
 
 namespace fablock::detail {
+namespace {
+
+struct Regions {
+  std::mutex mutex;
+  // Each simulated process has a platform of its own.
+  std::map<std::pair<const Platform*, std::uint64_t>, std::weak_ptr<ProcessGuards>> known;
+};
+
+}  // namespace
 
 void CloseGuard::operator()(OpenGuard* guard) const {
   const std::shared_ptr<LifeGuards> life = guard->id.life;
@@ -58,24 +67,32 @@ OpenGuardPointer LifeGuards::open(const DomainEntry& entry, std::uint64_t caller
 }
 
 // A lost guard is listed before it leaves its shard, and not_unlocked() looks in the same order. It stops
-// counting as open before its mark is taken, so no row that saw it open has a later one.
+// counting as open before its mark is taken, so no row that saw it open has a later one, and that number is
+// then skipped, so that no later row has the same.
 void LifeGuards::close(OpenGuard& guard) {
   if (maker_.forked()) return;
   Shard& shard = shard_of(guard.id.index);
   const std::lock_guard lock(shard.mutex);
   --process->open_;
   --open_;
-  if (!guard.unlocked) {
-    const std::lock_guard listing(lost_mutex_);
-    try {
-      lost_.emplace(guard.id.number, Lost{next_number_, guard.id.domain});
-    } catch (const std::bad_alloc&) {
-      return guard.id.life.reset();  // Left in its shard, it never counts as unlocked.
-    }
-    any_lost_ = true;
-  }
+  // Left in its shard, one that cannot be listed never counts as unlocked.
+  const bool stays = !guard.unlocked && !list_as_lost(guard, next_number_++);
   guard.id.life.reset();
-  shard.spare.splice(shard.spare.begin(), shard.open, guard.place);
+  if (!stays) shard.spare.splice(shard.spare.begin(), shard.open, guard.place);
+}
+
+void LifeGuards::lose(const OpenGuard& guard) {
+  if (maker_.forked() || list_as_lost(guard, ~GuardNumber{0})) return;
+  if (const std::shared_ptr<Tenure> tenure = tenure_.lock()) end_life(*tenure->member);
+}
+
+bool LifeGuards::list_as_lost(const OpenGuard& guard, GuardNumber last_mark) noexcept try {
+  const std::lock_guard lock(lost_mutex_);
+  lost_.try_emplace(guard.id.number, last_mark, guard.id.domain).first->second.last_mark = last_mark;
+  any_lost_ = true;
+  return true;
+} catch (const std::bad_alloc&) {
+  return false;
 }
 
 bool LifeGuards::holds(DomainIndex index, const std::string& domain) {
@@ -116,12 +133,18 @@ std::optional<std::string> LifeGuards::not_unlocked(GuardNumber mark) {
     before = shard.open.front().id.number;
     oldest = shard.open.front().id.domain;
   }
+  std::optional<std::string> lost = lost_since(mark);
+  return lost ? lost : oldest;
+}
+
+std::optional<std::string> LifeGuards::lost_since(GuardNumber mark) {
+  if (!any_lost_) return std::nullopt;
   const std::lock_guard lock(lost_mutex_);
   for (const auto& [number, lost] : lost_) {
-    if (number >= before) break;
-    if (lost.next_number >= mark) return lost.domain;
+    if (number >= mark) break;
+    if (lost.last_mark >= mark) return lost.domain;
   }
-  return oldest;
+  return std::nullopt;
 }
 
 // A revocation is complete on every stripe before any domain is reclaimed, so one stripe's word is enough.
@@ -140,11 +163,6 @@ bool LifeGuards::has_access(DomainIndex domain) {
 }
 
 std::shared_ptr<ProcessGuards> ProcessGuards::of(Platform& platform, std::uint64_t table_id) {
-  struct Regions {
-    std::mutex mutex;
-    // Each simulated process has a platform of its own.
-    std::map<std::pair<const Platform*, std::uint64_t>, std::weak_ptr<ProcessGuards>> known;
-  };
   auto& [mutex, known] = per_process<Regions>();
   const std::lock_guard lock(mutex);
   std::erase_if(known, [](const auto& region) { return region.second.expired(); });
@@ -152,6 +170,17 @@ std::shared_ptr<ProcessGuards> ProcessGuards::of(Platform& platform, std::uint64
   std::shared_ptr<ProcessGuards> guards = place.lock();
   if (!guards) place = guards = std::make_shared<ProcessGuards>();
   return guards;
+}
+
+std::vector<std::shared_ptr<ProcessGuards>> ProcessGuards::with_any_open(const Platform& platform) {
+  auto& [mutex, known] = per_process<Regions>();
+  std::vector<std::shared_ptr<ProcessGuards>> found;
+  const std::lock_guard lock(mutex);
+  for (const auto& [key, region] : known) {
+    std::shared_ptr<ProcessGuards> guards = key.first == &platform ? region.lock() : nullptr;
+    if (guards && guards->any_open()) found.push_back(std::move(guards));
+  }
+  return found;
 }
 
 std::vector<std::shared_ptr<LifeGuards>> ProcessGuards::lives_with_guards() {

@@ -53,8 +53,11 @@ class LifeGuards : public std::enable_shared_from_this<LifeGuards> {
   OpenGuardPointer open(const DomainEntry& entry, std::uint64_t caller);
   // A guard that has not been unlocked is lost. A forked child does nothing.
   void close(OpenGuard& guard);
+  // For one that stays open though its domain is about to be released. It is lost from now on.
+  void lose(const OpenGuard& guard);
 
   bool any_open() const { return open_ != 0; }
+  bool any_lost() const { return any_lost_; }
   // An open guard is held until its release begins. Its owner says when that is.
   bool any_held() const { return held_ != 0; }
   void note_release() { --held_; }
@@ -67,6 +70,8 @@ class LifeGuards : public std::enable_shared_from_this<LifeGuards> {
   // The domain of a guard that was open when next_number() gave `mark`, and has not been unlocked since.
   // Once there is none, that stays so.
   std::optional<std::string> not_unlocked(GuardNumber mark);
+  // The same, of a guard that has been lost. Once there is one, that stays so.
+  std::optional<std::string> lost_since(GuardNumber mark);
 
   // As far as this process knows.
   bool has_ended() const { return ended_; }
@@ -87,11 +92,12 @@ class LifeGuards : public std::enable_shared_from_this<LifeGuards> {
     std::list<OpenGuard> spare;
   };
   struct Lost {
-    GuardNumber next_number;  // At its close.
+    GuardNumber last_mark;  // The last that next_number() can have given while it was open.
     std::string domain;
   };
 
   LifeGuards(const Peer& owner, const std::shared_ptr<Tenure>& tenure);
+  bool list_as_lost(const OpenGuard& guard, GuardNumber last_mark) noexcept;
   Shard& shard_of(DomainIndex index) { return shards_[index % shards_.size()]; }
 
   const Maker maker_;
@@ -110,6 +116,8 @@ class LifeGuards : public std::enable_shared_from_this<LifeGuards> {
 class ProcessGuards {
  public:
   static std::shared_ptr<ProcessGuards> of(Platform& platform, std::uint64_t table_id);
+  // Of the regions on which the process has guards open.
+  static std::vector<std::shared_ptr<ProcessGuards>> with_any_open(const Platform& platform);
 
   bool any_open() const { return open_ != 0; }
   // False if no other life than the caller's can have a guard open.

@@ -189,6 +189,28 @@ def test_a_stream_that_waits_for_room_in_asyncio_is_read_only_once(table):
     assert read(events.snapshot()) == pa.concat_tables([large, large])
 
 
+@pytest.mark.parametrize("call", [lambda into, rows: into.append(rows),
+                                  lambda into, rows: into.submit(rows).wait()])
+def test_a_stream_is_bound_to_the_guards_from_before_it_was_read(tmp_path, call):
+    region = tmp_path / "fenced"
+    fablock.format(region, peers=4, domains=4, size=2**26, dead_after=600)
+    schema = pa.schema([("a", pa.int64())])
+    with fablock.Table(region) as lead, fablock.Table(region) as data:
+        dataset, guard = data.dataset("events", schema), lead.lock("leader")
+
+        def batches():
+            command = Path(fablock.__file__).parents[2] / "bin" / "fablock"
+            subprocess.run([command, "revoke", region, str(lead.identity.seat)], check=True)
+            with pytest.raises(fablock.Revoked):
+                guard.unlock()
+            yield pa.record_batch([[1]], schema)
+
+        with pytest.raises(fablock.Revoked):
+            call(dataset, pa.RecordBatchReader.from_batches(schema, batches()))
+        assert len(dataset.snapshot()) == 0
+        data.forget_losses()
+
+
 def test_failed_stream_retry_stores_nothing(table):
     batch = pa.record_batch({"n": [1, 2]})
     events, other = table.dataset("events", batch.schema), table.dataset("other", {"text": "string"})

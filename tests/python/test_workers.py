@@ -24,6 +24,9 @@ def work():
 
 def work_after_the_return():
     import fablock
+    import_after_the_return()
+
+def import_after_the_return():
     threading.Thread(target=lambda: (threading.main_thread().join(), work(), ending.touch())).start()
 
 def hold(table, held):
@@ -45,12 +48,13 @@ if __name__ == "__main__":
         with concurrent.futures.ProcessPoolExecutor(1, context) as executor:
             executor.submit(work).result()
     else:
-        worker = context.Process(target=work if kind == "process" else work_after_the_return)
+        targets = {"process": work, "thread": work_after_the_return, "late import": import_after_the_return}
+        worker = context.Process(target=targets[kind])
         worker.start(), worker.join()
 """
 
 
-@pytest.mark.parametrize("kind", ["process", "pool", "executor", "thread"])
+@pytest.mark.parametrize("kind", ["process", "pool", "executor", "thread", "late import"])
 @pytest.mark.parametrize("method", ["fork", "forkserver", "spawn"])
 def test_forked_workers_flush_as_they_return(tmp_path, method, kind):
     region, program = str(tmp_path / "region"), tmp_path / "program.py"
