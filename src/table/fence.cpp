@@ -128,7 +128,7 @@ void Fence::require_life(LifeId life) const {
 
 void Fence::confirm(const Member& member, DomainIndex held, Answers& answers) const {
   require_life(life_id(member));
-  if (!has_other_tables()) return;
+  if (!needs_confirming()) return;
   for (const Bond& bond : bonds_->all) {
     if (const std::optional<std::string> lost = bond.lost_domain()) throw bond.refusal(*lost, "lost");
     if (bond.own) continue;
@@ -168,6 +168,7 @@ void Fence::note_in_doubt(DomainIndex column, Epoch epoch) const {
 void confirm_fence_of(const Guard& guard) {
   Holding* const holding = Access::holding(guard);
   if (holding == nullptr || Access::open_guard(guard) == nullptr) return;
+  if (holding->tenure().guards->has_ended()) return;  // The change itself fails, and blames no newer guard.
   const Peer& peer = holding->peer();
   if (!peer.process_guards()->has_several_lives() && !holding->tenure().guards->any_lost() &&
       innermost_scope(peer.platform()) == nullptr)

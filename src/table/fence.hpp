@@ -38,7 +38,7 @@ class Fence {
 
   bool has_guards() const { return bonds_ != nullptr; }
   // Whether it needs confirm(), for a guard of another Table or a lost one. Once true, it stays so.
-  bool has_other_tables() const { return bonds_ && (bonds_->other_tables || has_lost_guard()); }
+  bool needs_confirming() const { return bonds_ && (bonds_->other_tables || has_lost_guard()); }
   bool is_cancelled() const { return bonds_ && bonds_->unlocking.stop_requested(); }
   std::stop_token unlocking() const { return bonds_ ? bonds_->unlocking : std::stop_token(); }
 

@@ -27,7 +27,7 @@ void MailboxServer::fetch() {
 // A large one would hold up the other columns.
 bool MailboxServer::takes(const Job& job, Holding& holding) {
   return !job.joint() && !job.lent && !job.bulk && job.bytes() <= pacing::kBatchBytes &&
-         !job.clears_notice(holding.hold().grant().dirty) && !job.fence.has_other_tables() &&
+         !job.clears_notice(holding.hold().grant().dirty) && !job.fence.needs_confirming() &&
          job.fence.may_land_in(life_id(*holding.tenure().member));
 }
 

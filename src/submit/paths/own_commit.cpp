@@ -9,7 +9,7 @@ namespace {
 // comes before the first store, since a silent server ends the whole commit.
 std::vector<std::optional<Error>> ask_other_tables(Holding& holding, const JobRun& run) {
   std::vector<std::optional<Error>> refusals;
-  if (std::none_of(run.begin(), run.end(), [](const Job& job) { return job.fence.has_other_tables(); }))
+  if (std::none_of(run.begin(), run.end(), [](const Job& job) { return job.fence.needs_confirming(); }))
     return refusals;
   Fence::Answers answers;
   for (Job& job : run) {

@@ -35,7 +35,7 @@ std::optional<Receipt> RowQueue::append(const std::shared_ptr<Job>& job, Time de
   }
   paths_.leave_work_to_tasks();
   // A revocation may be that of another table.
-  if (job->receipt.error && (!fence.has_other_tables() || tenure->member->over))
+  if (job->receipt.error && (!fence.needs_confirming() || tenure->member->over))
     context_.peer.report(*tenure, *job->receipt.error);
   return std::move(job->receipt);
 }
