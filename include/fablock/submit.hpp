@@ -13,8 +13,8 @@
 // for good.
 //
 // Closing. The last handle of a Table waits up to kCloseTimeout for its submissions. Those left end with
-// Errc::timeout, and if no receipt can say so, a line on standard error does. exit() waits likewise for the
-// tables that are still open.
+// Errc::timeout. A line on standard error counts every loss that no flush has reported and whose receipt
+// nobody has read. exit() does likewise for the tables that are still open.
 //
 // Threads. These are cheap handles that any number of threads may copy and use. They do not keep a Table
 // open.

@@ -17,13 +17,13 @@ std::string Losses::describe() const {
               repeated ? " (another flush has said so too, but each thread or task is told for itself)" : "");
 }
 
-LossLog::Loss LossLog::add(const Error& error, std::uint64_t sender, bool unseen) {
+LossLog::Loss LossLog::add(const Error& error, std::uint64_t sender) {
   if (untold_.size() >= kMostUntoldSenders && !untold_.contains(sender)) sender = kNobody;
   const Loss loss{sender, next_->number};
   note_untold(sender, next_);
   next_->error = error;
   next_ = std::make_shared<Entry>(Entry{next_->number + 1});
-  if (unseen && unseen_.count++ == 0) unseen_.first = error;
+  if (unseen_.count++ == 0) unseen_.first = error;
   return loss;
 }
 
@@ -32,6 +32,7 @@ void LossLog::acknowledge(std::optional<Loss>& loss) {
   const auto untold = untold_.find(loss->sender);
   if (untold != untold_.end() && untold->second.first <= loss->number && --untold->second.count == 0)
     note_told(loss->sender);
+  if (loss->number >= unseen_from_ && --unseen_.count == 0) unseen_ = {};
   loss.reset();
 }
 
@@ -75,9 +76,14 @@ Losses LossLog::take_last(Caller& caller) {
 Losses LossLog::take_since(const std::shared_ptr<const LossEntry>& mark) {
   if (mark->number <= unheard_->number) {
     unheard_ = next_;
-    unseen_ = {};
+    take_unseen();
   }
   return {next_->number - mark->number, mark->error};
+}
+
+Losses LossLog::take_unseen() {
+  unseen_from_ = next_->number;
+  return std::exchange(unseen_, {});
 }
 
 // The senders of those that are still unheard are forgotten too.
@@ -101,7 +107,7 @@ void LossLog::note_told(std::uint64_t sender) {
 Losses LossLog::take_from(const Cursor& cursor) {
   Losses losses{next_->number - cursor->number, cursor->error, unheard_ == next_};
   unheard_ = next_;
-  unseen_ = {};
+  take_unseen();
   return losses;
 }
 

@@ -47,8 +47,8 @@ class LossLog {
     std::uint64_t number;
   };
 
-  // `sender` is the serial of a Caller. It is `unseen` if nobody can look at its receipt.
-  Loss add(const Error& error, std::uint64_t sender, bool unseen);
+  // `sender` is the serial of a Caller.
+  Loss add(const Error& error, std::uint64_t sender);
   // Its own receipt has been read. This empties it.
   void acknowledge(std::optional<Loss>& loss);
   // A caller that is new to the log starts at the first loss that has not been dealt with.
@@ -62,8 +62,8 @@ class LossLog {
   std::shared_ptr<const LossEntry> mark() const { return next_; }
   // All from that mark on, whoever has heard of them.
   Losses take_since(const std::shared_ptr<const LossEntry>& mark);
-  // Those of which no caller has heard, and that are unseen.
-  Losses take_unseen() { return std::exchange(unseen_, {}); }
+  // Those that no flush has reported, and whose receipts nobody has read.
+  Losses take_unseen();
   // From now on a new caller is spared the losses of which any has heard.
   void forget_heard();
 
@@ -93,6 +93,7 @@ class LossLog {
   const Cursor first_ = next_;
   Cursor unheard_ = next_;
   Losses unseen_;
+  std::uint64_t unseen_from_ = 0;                 // The number of the first loss that it may count.
   std::map<std::uint64_t, Untold> untold_;        // By sender.
   std::map<std::uint64_t, Cursor> first_untold_;  // One for each of those, by number.
 };

@@ -57,6 +57,32 @@ TEST_F(Flushes, AMarkFindsALossThatItsThreadHasHeardOf) {
   EXPECT_TRUE(flush(bob.table, before).is(Errc::invalid_argument));
 }
 
+TEST_F(Flushes, ACloseCountsTheLossesThatNobodyHasHeardOf) {
+  const auto said_at_close = [&](const std::function<void(const Table&, const Column&)>& use) {
+    testing::internal::CaptureStderr();
+    {
+      const Table table = ann.process.open().value();
+      use(table, Column(table.find("x").value()));
+    }
+    return testing::internal::GetCapturedStderr();
+  };
+  EXPECT_THAT(said_at_close([&](const Table& table, const Column& full) {
+                full.submit(bytes(half)).value();  // It is refused before its call returns.
+                const Submission kept = full.submit(bytes(half)).value();
+                const Receipts never_taken(table);
+                full.submit(bytes(half), {.receipts = &never_taken}).value();
+                EXPECT_FALSE(full.submit(bytes(half))->wait().value());
+              }),
+              HasSubstr("3 submissions were not known to be committed"));
+  EXPECT_EQ(said_at_close([&](const Table& table, const Column& full) {
+              const Submission flushed = full.submit(bytes(half)).value();
+              EXPECT_FALSE(flush(table));
+              EXPECT_FALSE(flushed.wait().value());
+              EXPECT_FALSE(full.submit(bytes(half))->wait().value());
+            }),
+            "");
+}
+
 TEST_F(Flushes, AMarkHidesNoEarlierLoss) {
   EXPECT_TRUE(column.submit(bytes(half))->wait()->is(Errc::column_full));
   const FlushMark after(ann.table);

@@ -194,7 +194,8 @@ TEST_F(Submits, ATableThatCannotFlushClosesAndSaysWhatWasNotCommitted) {
     return mine.submit(bytes("watched")).value();
   });
   ASSERT_TRUE(scene.world.run_until([&] { return program.done(); }, 2 * kCloseTimeout));
-  EXPECT_THAT(testing::internal::GetCapturedStderr(), HasSubstr("1 submission was not"));
+  EXPECT_THAT(testing::internal::GetCapturedStderr(), HasSubstr("2 submissions were not"))
+      << "no receipt has been read";
   const Receipt receipt = program.get().wait().value();
   EXPECT_TRUE(receipt.is(Errc::timeout));
   EXPECT_EQ(receipt.outcome, Outcome::not_committed);

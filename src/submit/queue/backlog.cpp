@@ -127,9 +127,7 @@ void Backlog::account_for(const std::shared_ptr<Job>& job) {
     if (job->serial <= flush->last_serial && (flush->column == nullptr || job->goes_to(*flush->column)))
       --flush->remaining;
   }
-  if (job->receipt.error && !job->withdrawn)
-    job->loss =
-        losses_.add(*job->receipt.error, job->sender, /*unseen=*/!job->receipts && job.use_count() == 1);
+  if (job->receipt.error && !job->withdrawn) job->loss = losses_.add(*job->receipt.error, job->sender);
 }
 
 // It lets go of the queues, so that a Submission which is kept keeps no descriptor open.
