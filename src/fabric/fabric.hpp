@@ -45,6 +45,11 @@ using Stripes = std::uint64_t;  // A bit for each.
 inline constexpr Stripes kEveryStripe = ~Stripes{0};
 constexpr Stripes only_stripe(std::uint32_t stripe) { return Stripes{1} << stripe; }
 
+class BatchStream;
+// Over a network a stream answers in order. So the side one is for batches that must not wait behind the main
+// one's, which also carries the life's loads and stores. They have no order but what tickets give them.
+enum class StreamKind : std::uint8_t { main, side };
+
 // One life's path to the memory, through a cache that nothing keeps coherent.
 //
 //   To publish:     store, flush, fence.
@@ -138,6 +143,11 @@ class Fabric {
   virtual void shut() {}
   // Names a server that has kept this life waiting for longer than is usual, if one has. It never waits.
   virtual std::string trouble() const { return {}; }
+
+  // Call open_stream() of batch_stream.hpp instead. Null if a batch is best made by the calls above.
+  virtual std::shared_ptr<BatchStream> own_stream(std::uint32_t /*stripe*/, StreamKind /*kind*/) {
+    return nullptr;
+  }
 };
 
 // Fixed when a pool is made. The region is `stripes` equal address ranges, each starting with `table_bytes`

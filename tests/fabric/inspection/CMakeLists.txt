@@ -8,7 +8,8 @@ target_compile_options(planted_offenders PRIVATE -g1)
 
 set(inspect /usr/bin/python3 ${CMAKE_CURRENT_SOURCE_DIR}/inspect_objects.py --objects $<TARGET_OBJECTS:fablock>)
 add_test(NAME Inspection.NoAtomicKernelLockOrSocketCanReachTheRegion COMMAND_EXPAND_LISTS
-         COMMAND ${inspect} --interface ${PROJECT_SOURCE_DIR}/src/fabric/fabric.hpp)
+         COMMAND ${inspect} --interface ${PROJECT_SOURCE_DIR}/src/fabric/fabric.hpp
+                 ${PROJECT_SOURCE_DIR}/src/fabric/batch.hpp ${PROJECT_SOURCE_DIR}/src/fabric/batch_stream.hpp)
 add_test(NAME Inspection.CatchesEachPlantedOffender COMMAND_EXPAND_LISTS
          COMMAND ${inspect} --interface ${CMAKE_CURRENT_SOURCE_DIR}/planted.hpp
                  --planted $<TARGET_OBJECTS:planted_offenders>

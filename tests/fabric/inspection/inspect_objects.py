@@ -37,7 +37,7 @@ ATOMIC = re.compile(r"lock\b|xchg\s.*\(|(ldx|ldax|stx|stlx|cas|swp|ldadd|ldset|l
 PRIVATE_ATOMIC = re.compile(r"/c\+\+/.*(atomic_base\.h|atomicity\.h|shared_ptr_base\.h|/atomic):")
 ON_ANY_MEMORY = re.compile(r"atomic_ref|__atomic_impl")
 
-# What a method of Fabric or Pool may give back.
+# What a method of Fabric, Pool or BatchStream may give back.
 RESULT = re.compile(r"\s*virtual (.*?)\s*~?\w+\(")
 PLAIN_RESULTS = {
     "",
@@ -52,6 +52,9 @@ PLAIN_RESULTS = {
     "const PoolSpec&",
     "std::string",
     "std::unique_ptr<Fabric>",
+    "std::shared_ptr<BatchStream>",
+    "BatchTicket",
+    "WaitEnd",
 }
 
 
@@ -111,10 +114,10 @@ def in_layer(path: Path, layer: str) -> bool:
     return f".dir/{layer}/" in str(path)
 
 
-def findings(interface: Path, library: list[Path], planted: list[Path]) -> Iterator[str]:
+def findings(interfaces: list[Path], library: list[Path], planted: list[Path]) -> Iterator[str]:
     lower = [path for path in library if in_layer(path, "fabric") or in_layer(path, "wire")]
     back_ends = set().union(*map(strong_symbols, lower))
-    yield from (f"{interface.name} {fault}" for fault in bad_results(interface))
+    yield from (f"{header.name} {fault}" for header in interfaces for fault in bad_results(header))
     for layer in UPPER_LAYERS:
         if not any(in_layer(path, layer) and any(instructions(path)) for path in library):
             yield f"no machine code was given for {layer}"
@@ -126,7 +129,7 @@ def findings(interface: Path, library: list[Path], planted: list[Path]) -> Itera
 
 def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--interface", type=Path, required=True)
+    parser.add_argument("--interface", type=Path, nargs="+", required=True)
     parser.add_argument("--objects", type=Path, nargs="+", required=True)
     parser.add_argument("--planted", type=Path, nargs="+", default=[], help="objects that should be caught")
     parser.add_argument("--expect", nargs="+", default=[], help="succeed only if each of these is reported")

@@ -1,0 +1,142 @@
+// Reads and writes for one stripe that travel together. batch_stream.hpp says how to post them.
+#pragma once
+
+#include <utility>
+#include <vector>
+
+#include "fabric/fabric.hpp"
+#include "fabric/wait_policy.hpp"
+
+namespace fablock::detail {
+
+// Stands for one posting of a batch. Any thread may use a copy, for as long as it likes, but a wait must end
+// before the Fabric is destroyed. An empty one has succeeded.
+class BatchTicket {
+ public:
+  // What a back end keeps of a batch that may still be on its way.
+  class Progress {
+   public:
+    virtual ~Progress() = default;
+    virtual bool has_ended() const = 0;
+    virtual WaitEnd wait(const WaitPolicy& policy) const = 0;
+  };
+
+  BatchTicket() = default;
+  explicit BatchTicket(std::shared_ptr<const Progress> progress) : progress_(std::move(progress)) {}
+
+  // WaitEnd::done says that this batch and all before it on its stream have landed, and that the life had
+  // access after them. If the life has ended instead, it throws Errc::revoked, and any part may have landed.
+  [[nodiscard]] WaitEnd wait(const WaitPolicy& policy) const {
+    return progress_ ? progress_->wait(policy) : WaitEnd::done;
+  }
+  // The same, but it never waits.
+  bool poll() const { return has_ended() && wait({}) == WaitEnd::done; }
+  // For better or worse. It never throws.
+  bool has_ended() const { return !progress_ || progress_->has_ended(); }
+
+  const Progress* progress() const { return progress_.get(); }
+
+ private:
+  std::shared_ptr<const Progress> progress_;
+};
+
+// Where a read's bytes are among its batch's results.
+struct ReadSlot {
+  std::size_t offset = 0;
+  std::size_t size = 0;
+};
+
+// Accesses between two fences have no order, and only an aligned 8-byte word is atomic. A read is fresh. It
+// sees every write that was ordered before it, and may see later ones, even of a later batch. A write changes
+// only its own bytes, but two writers must not share a Costs::store_granule.
+//
+// It keeps its buffers when it is cleared, so building one again allocates nothing. It may be cleared, posted
+// again or destroyed at any time: what was posted still lands. Not thread-safe.
+class AccessBatch {
+ public:
+  using Bytes = std::vector<std::byte>;
+
+  struct Item {
+    Address address;
+    std::size_t size;
+    bool writes;
+    bool after_fence;
+  };
+
+  AccessBatch(const PoolSpec& spec, std::uint32_t stripe)
+      : stripe_(stripe), range_{stripe * spec.stripe_bytes, (stripe + 1) * spec.stripe_bytes} {
+    if (stripe >= spec.stripes) fail(Errc::out_of_range, "the region has no stripe ", stripe);
+  }
+  AccessBatch(AccessBatch&&) = default;
+  AccessBatch& operator=(AccessBatch&&) = default;
+
+  ReadSlot read(Address address, std::size_t size) {
+    add(address, size, /*writes=*/false);
+    return {std::exchange(read_bytes_, read_bytes_ + size), size};
+  }
+  // The caller fills in all of the result, which is valid until the next write.
+  std::span<std::byte> write(Address address, std::size_t size) {
+    add(address, size, /*writes=*/true);
+    if (written_bytes_ + size > written_.size()) written_.resize(2 * (written_bytes_ + size));
+    return std::span(written_).subspan(std::exchange(written_bytes_, written_bytes_ + size), size);
+  }
+  void write(Address address, std::span<const std::byte> bytes) {
+    std::ranges::copy(bytes, write(address, bytes.size()).begin());
+  }
+  // What comes after it takes effect after what came before. A batch also begins and ends with one.
+  void fence() { fenced_ = true; }
+
+  void clear() {
+    items_.clear();
+    read_bytes_ = written_bytes_ = answered_bytes_ = posted_bytes_ = 0;
+    fenced_ = true;
+  }
+  bool empty() const { return items_.empty(); }
+  bool writes() const { return written_bytes_ > 0; }
+  std::uint32_t stripe() const { return stripe_; }
+
+  // What the latest posting read. Its ticket must be done. Valid until the batch is cleared or posted again.
+  std::span<const std::byte> result(ReadSlot slot) {
+    if (slot.size == 0) return {};
+    if (answered_bytes_ == 0 && latest_.poll()) answered_bytes_ = posted_bytes_;
+    if (slot.offset + slot.size > answered_bytes_)
+      fail(Errc::invalid_argument, "that read has no answer yet");
+    return std::span(*answer_).subspan(slot.offset, slot.size);
+  }
+
+  // The rest is for back ends.
+  std::span<const Item> items() const { return items_; }
+  // The bytes of all writes, end to end.
+  const std::byte* written() const { return written_.data(); }
+
+  // `send` is given a buffer for the bytes of all reads, end to end, and gives the ticket.
+  template <class Send>
+  BatchTicket post_by(Send&& send) {
+    answered_bytes_ = posted_bytes_ = 0;
+    if (!answer_ || !latest_.has_ended()) answer_ = std::make_shared<Bytes>();
+    if (answer_->size() < read_bytes_) answer_->resize(read_bytes_);
+    latest_ = send(std::as_const(answer_));
+    posted_bytes_ = read_bytes_;
+    return latest_;
+  }
+
+ private:
+  void add(Address address, std::size_t size, bool writes) {
+    if (address < range_.begin || address > range_.end || size > range_.end - address)
+      fail(Errc::out_of_range, size, " bytes at ", address, " lie outside stripe ", stripe_);
+    if (size > 0) items_.push_back({address, size, writes, std::exchange(fenced_, false)});
+  }
+
+  std::uint32_t stripe_;
+  AddressRange range_;
+  std::vector<Item> items_;
+  Bytes written_;
+  std::size_t written_bytes_ = 0, read_bytes_ = 0;
+  bool fenced_ = true;
+
+  BatchTicket latest_;
+  std::shared_ptr<Bytes> answer_;  // A posting that is still on its way shares it.
+  std::size_t posted_bytes_ = 0, answered_bytes_ = 0;
+};
+
+}  // namespace fablock::detail
