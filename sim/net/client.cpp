@@ -1,5 +1,6 @@
 #include "sim/net/client.hpp"
 
+#include "fabric/batch_stream.hpp"
 #include "fabric/lines.hpp"
 #include "fabric/word/client.hpp"
 #include "sim/net/servers.hpp"
@@ -120,9 +121,35 @@ class SteppedFabric final : public Fabric {
   void expedite() override { fabric_->expedite(); }
   void shut() override { fabric_->shut(); }
   std::string trouble() const override { return fabric_->trouble(); }
+  std::shared_ptr<detail::BatchStream> own_stream(std::uint32_t stripe, detail::StreamKind kind) override {
+    return std::make_shared<SteppedStream>(*this, stripe, fabric_->own_stream(stripe, kind));
+  }
 
  private:
   static constexpr std::size_t kLineBytes = detail::kLineBytes;
+
+  // Each access is a step. A process that dies at one has sent nothing of the batch.
+  class SteppedStream final : public detail::BatchStream {
+   public:
+    SteppedStream(SteppedFabric& owner, std::uint32_t stripe, std::shared_ptr<BatchStream> stream)
+        : BatchStream(stripe), owner_(owner), stream_(std::move(stream)) {}
+
+    detail::BatchTicket post(detail::AccessBatch& batch,
+                             std::span<const detail::BatchTicket> after) override {
+      for (const detail::AccessBatch::Item& item : batch.items())
+        owner_.step(item.writes ? Step::store : Step::read, item.address, item.size);
+      require_alive(owner_.process_, Errc::revoked);
+      return stream_->post(batch, after);
+    }
+    detail::WaitEnd reserve(const detail::AccessBatch& batch, const detail::WaitPolicy& policy) override {
+      require_alive(owner_.process_, Errc::revoked);
+      return stream_->reserve(batch, policy);
+    }
+
+   private:
+    SteppedFabric& owner_;
+    const std::shared_ptr<BatchStream> stream_;
+  };
 
   // False if the process is dead.
   bool step(Step::Kind kind, Address address, std::size_t size) {

@@ -6,9 +6,12 @@
 #include "fabric/locate.hpp"
 #include "platform/system.hpp"
 #include "server/mirror/servers.hpp"
+#include "sim/net/servers.hpp"
 #include "sim/world.hpp"
 #include "tests/server/interleaver.hpp"
+#include "tests/server/proxy.hpp"
 #include "tests/support/temporary.hpp"
+#include "wire/url.hpp"
 
 namespace fablock::test {
 namespace {
@@ -49,7 +52,7 @@ class ServedRig : public FileRig {
  public:
   explicit ServedRig(bool interleave) : FileRig(Backend::shim), interleave_(interleave) {}
 
- private:
+ protected:
   std::string region() override {
     if (!servers_) {
       servers_.emplace(word::ServerOptions{.region = FileRig::region(), .memory = true});
@@ -58,9 +61,33 @@ class ServedRig : public FileRig {
     return interleaver_ ? interleaver_->url() : servers_->url();
   }
 
+ private:
   bool interleave_;
   std::optional<word::LocalServers> servers_;
   std::optional<Interleaver> interleaver_;
+};
+
+class ProxiedRig : public ServedRig {
+ public:
+  ProxiedRig() : ServedRig(false) {}
+
+  bool has_faults() const override { return true; }
+  void cut(std::uint32_t stripe, Cut what) override {
+    proxies_[stripe].cut(what == Cut::requests ? Proxy::kToServer : Proxy::kToClient);
+  }
+  void heal() override { std::ranges::for_each(proxies_, &Proxy::heal); }
+  void break_connections() override { std::ranges::for_each(proxies_, &Proxy::reset); }
+
+ private:
+  std::string region() override {
+    if (!proxies_.empty()) return ServedRig::region();
+    std::string url;
+    for (const std::vector<std::string>& stripe : word::parse_url(ServedRig::region()))
+      url += (url.empty() ? "tcp://" : ",") + proxies_.emplace_back(stripe.front()).address();
+    return url;
+  }
+
+  std::deque<Proxy> proxies_;
 };
 
 class MirroredRig : public FileRig {
@@ -86,15 +113,34 @@ class MirroredRig : public FileRig {
 
 class SimulatedRig : public Rig {
  public:
+  explicit SimulatedRig(const sim::WorldOptions& options = {}) : world_(options) {}
+
   void make_pool(const PoolSpec& spec) override { world_.make_pool(timed(spec)); }
   void format(const FormatOptions& options) override { world_.format(timed(options)); }
 
   Site new_site() override {
     sim::Process& process = world_.start_process();
+    if (!first_) first_ = process.number();
     return {process.platform(), [&process] { return process.pool(); }, [&process] { return process.open(); }};
   }
 
+  bool has_faults() const override { return world_.options().servers.has_value(); }
+  void cut(std::uint32_t stripe, Cut what) override {
+    if (!has_faults()) return;
+    const sim::Machine server = world_.servers().server(stripe).machine();
+    what == Cut::requests ? wires().cut(*first_, server, 1h) : wires().cut(server, *first_, 1h);
+  }
+  void heal() override {
+    if (has_faults()) wires().heal();
+  }
+  void break_connections() override {
+    if (has_faults()) wires().reset(*first_);
+    heal();
+  }
+
  private:
+  sim::Wires& wires() { return world_.servers().wires(); }
+
   // Simulated threads interleave only where time passes.
   template <class Options>
   static Options timed(Options options) {
@@ -103,6 +149,7 @@ class SimulatedRig : public Rig {
   }
 
   sim::World world_;
+  std::optional<sim::Machine> first_;
 };
 
 }  // namespace
@@ -111,7 +158,12 @@ std::vector<std::string> rig_names() {
   return {"mapped", "direct", "simulated", "served", "served_interleaved", "served_mirrored"};
 }
 
+std::vector<std::string> faulty_rig_names() { return {"served_proxied", "simulated_served"}; }
+
 std::unique_ptr<Rig> make_rig(const std::string& name) {
+  if (name == "served_proxied") return std::make_unique<ProxiedRig>();
+  if (name == "simulated_served")
+    return std::make_unique<SimulatedRig>(sim::WorldOptions{.servers = sim::ServerOptions{}});
   if (name == "simulated") return std::make_unique<SimulatedRig>();
   if (name == "served_mirrored") return std::make_unique<MirroredRig>();
   if (name.starts_with("served")) return std::make_unique<ServedRig>(name == "served_interleaved");

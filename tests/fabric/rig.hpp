@@ -31,10 +31,20 @@ class Rig {
   virtual void make_pool(const PoolSpec& spec) = 0;
   virtual void format(const FormatOptions& options) = 0;
   virtual Site new_site() = 0;
+
+  // Faults of the network between the first site and the servers. Only the rigs of faulty_rig_names() have
+  // them.
+  enum class Cut : std::uint8_t { requests, replies };
+  virtual bool has_faults() const { return false; }
+  virtual void cut(std::uint32_t /*stripe*/, Cut /*what*/) {}
+  virtual void heal() {}
+  // Loses whatever a cut has held back, and heals.
+  virtual void break_connections() {}
 };
 
 std::unique_ptr<Rig> make_rig(const std::string& name);
 std::vector<std::string> rig_names();
+std::vector<std::string> faulty_rig_names();
 
 class Conformance : public testing::TestWithParam<std::string> {
  protected:

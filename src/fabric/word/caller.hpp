@@ -1,10 +1,12 @@
-// What the word client keeps for each thread or task that calls it.
+// What the word client keeps for each thread or task that calls it, and the waits that depend on that.
+// Explicit batches use none of it.
 #pragma once
 
 #include <list>
 
 #include "fabric/silence_limit.hpp"
 #include "fabric/word/fetched.hpp"
+#include "fabric/word/link.hpp"
 
 namespace fablock::detail::word {
 
@@ -63,5 +65,9 @@ inline Time bound_of_waits(Platform& platform, Role role) {
   const bool limited = role != Role::peer && SilenceLimit::past(platform, deadline).late != Duration::zero();
   return limited && deadline > platform.now() + kReachTimeout ? kNever : deadline;
 }
+
+// False if the deadline has passed or the thread is interrupted, and the server has been silent for as long
+// as is tolerated. If none is, it also gives up on a request that is far back in a slow queue.
+bool wait_in_call(const Link& link, const Request& request, Time deadline, Forbearance tolerated = {});
 
 }  // namespace fablock::detail::word

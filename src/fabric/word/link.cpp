@@ -3,9 +3,6 @@
 #include <algorithm>
 #include <utility>
 
-#include "fabric/trying.hpp"
-#include "platform/interruption.hpp"
-
 namespace fablock::detail::word {
 namespace {
 
@@ -20,14 +17,12 @@ constexpr Duration kShortestPause = 100us;
 constexpr Duration kLateAnswer = 2ms;
 constexpr Duration kSearchEvery = 10ms;  // While no connection brings an answer.
 constexpr Duration kHeldBackPoll = 2ms;
-constexpr Duration kSlowQueue =
-    1s;  // Beyond the usual patience, for a request that is behind others, or a try.
-constexpr Duration kLatePoll = 5ms;  // For a caller that is past its deadline.
+constexpr Duration kSilencePoll = 5ms;
 
 Duration pause_for(const Remote& remote) { return remote.round_trip() / kRunsInARoundTrip; }
 
 Attach with_stream(Attach attach, Platform& platform) {
-  attach.stream = platform.random();
+  if (attach.stream == 0) attach.stream = platform.random();
   return attach;
 }
 
@@ -40,6 +35,15 @@ Link::Link(Remote& remote, const Attach& attach, std::function<void(const Error&
       on_refusal_(std::move(on_refusal)),
       ready_(platform_) {
   stream_.bar(remote.pending_check(attach.stripe));
+}
+
+void Link::post(std::span<const Ticket> runs) {
+  Lock lock(mutex_);
+  prepare_to_queue();
+  for (const Ticket& run : runs) stream_.add_request(run);
+  backlog_bytes_.store(stream_.backlog_bytes(), std::memory_order_relaxed);
+  lock.unlock();
+  send();
 }
 
 std::size_t Link::add(const Access& access, bool joins, Ticket& run) {
@@ -110,25 +114,20 @@ void Link::send_stray_writes() {
   ready_.raise();
 }
 
-bool Link::wait(const Request& request, Time deadline, Forbearance forbearance) {
-  if (request.finished()) return true;
-  const Duration watched_before = deadline == kNever ? 0ns : watched();
-  while (!request.finished() && !platform_.expired(deadline)) platform_.wait(request.done, 0, deadline);
-  // An interruption, like a deadline, does not give up on a server that answers.
-  Interruption* const interruption = Interruption::current();
+WaitEnd Link::wait(const Request& request, const WaitPolicy& policy) const {
+  const std::stop_callback on_stop(policy.stop, [&] { request.rouse(platform_); });
+  const auto stopped = [&] { return policy.stop.stop_requested(); };
+  const bool minds_silence = policy.silence != Duration::max();
   while (!request.finished()) {
-    const bool interrupted = interruption != nullptr && interruption->poll(platform_.now());
-    const Duration patience = round_trips().patience();
-    const bool far_back = forbearance.late == 0ns && watched() - watched_before >= patience + kSlowQueue;
-    const bool awaits_disk =
-        Trying::is_under_way(platform_) && quiet() < patience && waiting_for() < patience + kSlowQueue;
-    if (far_back || (!awaits_disk && silent(interrupted ? forbearance.interrupted : forbearance.late)))
-      return request.finished();
-    std::optional<Interruption> held_off;
-    if (interruption != nullptr) held_off.emplace([] { return false; });
-    platform_.wait(request.done, 0, platform_.now() + kLatePoll);
+    if (stopped()) return WaitEnd::stopped;
+    if (minds_silence && silent(policy.silence)) return request.finished() ? WaitEnd::done : WaitEnd::silent;
+    const Time now = platform_.now();
+    if (now >= policy.deadline) return WaitEnd::deadline;
+    const Duration left = policy.deadline - now;
+    const Duration pause = minds_silence ? std::max(policy.silence - waiting_for(), kSilencePoll) : left;
+    request.sleep_unless(platform_, now + std::min(pause, left), stopped);
   }
-  return true;
+  return WaitEnd::done;
 }
 
 void Link::end(const Error& error) {
@@ -288,7 +287,7 @@ bool Link::receive() {
     while (const std::optional<Reply> reply = connection_->receive()) answered(*reply);
     return connection_->heard();
   });
-  for (const Ticket& request : answered_) finish(*request);
+  for (const Ticket& request : answered_) request->finish(platform_);
   answered_.clear();
   if (result) return *result;
   const Error& error = result.error();
@@ -313,7 +312,11 @@ void Link::answered(const Reply& reply) {
   lock.unlock();
   last_search_ = Time::min();
   remote_.measured(attach_.stripe, request.sent, now, request.recorded);
-  request.reply.assign(reply.rest.begin(), reply.rest.end());
+  if (request.is_of_batch) {
+    std::ranges::copy(reply.rest, request.reply_into);
+  } else {
+    request.reply.assign(reply.rest.begin(), reply.rest.end());
+  }
 }
 
 // A silent server keeps its connection meanwhile, since it may be only slow.
@@ -395,14 +398,8 @@ void Link::fail_all(const Error& error) {
   lock.unlock();
   for (const Ticket& request : all) {
     request->error = error;
-    finish(*request);
+    request->finish(platform_);
   }
-}
-
-void Link::finish(Request& request) {
-  request.done = 1;
-  if (request.then) request.then(request);
-  platform_.wake(&request.done);
 }
 
 }  // namespace fablock::detail::word

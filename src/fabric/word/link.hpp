@@ -1,15 +1,17 @@
 // One ordered stream of requests to a stripe, shared by any number of threads and tasks. A task of its own
 // takes the answers, and finds a server whenever the one that it has breaks off or falls silent.
 //
-// L1. Requests take effect in the order in which they were queued, and writes only once (wire.hpp).
+// L1. Requests take effect in the order in which they were queued, and writes only once (wire/messages.hpp).
 // L2. Only a server's refusal ends a link. Until then every request is still on its way.
+// L3. Nothing here depends on what the calling thread has set. caller.hpp has that.
 //
-// A packet costs far more than the accesses in it, so a run gathers all it can. What tasks have queued leaves
-// when they are all blocked, and while runs are under way the next waits for a part of a round trip. Waking
-// a thread costs as much as a packet, so a thread that finds a run due sends it itself.
+// An explicit batch is posted whole, and leaves at once. Single accesses are added to a run that all callers
+// share: a packet costs far more than the accesses in it, so that run gathers all it can. What tasks have
+// queued leaves when they are all blocked, and while runs are under way the next waits for a part of a round
+// trip. Waking a thread costs as much as a packet, so a thread that finds a run due sends it itself.
 #pragma once
 
-#include "fabric/silence_limit.hpp"
+#include "fabric/wait_policy.hpp"
 #include "fabric/word/leader_search.hpp"
 #include "fabric/word/lull.hpp"
 #include "fabric/word/stream.hpp"
@@ -23,6 +25,11 @@ class Link {
   Link(Remote& remote, const Attach& attach, std::function<void(const Error&)> on_refusal = {});
   ~Link() { stop(); }
 
+  Platform& platform() const { return platform_; }
+  std::uint64_t stream() const { return attach_.stream; }
+
+  // Queues and sends the runs of one batch.
+  void post(std::span<const Ticket> runs);
   // Sets `run` to the one that took the access, and gives the place of a read's bytes in its answer.
   std::size_t add(const Access& access, bool joins, Ticket& run);
   LateRead add_late_read(Address line);
@@ -39,9 +46,10 @@ class Link {
   void send();
   // The same, but only if writes are queued that nobody waits for. It leaves the work to the link's task.
   void send_stray_writes();
-  // False if the deadline has passed or the thread is interrupted, and the server is silent() for as long as
-  // it forbears. With no forbearance, it also gives up on a request that is far back in a slow queue.
-  bool wait(const Request& request, Time deadline, Forbearance forbearance = {});
+  // Has it look at once whether what it holds back may leave.
+  void wake() { ready_.raise(); }
+  // WaitEnd::done says only that the request has finished, perhaps with an error.
+  WaitEnd wait(const Request& request, const WaitPolicy& policy) const;
 
   // Fails every request, present and future.
   void end(const Error& error);
@@ -60,6 +68,10 @@ class Link {
   // Whether the server has been seen to stay away for at least so long, and for longer than its distance or
   // its disk explains.
   bool silent(Duration at_least = {}) const;
+  // How long a server may say nothing before its distance no longer explains it.
+  Duration patience() const { return round_trips().patience(); }
+  // All the time so far for which answers have been seen to be due.
+  Duration watched() const;
   // Names the server, and why it has not answered.
   std::string trouble() const;
 
@@ -67,7 +79,6 @@ class Link {
   using Lock = std::unique_lock<std::mutex>;
 
   const RoundTrips& round_trips() const { return remote_.round_trips(attach_.stripe); }
-  Duration watched() const;
 
   // The caller holds `mutex_`.
   void prepare_to_queue();
@@ -90,7 +101,6 @@ class Link {
   void hang_up(std::string trouble);
   Time plan();
   void fail_all(const Error& error);
-  void finish(Request& request);
 
   Remote& remote_;
   Platform& platform_;

@@ -9,6 +9,26 @@ namespace fablock::detail::word {
 // A request that changes nothing, and makes a link attach. Its answer is an allowance of pages.
 inline Bytes greeting() { return message(Verb::read_revocations, Seat{0}, Seat{0}); }
 
+inline constexpr std::size_t kRoomPageBytes = 4096;
+
+// By their numbers.
+inline AddressRange pages_of(Address address, std::uint64_t size) {
+  return {address / kRoomPageBytes, (address + size - 1) / kRoomPageBytes + 1};
+}
+
+// What a server says to Verb::room, in pages.
+struct RoomAnswer {
+  std::uint32_t allowance, offered, wanted;
+
+  static RoomAnswer of(const Request& question) {
+    return std::get<0>(Reader(question.answer()).take_last<RoomAnswer>());
+  }
+};
+
+[[noreturn]] inline void fail_full(std::uint32_t stripe) {
+  fail(Errc::no_space, "the server's disk is full: no space is left for another page of stripe ", stripe);
+}
+
 class RoomWatch {
  public:
   explicit RoomWatch(Remote& remote) : remote_(remote), asked_(remote.stripes()) {}

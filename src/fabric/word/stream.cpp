@@ -10,13 +10,6 @@ constexpr std::size_t kUsualRunBytes = 1000;
 // What a request takes up besides its bytes, so that empty ones cannot pile up either.
 constexpr std::size_t kRequestBytes = 256;
 
-bool fits(const Request& run, const Access& access) {
-  const std::size_t written = access.operation == Operation::write ? access.size : 0;
-  if (run.body.size() + kMaxAccessHeadBytes + written > kMaxRunBytes) return false;
-  if (access.operation == Operation::discard) return run.discarded_bytes + access.size <= kMaxDiscardBytes;
-  return !access.reads() || run.read_bytes + access.size <= kMaxRunBytes;
-}
-
 }  // namespace
 
 const Ticket& Stream::open_run() {
@@ -30,25 +23,18 @@ const Ticket& Stream::open_run() {
 }
 
 std::size_t Stream::add(const Access& access, bool joins) {
-  open_ = open_ && fits(*requests_.back(), access);
+  open_ = open_ && requests_.back()->has_room_for(access);
   Request& run = *open_run();
-  const std::size_t before = run.body.size();
-  writer_.put(run.body, access, joins);
-  const std::size_t read = access.reads() ? access.size : 0;
-  const std::size_t added = run.body.size() - before;
-  backlog_bytes_ += added + read;
-  if (!access.reads()) {
-    run.write_bytes += added;
-    write_bytes_ += added;
-  }
-  run.recorded |= access.operation != Operation::read;
-  if (access.operation == Operation::discard) run.discarded_bytes += access.size;
-  return std::exchange(run.read_bytes, run.read_bytes + read);
+  const std::size_t place = run.read_bytes;
+  const std::size_t added = run.add(writer_, access, joins);
+  backlog_bytes_ += added + (run.read_bytes - place);
+  if (!access.reads()) write_bytes_ += added;
+  return place;
 }
 
 LateRead Stream::add_late_read(Address line) {
   const Access access{Operation::pinned_read, line, kLineBytes};
-  open_ = open_ && fits(*requests_.back(), access);
+  open_ = open_ && requests_.back()->has_room_for(access);
   const Ticket& run = open_run();
   const bool recorded = run->recorded;
   LateRead read{run, run->body.size(), add(access, false)};
@@ -74,13 +60,18 @@ void Stream::require_no_failed_bar() const {
 }
 
 const Ticket& Stream::add_call(Bytes request) {
+  Ticket call = std::make_shared<Request>();
+  call->body = std::move(request);
+  return add_request(std::move(call));
+}
+
+const Ticket& Stream::add_request(Ticket request) {
   open_ = false;
-  backlog_bytes_ += kRequestBytes + request.size();
-  requests_.push_back(std::make_shared<Request>());
-  requests_.back()->body = std::move(request);
+  backlog_bytes_ += kRequestBytes + request->body.size() + request->read_bytes;
+  write_bytes_ += request->write_bytes;
   if (bar_ && bar_->finished() && !bar_->error) bar_.reset();
-  if (bar_) requests_.back()->after = {bar_};
-  return requests_.back();
+  if (bar_) request->after.push_back(bar_);
+  return requests_.emplace_back(std::move(request));
 }
 
 Request* Stream::next_to_send() {
@@ -112,6 +103,7 @@ Ticket Stream::take_answered(View answer) {
   settled_ = std::max(settled_, request->number);
   backlog_bytes_ -= kRequestBytes + request->body.size() + request->read_bytes;
   write_bytes_ -= request->write_bytes;
+  if (request->is_of_batch) return request;
   spare_body_ = std::move(request->body);
   spare_body_.clear();
   return request;

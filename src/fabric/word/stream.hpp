@@ -13,9 +13,12 @@ namespace fablock::detail::word {
 struct Request;
 using Ticket = std::shared_ptr<Request>;
 
+// A longer access is cut into pieces of this size.
+inline constexpr std::size_t kPieceBytes = kMaxRunBytes / 4;
+
 // Any number of threads and tasks may wait for one.
 struct Request {
-  bool finished() const { return done.load(std::memory_order_acquire) != 0; }
+  bool finished() const { return (state_.load(std::memory_order_acquire) & kFinished) != 0; }
   bool failed() const { return finished() && error; }
   // Only once it has finished. Throws what the request failed with.
   View answer() const {
@@ -23,7 +26,44 @@ struct Request {
     return reply;
   }
 
-  std::atomic<std::uint32_t> done{0};
+  // Until it finishes, or that time. It may return early.
+  void sleep(Platform& platform, Time until) const {
+    sleep_unless(platform, until, [] { return false; });
+  }
+  // Whoever makes `over` true must call rouse() afterwards.
+  template <class Over>
+  void sleep_unless(Platform& platform, Time until, Over over) const {
+    const std::uint32_t seen = state_.load(std::memory_order_acquire);
+    if ((seen & kFinished) == 0 && !over()) platform.wait(state_, seen, until);
+  }
+  void rouse(Platform& platform) const {
+    state_ += 2 * kFinished;
+    platform.wake(&state_);
+  }
+  void finish(Platform& platform) {
+    state_ |= kFinished;
+    if (then) then(*this);
+    platform.wake(&state_);
+  }
+
+  // These build a run, before it leaves. `joins` is as for AccessWriter.
+  bool has_room_for(const Access& access) const {
+    const std::size_t written = access.operation == Operation::write ? access.size : 0;
+    if (body.size() + kMaxAccessHeadBytes + written > kMaxRunBytes) return false;
+    if (access.operation == Operation::discard) return discarded_bytes + access.size <= kMaxDiscardBytes;
+    return !access.reads() || read_bytes + access.size <= kMaxRunBytes;
+  }
+  // Gives by how much the body has grown.
+  std::size_t add(AccessWriter& writer, const Access& access, bool joins) {
+    const std::size_t before = body.size();
+    writer.put(body, access, joins);
+    const std::size_t added = body.size() - before;
+    access.reads() ? read_bytes += access.size : write_bytes += added;
+    recorded |= access.operation != Operation::read;
+    if (access.operation == Operation::discard) discarded_bytes += access.size;
+    return added;
+  }
+
   Bytes reply;
   std::optional<Error> error;
   std::function<void(const Request&)> then;  // Runs on the link's task.
@@ -31,6 +71,7 @@ struct Request {
   // The rest is the stream's and the link's.
   Bytes body;  // Of a run, the accesses.
   bool is_run = false;
+  bool is_of_batch = false;  // Then it keeps its body for reuse, and its reply goes to `reply_into`.
   bool recorded = false;
   bool numbered = false;
   std::uint64_t number = 0;
@@ -38,7 +79,13 @@ struct Request {
   std::size_t write_bytes = 0;  // Of the body.
   std::uint64_t discarded_bytes = 0;
   std::vector<Ticket> after;  // It may leave only once these have succeeded.
+  std::byte* reply_into = nullptr;
   Time sent;
+
+ private:
+  static constexpr std::uint32_t kFinished = 1;
+
+  mutable std::atomic<std::uint32_t> state_{0};  // The other bits count the calls of rouse().
 };
 
 // A read that must come before its caller's later writes. A pinned one goes through the servers' log, so it
@@ -67,6 +114,8 @@ class Stream {
   bool bar_is_spent() const { return bar_ && requests_.empty() && bar_->failed(); }
   void require_no_failed_bar() const;
   const Ticket& add_call(Bytes request);
+  // One that is complete: no access will join it.
+  const Ticket& add_request(Ticket request);
 
   // Null if nothing is unsent, or the next must wait for an answer.
   Request* next_to_send();

@@ -6,6 +6,8 @@
 #include "fabric/lines.hpp"
 #include "fabric/order.hpp"
 #include "fabric/silence_limit.hpp"
+#include "fabric/word/room_watch.hpp"
+#include "fabric/word/word_batch_stream.hpp"
 #include "platform/interruption.hpp"
 
 namespace fablock::detail::word {
@@ -13,29 +15,23 @@ namespace {
 
 using namespace std::chrono_literals;
 
-// A longer access is cut into pieces of this size, and is bulk: it gives way to the accesses of others.
-constexpr std::size_t kPieceBytes = kMaxRunBytes / 4;
 constexpr std::size_t kMaxBacklogBytes = 16 << 20;
 // Of a longer range, only the start is fetched ahead of its load.
 constexpr std::size_t kMaxPrefetchBytes = 8 << 20;
 // So a read with no time to wait still succeeds, unless it is very long.
 constexpr Duration kLongestLateBulk = 500ms;
 constexpr Duration kPollPause = 1ms;
-constexpr std::size_t kPageBytes = 4096;
 
 template <class Visit>
 void for_each(Stripes stripes, Visit visit) {
   for (; stripes != 0; stripes &= stripes - 1) visit(static_cast<std::uint32_t>(std::countr_zero(stripes)));
 }
 
-// Bulk keeps no more under way than fills a link of a byte a nanosecond. That is all that is ahead of others.
+// An access of several pieces is bulk, and gives way to others: it keeps no more under way than fills a link
+// of a byte a nanosecond.
 std::size_t backlog_allowed(std::uint64_t size, Duration round_trip) {
   if (size <= kPieceBytes) return kMaxBacklogBytes;
   return std::clamp<std::size_t>(round_trip / 1ns, 2 * kPieceBytes, kMaxPrefetchBytes);
-}
-
-AddressRange pages_of(Address address, std::uint64_t size) {
-  return {address / kPageBytes, (address + size - 1) / kPageBytes + 1};
 }
 
 template <class Entry>
@@ -67,26 +63,16 @@ WordFabric::WordFabric(Remote& remote, const PoolSpec& spec, const Attach& attac
                        const std::atomic<Life>* revoked, std::function<void()> with_heartbeats)
     : remote_(remote),
       platform_(remote.platform()),
-      maker_(platform_),
       spec_(spec),
       attach_(attach),
-      revoked_(revoked),
-      with_heartbeats_(std::move(with_heartbeats)) {
-  for (std::uint32_t index = 0; index < 2 * spec.stripes; ++index) {
-    Attach own = attach;
-    own.stripe = index % spec.stripes;
-    own.urgent = index / spec.stripes;
-    links_.push_back(std::make_unique<Link>(remote, own, [this](const Error& error) { end(error); }));
-  }
-}
+      with_heartbeats_(std::move(with_heartbeats)),
+      life_(remote, attach, revoked) {}
 
 WordFabric::~WordFabric() {
-  for (const auto& link : links_) {
+  for (const auto& link : life_.all()) {
     const Ticket last = link->newest_write();
-    if (last && !ended_ && attempt([&] { link->send(); })) link->wait(*last, Time{});
+    if (last && !life_.ended() && attempt([&] { link->send(); })) wait_in_call(*link, *last, Time{});
   }
-  shut();
-  for (const auto& link : links_) link->stop();
 }
 
 void WordFabric::load(Address address, std::span<std::byte> into) {
@@ -266,25 +252,32 @@ void WordFabric::expedite() {
 }
 
 bool WordFabric::heartbeat_unanswered() const {
-  return std::any_of(links_.begin() + spec_.stripes, links_.end(),
-                     [](const auto& link) { return link->waiting_for() > 0ns; });
+  for (std::uint32_t stripe = 0; stripe < spec_.stripes; ++stripe) {
+    if (life_.urgent(stripe).waiting_for() > 0ns) return true;
+  }
+  return false;
 }
 
 std::string WordFabric::trouble() const {
-  const auto found = std::ranges::find_if(links_, [](const auto& link) { return link->silent(); });
-  return found == links_.end() ? "" : (*found)->trouble();
+  const auto found = std::ranges::find_if(life_.all(), [](const auto& link) { return link->silent(); });
+  return found == life_.all().end() ? "" : (*found)->trouble();
+}
+
+std::shared_ptr<BatchStream> WordFabric::own_stream(std::uint32_t stripe, StreamKind kind) {
+  if (stripe >= spec_.stripes) fail(Errc::out_of_range, "the region has no stripe ", stripe);
+  return std::make_shared<WordBatchStream>(remote_, spec_, life_, stripe, kind);
 }
 
 Accesses& WordFabric::accesses() {
   Accesses& mine = entry_of(token_, this_caller(platform_).fabrics);
-  mine.runs.resize(spec_.stripes);
+  if (mine.runs.empty()) mine.runs.resize(spec_.stripes);
   return mine;
 }
 
 Reads& WordFabric::reads() { return entry_of(token_, this_call(platform_).fabrics); }
 
 Link& WordFabric::link_of(const Accesses& mine, std::uint32_t stripe) const {
-  return *links_[stripe + (mine.urgent ? spec_.stripes : 0)];
+  return mine.urgent ? life_.urgent(stripe) : life_.main(stripe);
 }
 
 std::uint32_t WordFabric::stripe_of(Address address) const {
@@ -297,36 +290,26 @@ std::uint64_t WordFabric::piece_size(Address address, std::uint64_t size, std::u
 }
 
 void WordFabric::check(Accesses& mine, Address address, std::uint64_t size) {
-  if (revoked_ != nullptr && *revoked_ >= attach_.life && !ended_) {
-    end({Errc::revoked, text("life ", attach_.life, " of seat ", attach_.seat, " is revoked")});
-  }
-  if (ended_) {
-    // Whatever ends one link of a peer ends its life. But a writer that heard only that would try again.
-    const auto refused = [](const Accesses::Runs& runs) {
-      return runs.write && (!runs.write->finished() || runs.write->error);
-    };
-    const bool blame_disk = cause_->code() == Errc::no_space && !mine.urgent &&
-                            !std::exchange(mine.told_of_end, true) && std::ranges::any_of(mine.runs, refused);
-    fail(attach_.role == Role::peer && !blame_disk ? Errc::revoked : cause_->code(), cause_->what());
-  }
+  if (life_.check_ended()) fail_ended(mine);
   if (address > spec_.size() || size > spec_.size() - address) {
     fail(Errc::out_of_range, size, " bytes at ", address, " lie outside a region of ", spec_.size());
   }
 }
 
-void WordFabric::end(const Error& cause) {
-  if (const std::lock_guard lock(mutex_); !cause_) {
-    cause_ = cause;
-    ended_ = true;
-  }
-  for (const auto& link : links_)
-    link->end({attach_.role == Role::peer ? Errc::revoked : cause_->code(), cause_->what()});
+// Whatever ends one link of a peer ends its life. But a writer that heard only that would try again.
+void WordFabric::fail_ended(Accesses& mine) {
+  const auto refused = [](const Accesses::Runs& runs) {
+    return runs.write && (!runs.write->finished() || runs.write->error);
+  };
+  const bool blame_disk = life_.cause().code() == Errc::no_space && !mine.urgent &&
+                          !std::exchange(mine.told_of_end, true) && std::ranges::any_of(mine.runs, refused);
+  throw blame_disk ? Error(life_.cause()) : life_.failure();
 }
 
 // A write that can wait no longer is queued all the same, behind what it must follow. Only the rest of a long
 // one times out, before it would pile up far enough to end the life.
 void WordFabric::write(Operation operation, Address address, std::uint64_t size, const std::byte* bytes) {
-  if (attach_.role == Role::observer) fail(Errc::invalid_argument, "an observer cannot store");
+  life_.require_writer();
   Accesses& mine = accesses();
   check(mine, address, size);
   if (size > 0) reads().fetched.forget(address, size);
@@ -338,7 +321,7 @@ void WordFabric::write(Operation operation, Address address, std::uint64_t size,
     if (piled_up > kMaxBacklogBytes / 2 && size > kPieceBytes && bytes != nullptr) time_out(mine);
     if (piled_up > kMaxBacklogBytes) {
       platform_.mark("word.write_given_up", attach_.seat);
-      end({Errc::unavailable, "a write was given up, because " + link.trouble()});
+      life_.end({Errc::unavailable, "a write was given up, because " + link.trouble()});
       check(mine);
     }
     if (!await_fenced_writes(mine, stripe)) {
@@ -364,8 +347,7 @@ void WordFabric::require_room(Accesses& mine, Address address, std::uint64_t siz
     const std::uint64_t piece = piece_size(address, end - address, kMaxRoomBytes);
     if (!has_room(mine, address, piece)) {
       forget_room(mine);
-      fail(Errc::no_space, "the server's disk is full: no space is left for another page of stripe ",
-           stripe_of(address));
+      fail_full(stripe_of(address));
     }
     address += piece;
   }
@@ -388,8 +370,7 @@ bool WordFabric::has_room(Accesses& mine, Address address, std::uint64_t size) {
   start_trip(mine);
   const Ticket asked = link.call(message(Verb::room, AddressRange{address, address + size}));
   if (!await(mine, stripe, *asked)) return true;
-  const auto [allowance, offered, wanted] =
-      Reader(asked->answer()).take_last<std::uint32_t, std::uint32_t, std::uint32_t>();
+  const auto [allowance, offered, wanted] = RoomAnswer::of(*asked);
   remote_.allow_pages(stripe, allowance);
   reserved += wanted;
   mine.has_room.push_back(pages);
@@ -473,13 +454,13 @@ bool WordFabric::is_late_for_bulk() {
 
 // Sends all that the caller has queued, so that its answers come back together.
 void WordFabric::start_trip(Accesses& mine) {
-  if (maker_.forked()) fail(Errc::forked, "this attachment belongs to the parent process");
+  life_.require_own_process();
   if (std::exchange(mine.owes_trip, false)) ++this_caller(platform_).round_trips;
   for_each(mine.unsent, [&](std::uint32_t stripe) { link_of(mine, stripe).send(); });
   mine.unsent = 0;
   if (!mine.urgent) return;
   // Heartbeats also send the writes of a caller that went idle without waiting for them.
-  for (std::uint32_t stripe = 0; stripe < spec_.stripes; ++stripe) links_[stripe]->send_stray_writes();
+  for (std::uint32_t stripe = 0; stripe < spec_.stripes; ++stripe) life_.main(stripe).send_stray_writes();
   if (with_heartbeats_) with_heartbeats_();
 }
 
@@ -488,7 +469,7 @@ bool WordFabric::await(Accesses& mine, std::uint32_t stripe, const Request& run)
   const Time deadline = bound_of_waits(platform_, attach_.role);
   const bool answered = deadline == kNever
                             ? await_without_deadline(link, run)
-                            : link.wait(run, deadline, SilenceLimit::past(platform_, deadline));
+                            : wait_in_call(link, run, deadline, SilenceLimit::past(platform_, deadline));
   if (!answered) {
     SilenceLimit::spend(platform_, deadline);
     has_loose_ends(platform_) = true;
@@ -501,7 +482,8 @@ bool WordFabric::await(Accesses& mine, std::uint32_t stripe, const Request& run)
 bool WordFabric::await_without_deadline(Link& link, const Request& run) {
   const Interruption* const interruption = Interruption::current();
   const bool peer = attach_.role == Role::peer;
-  while (!link.wait(run, peer && interruption == nullptr ? kNever : platform_.now() + kReachTimeout)) {
+  while (
+      !wait_in_call(link, run, peer && interruption == nullptr ? kNever : platform_.now() + kReachTimeout)) {
     const bool interrupted = interruption != nullptr && interruption->happened();
     if (peer && !interrupted) continue;
     if (link.silent(!interrupted ? kReachTimeout : peer ? kLongestSilence : 0ns)) {

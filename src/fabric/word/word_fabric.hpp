@@ -1,4 +1,7 @@
-// One life's accesses to word servers. The cache writes through: a store joins its stripe's queue at once,
+// One life's single accesses to word servers: an adapter that gathers them into runs on the life's links, and
+// makes waits of the calling thread's deadline and scopes. Explicit batches go past it, to the same links.
+//
+// The cache writes through: a store joins its stripe's queue at once,
 // an invalidation queues a read, and the queue travels when some thread or task has to wait for it, or with
 // the next heartbeat.
 //
@@ -7,15 +10,13 @@
 #pragma once
 
 #include "fabric/word/caller.hpp"
-#include "fabric/word/link.hpp"
-#include "platform/fork.hpp"
+#include "fabric/word/life_links.hpp"
 
 namespace fablock::detail::word {
 
 class WordFabric final : public Fabric {
  public:
-  // `revoked` is the newest life of the seat that the pool knows to be revoked. It is null without a seat.
-  // `with_heartbeats` is called whenever one leaves, and must not wait.
+  // `revoked` is as for LifeLinks. `with_heartbeats` is called whenever one leaves, and must not wait.
   WordFabric(Remote& remote, const PoolSpec& spec, const Attach& attach, const std::atomic<Life>* revoked,
              std::function<void()> with_heartbeats = {});
   ~WordFabric() override;
@@ -41,10 +42,11 @@ class WordFabric final : public Fabric {
   void expedite() override;
   bool heartbeat_unanswered() const override;
   bool write_unanswered(std::uint32_t stripe) const override {
-    return links_[stripe]->unanswered_write_bytes() > 0;
+    return life_.main(stripe).unanswered_write_bytes() > 0;
   }
-  void shut() override { end({Errc::revoked, "the attachment was closed"}); }
+  void shut() override { life_.close(); }
   std::string trouble() const override;
+  std::shared_ptr<BatchStream> own_stream(std::uint32_t stripe, StreamKind kind) override;
 
  private:
   Accesses& accesses();
@@ -53,7 +55,7 @@ class WordFabric final : public Fabric {
   std::uint32_t stripe_of(Address address) const;
   std::uint64_t piece_size(Address address, std::uint64_t size, std::uint64_t most) const;
   void check(Accesses& mine, Address address = 0, std::uint64_t size = 0);
-  void end(const Error& cause);
+  [[noreturn]] void fail_ended(Accesses& mine);
 
   void write(Operation operation, Address address, std::uint64_t size, const std::byte* bytes);
   void require_room(Accesses& mine, Address address, std::uint64_t size);
@@ -73,18 +75,11 @@ class WordFabric final : public Fabric {
 
   Remote& remote_;
   Platform& platform_;
-  const Maker maker_;
   const PoolSpec spec_;
   const Attach attach_;
-  const std::atomic<Life>* const revoked_;
   const std::function<void()> with_heartbeats_;
   const std::shared_ptr<const void> token_ = std::make_shared<bool>();  // Callers know this fabric by it.
-
-  std::mutex mutex_;
-  std::optional<Error> cause_;  // Fixed once `ended_` is set.
-  std::atomic<bool> ended_{false};
-  // One for each stripe's data, then one for each stripe's urgent accesses.
-  std::vector<std::unique_ptr<Link>> links_;
+  LifeLinks life_;
 };
 
 }  // namespace fablock::detail::word

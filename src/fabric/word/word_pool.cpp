@@ -90,8 +90,7 @@ WordPool::Check WordPool::start_check(std::uint32_t stripe, Link& link, const By
 void WordPool::conclude(std::uint32_t stripe, Request& verdict, const Result<>& result) {
   if (!result) verdict.error = result.error();
   remote_.set_checked(stripe, bool(result));
-  verdict.done = 1;
-  platform_.wake(&verdict.done);
+  verdict.finish(platform_);
 }
 
 // Stripe 0 has been used. So each of the others can be judged alone, and one that is out once it is back.
@@ -103,7 +102,8 @@ void WordPool::check_other_stripes(const Bytes& request) {
   for (std::uint32_t stripe = 1; stripe < spec_.stripes; ++stripe) {
     const auto& [question, verdict] = checks[stripe];
     Link& last_asked = rollback_check_ ? rollback_check_->link(stripe) : *links_[stripe];
-    if (links_[stripe]->wait(*question, platform_.now()) && last_asked.wait(*verdict, platform_.now())) {
+    if (wait_in_call(*links_[stripe], *question, platform_.now()) &&
+        wait_in_call(last_asked, *verdict, platform_.now())) {
       verdict->answer();
       continue;
     }
@@ -228,7 +228,7 @@ void WordPool::await_revocation(Seat seat, Duration wait) {
     std::unique_lock lock(mutex_);
     const Ticket ticket = revoking_[seat].asked[stripe];
     lock.unlock();
-    while (ticket && !ticket->finished() && !platform_.expired(until)) platform_.wait(ticket->done, 0, until);
+    while (ticket && !ticket->finished() && !platform_.expired(until)) ticket->sleep(platform_, until);
     if (!ticket || !ticket->finished()) return;
   }
 }
@@ -342,8 +342,8 @@ Ticket WordPool::ask(std::uint32_t stripe, Bytes request) {
 void WordPool::await(Link& link, const Request& request) {
   ++this_caller(platform_).round_trips;
   const Time deadline = bound_of_waits(platform_, Role::control);
-  if (!link.wait(request, deadline == kNever ? platform_.now() + kReachTimeout : deadline,
-                 SilenceLimit::past(platform_, deadline))) {
+  if (!wait_in_call(link, request, deadline == kNever ? platform_.now() + kReachTimeout : deadline,
+                    SilenceLimit::past(platform_, deadline))) {
     SilenceLimit::spend(platform_, deadline);
     const bool interrupted = Interruption::current() != nullptr && Interruption::current()->happened();
     fail(deadline == kNever && !interrupted ? Errc::unavailable : Errc::timeout, link.trouble());
@@ -398,7 +398,7 @@ void WordPool::begin_restore(Cause cause) {
     const Ticket begun = link.call(message(Verb::begin_restore, region_.restore));
     const Time deadline = this_call(platform_).deadline;
     while (!begun->finished() && link.quiet() < kReachTimeout && !platform_.expired(deadline))
-      platform_.wait(begun->done, 0, std::min(deadline, platform_.now() + kSuspectAfter));
+      begun->sleep(platform_, std::min(deadline, platform_.now() + kSuspectAfter));
     await(stripe, *begun);
   }
   remote_.expect(region_);

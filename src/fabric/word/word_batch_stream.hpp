@@ -1,0 +1,36 @@
+// Explicit batches over one link. Each batch becomes runs of its own, so it never waits to be gathered.
+#pragma once
+
+#include "fabric/batch_stream.hpp"
+#include "fabric/word/life_links.hpp"
+
+namespace fablock::detail::word {
+
+class WordBatchStream final : public BatchStream {
+ public:
+  WordBatchStream(Remote& remote, const PoolSpec& spec, LifeLinks& life, std::uint32_t stripe,
+                  StreamKind kind);
+
+  BatchTicket post(AccessBatch& batch, std::span<const BatchTicket> after) override;
+  WaitEnd reserve(const AccessBatch& batch, const WaitPolicy& policy) override;
+
+ private:
+  class BatchRun;
+
+  void require_access(const AccessBatch& batch);
+  std::vector<Ticket> follow(std::span<const BatchTicket> after);
+  BatchRun& begin_run(const std::shared_ptr<Bytes>& answer, std::size_t offset);
+  void encode(const AccessBatch& batch, const std::shared_ptr<Bytes>& answer);
+  bool needs_room(const AccessBatch::Item& item) const {
+    return item.writes && !spec_.is_table(item.address);
+  }
+
+  Remote& remote_;
+  const PoolSpec spec_;
+  LifeLinks& life_;
+  Link& link_;
+  std::vector<Ticket> encoded_;
+  std::deque<Ticket> posted_;  // Each has a buffer, which a new run takes once it has finished.
+};
+
+}  // namespace fablock::detail::word

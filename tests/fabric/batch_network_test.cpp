@@ -1,0 +1,104 @@
+// What batches cost over a network, and what only servers can do to them, in virtual time.
+#include "fabric/batch_stream.hpp"
+#include "sim/net/servers.hpp"
+#include "sim/world.hpp"
+#include "tests/fabric/batches.hpp"
+
+namespace fablock::test {
+namespace {
+
+constexpr Duration kRoundTrip = 2ms;
+
+struct Networked {
+  explicit Networked(const sim::ServerOptions& servers, std::uint64_t seed = 1)
+      : world({.seed = seed, .servers = servers}) {
+    world.make_pool(kTwoStripes);
+    ann = world.start_process().pool()->attach(0, 1);
+    for (std::uint32_t stripe = 0; stripe < 2; ++stripe) {
+      streams.push_back(open_stream(*ann, stripe));
+      EXPECT_EQ(post(stripe, 0).wait({}), WaitEnd::done);
+    }
+  }
+
+  BatchTicket post(std::uint32_t stripe, std::uint64_t word, const BatchTicket& after = {}) {
+    AccessBatch batch(kTwoStripes, stripe);
+    put(batch, place(0, stripe), word);
+    return streams[stripe]->post(batch, {&after, 1});
+  }
+  // Of a chain of batches, each of which names the one before. They go to so many stripes in turn.
+  double round_trips_of(std::uint32_t batches, std::uint32_t stripes) {
+    const Time start = world.now();
+    BatchTicket last;
+    for (std::uint32_t number = 0; number < batches; ++number) last = post(number % stripes, number, last);
+    EXPECT_EQ(last.wait({}), WaitEnd::done);
+    return std::chrono::duration<double>(world.now() - start) / kRoundTrip;
+  }
+
+  sim::World world;
+  std::unique_ptr<Fabric> ann;
+  std::vector<std::shared_ptr<BatchStream>> streams;
+};
+
+TEST(BatchesOverANetwork, ShareARoundTripOnOneStreamAndTakeOneEachAcrossStreams) {
+  Networked net({.round_trip = kRoundTrip, .memory = true});
+  const double one = net.round_trips_of(1, 1);
+  EXPECT_LT(one, 1.2);
+  EXPECT_LT(net.round_trips_of(16, 1), 1.2);
+  EXPECT_NEAR(net.round_trips_of(16, 2), 16 * one, 1.5);
+}
+
+TEST(BatchesOverANetwork, LandOnceAndInOrderWhileLeadersDie) {
+  for (std::uint64_t seed = 1; seed <= 8; ++seed) {
+    Networked net({.round_trip = kRoundTrip, .mirrors = 3, .judged = true}, seed);
+    std::uint64_t landed = 0;
+    net.world.run_for(2s);
+    sim::Server& victim = net.world.servers().leader(0);
+    net.world.at(net.world.now() + std::chrono::microseconds(net.world.random(20'000)),
+                 [&] { victim.kill(); });
+    std::array<BatchTicket, 16> tickets;
+    for (std::uint64_t pass = 1; pass <= 200; ++pass) {
+      ASSERT_EQ(tickets[pass % 16].wait({.silence = 5s}), WaitEnd::done) << seed;
+      const std::uint64_t committed = read_word(net.world.memory(), place(0));
+      ASSERT_GE(committed, std::max(landed, pass - std::min<std::uint64_t>(pass, 16))) << seed;
+      landed = committed;
+      tickets[pass % 16] = net.post(0, pass);
+      net.world.run_for(250us);
+    }
+    EXPECT_FALSE(victim.running());
+    EXPECT_EQ(tickets[200 % 16].wait({}), WaitEnd::done);
+    EXPECT_EQ(read_word(net.world.memory(), place(0)), 200) << seed;
+  }
+}
+
+TEST(BatchesOverANetwork, HearOfAFullDiskBeforeItCostsTheLife) {
+  Networked net({.round_trip = kRoundTrip});
+  net.world.run_for(5s);
+  auto& disk = net.world.servers().server(0).disk();
+  disk.set_capacity(disk.stored_bytes() + (2 << 20));
+  net.world.run_for(5s);
+  net.ann->expedite();  // Heartbeats bring the news.
+  read_word(*net.ann, 0);
+  net.world.run_for(1s);
+
+  AccessBatch fresh(kTwoStripes, 0), old(kTwoStripes, 0);
+  for (std::size_t page = 1; page <= 1000; ++page) put(fresh, place(64 * page), 1);
+  for (std::size_t line = 0; line < 64; ++line) put(old, place(line), 1);
+  EXPECT_EQ(net.streams[0]->reserve(fresh, {.deadline = net.world.now()}), WaitEnd::deadline);
+  EXPECT_THAT(attempt([&] { net.streams[0]->reserve(fresh, {}); }), FailsWith(Errc::no_space, "stripe 0"));
+  EXPECT_EQ(net.streams[0]->reserve(old, {}), WaitEnd::done);
+  EXPECT_EQ(net.streams[0]->post(old).wait({}), WaitEnd::done);
+  EXPECT_THAT(attempt([&] { return net.streams[0]->post(fresh).wait({}); }), FailsWith(Errc::revoked));
+}
+
+TEST(BatchesOverANetwork, FollowOnlyThoseOfTheirOwnLifeWhoseTicketsOutliveIt) {
+  Networked net({.round_trip = kRoundTrip});
+  std::unique_ptr<Fabric> bob = net.world.start_process().pool()->attach(1, 1);
+  AccessBatch empty(kTwoStripes, 1);
+  const BatchTicket foreign = open_stream(*bob, 1)->post(empty);
+  EXPECT_THAT(attempt([&] { net.post(0, 1, foreign); }), FailsWith(Errc::invalid_argument, "own life"));
+  bob.reset();
+  EXPECT_THAT(attempt([&] { return foreign.poll(); }), FailsWith(Errc::revoked, "closed"));
+}
+
+}  // namespace
+}  // namespace fablock::test
