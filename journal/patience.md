@@ -18,7 +18,7 @@ answer. It took four things for silence that are not:
 - "Recent" is the lesser of the last two round trips that did not overlap, kept apart for reads and writes. A lasting change shows after two
   answers. One stall never shows, however many requests and links sat through it, since they overlap.
 - Any byte from the server ends a silence. A server that only says "working" gets at least 220 ms, and then its disk has stalled. Until it has answered a write it gets a second more.
-- Only the link's task measures silence (`Lull`), after it has emptied the socket. A look that comes over 50 ms late counts as 10 ms. So a pause
+- Only the link's task measures silence (`SilenceTimer`), after it has emptied the socket. A look that comes over 50 ms late counts as 10 ms. So a pause
   of the process, or a starved task, blames nobody, and the count still always advances.
 - A guard's call asks for 2 s of such silence (`SilenceLimit`), and not only for 2 s of its own. A caller with a plain deadline also gives up after
   waiting the patience and a second for one request, so a long queue of others' writes cannot keep it.

@@ -12,7 +12,7 @@ namespace fablock::detail {
 inline constexpr std::chrono::milliseconds kLongestSilence{2000};
 
 // How long a server may be silent once a deadline has passed, and once the thread has been interrupted.
-struct Forbearance {
+struct ToleratedSilence {
   Duration late{};
   Duration interrupted{};
 };
@@ -29,10 +29,11 @@ class SilenceLimit : OwnDeadline {
   }
 
   // What the calling thread puts up with, under that deadline of its own.
-  static Forbearance past(Platform& platform, Time deadline) {
+  static ToleratedSilence past(Platform& platform, Time deadline) {
     const Limit& limit = innermost(platform);
     if (deadline == kNever || limit.deadline != deadline) return {};
-    return limit.spent ? Forbearance{kOnceSpent} : Forbearance{kLongestSilence, limit.if_interrupted};
+    return limit.spent ? ToleratedSilence{kOnceSpent}
+                       : ToleratedSilence{kLongestSilence, limit.if_interrupted};
   }
   // After a wait has given up. The writes that follow are held back, and would each take as long again.
   static void spend(Platform& platform, Time deadline) {

@@ -11,23 +11,23 @@ namespace {
 
 TEST(Fetched, GivesEachWordFromItsNewestReadOrNotAtAll) {
   struct Source {
-    Ticket run;
+    RequestTicket run;
     std::size_t offset;
     std::uint64_t fences;
   };
   std::mt19937_64 random(1);
   std::map<Address, Source> expected;
   Fetched fetched;
-  std::array<Ticket, 2> runs{std::make_shared<Request>(), std::make_shared<Request>()};
+  std::array<RequestTicket, 2> runs{std::make_shared<LinkRequest>(), std::make_shared<LinkRequest>()};
   std::uint64_t fences = 0;
   std::size_t found = 0, wanted = 0;
   for (int step = 0; step < 100'000; ++step) {
     const Address address = random() % 2048 * kWordBytes;
     const std::size_t size = (1 + random() % (random() % 16 == 0 ? 400 : 8)) * kWordBytes;
-    Ticket& run = runs.at(random() % runs.size());
+    RequestTicket& run = runs.at(random() % runs.size());
     switch (random() % 16) {
       case 0:
-        run = std::make_shared<Request>();
+        run = std::make_shared<LinkRequest>();
         break;
       case 1:
         fetched.fence();
@@ -69,11 +69,11 @@ TEST(Fetched, KeepsWhatIsNotLoadedYetAndLetsGoOfTheRest) {
   Fetched fetched;
   const auto poll = [&](int times, Address line) {
     for (int count = 0; count < times; ++count) {
-      fetched.remember(line += kLineBytes, kLineBytes, std::make_shared<Request>(), 0);
+      fetched.remember(line += kLineBytes, kLineBytes, std::make_shared<LinkRequest>(), 0);
       ASSERT_TRUE(fetched.take(line, kLineBytes));
     }
   };
-  const Ticket prefetch = std::make_shared<Request>();
+  const RequestTicket prefetch = std::make_shared<LinkRequest>();
   fetched.remember(0, 2 * kLineBytes, prefetch, 0);
   ASSERT_TRUE(fetched.take(0, kLineBytes));
   poll(100, 4096);

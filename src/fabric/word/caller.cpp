@@ -5,7 +5,8 @@
 
 namespace fablock::detail::word {
 
-bool wait_in_call(const Link& link, const Request& request, Time deadline, Forbearance tolerated) {
+bool wait_in_call(const StripeLink& link, const LinkRequest& request, Time deadline,
+                  ToleratedSilence tolerated) {
   using namespace std::chrono_literals;
   // Beyond the usual patience, for a request that is behind others, or a try.
   constexpr Duration kSlowQueue = 1s;

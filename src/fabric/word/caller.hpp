@@ -6,7 +6,7 @@
 
 #include "fabric/silence_limit.hpp"
 #include "fabric/word/fetched.hpp"
-#include "fabric/word/link.hpp"
+#include "fabric/word/stripe_link.hpp"
 
 namespace fablock::detail::word {
 
@@ -17,8 +17,8 @@ inline constexpr std::chrono::seconds kReachTimeout{3};
 struct Accesses {
   // The newest runs that hold its accesses to one stripe.
   struct Runs {
-    Ticket any, write;  // A late read counts as a write: it too is ordered.
-    Ticket fenced_write;
+    RequestTicket any, write;  // A late read counts as a write: it too is ordered.
+    RequestTicket fenced_write;
     std::uint64_t reserved_pages = 0;  // New ones that it has asked for, and may have yet to write.
     std::vector<LateRead> late_reads;  // With no write after them yet.
   };
@@ -42,21 +42,21 @@ struct Reads {
   Fetched fetched{};
 };
 
-struct Call {
+struct CallState {
   Time deadline = kNever;
   Time late_since = kNever;  // When a long read first found that deadline past.
   std::list<Reads> fabrics;
 };
 
 // A call that is made inside another's wait shares this with it, so that their writes keep one order.
-struct Caller {
+struct CallerState {
   std::uint64_t round_trips = 0;
   bool beats = false;  // It has called expedite().
   std::list<Accesses> fabrics;
 };
 
-inline Call& this_call(Platform& platform) { return call_locals(platform).get<Call>(); }
-inline Caller& this_caller(Platform& platform) { return platform.locals().get<Caller>(); }
+inline CallState& this_call(Platform& platform) { return call_locals(platform).get<CallState>(); }
+inline CallerState& this_caller(Platform& platform) { return platform.locals().get<CallerState>(); }
 
 // The deadline of the caller's waits in that role. With no seat there is nothing to see through, so a
 // SilenceLimit that is far off leaves them to end at kReachTimeout.
@@ -68,6 +68,7 @@ inline Time bound_of_waits(Platform& platform, Role role) {
 
 // False if the deadline has passed or the thread is interrupted, and the server has been silent for as long
 // as is tolerated. If none is, it also gives up on a request that is far back in a slow queue.
-bool wait_in_call(const Link& link, const Request& request, Time deadline, Forbearance tolerated = {});
+bool wait_in_call(const StripeLink& link, const LinkRequest& request, Time deadline,
+                  ToleratedSilence tolerated = {});
 
 }  // namespace fablock::detail::word

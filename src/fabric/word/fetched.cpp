@@ -25,7 +25,7 @@ std::uint64_t words_of(Address block, Address begin, Address end) {
 
 }  // namespace
 
-void Fetched::remember(Address address, std::size_t size, const Ticket& run, std::size_t offset) {
+void Fetched::remember(Address address, std::size_t size, const RequestTicket& run, std::size_t offset) {
   Run& kept = keep(run);
   const Address end = address + size;
   for (Address block = block_of(address); block < end; block += kBlockBytes) {
@@ -101,7 +101,7 @@ void Fetched::push(const Piece& fresh) {
   place(end_++, fresh);
 }
 
-Fetched::Run& Fetched::keep(const Ticket& run) {
+Fetched::Run& Fetched::keep(const RequestTicket& run) {
   // A stripe's newest run may be far back, but then it is no harm to keep it twice.
   const auto recent =
       runs_.rbegin() + static_cast<std::ptrdiff_t>(std::min<std::size_t>(runs_.size(), kMaxStripes));

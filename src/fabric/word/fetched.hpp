@@ -2,21 +2,21 @@
 // Once it has grown to the size of a batch, no call allocates.
 #pragma once
 
-#include "fabric/word/stream.hpp"
+#include "fabric/word/request_queue.hpp"
 
 namespace fablock::detail::word {
 
 class Fetched {
  public:
   struct Place {
-    const Request* run;  // Valid until the next remember().
-    std::size_t offset;  // In the run's answer.
+    const LinkRequest* run;  // Valid until the next remember().
+    std::size_t offset;      // In the run's answer.
     std::size_t size;
   };
 
   // `address` and `size` are whole words. An invalidation stands for whole lines, so the other words of these
   // are forgotten, unless they travel in the same run with no fence between.
-  void remember(Address address, std::size_t size, const Ticket& run, std::size_t offset);
+  void remember(Address address, std::size_t size, const RequestTicket& run, std::size_t offset);
   void fence() { ++fences_; }
   void forget(Address address, std::uint64_t size);
   // Up to `size` fetched bytes from `address` on, which may be few.
@@ -30,13 +30,13 @@ class Fetched {
   struct Piece {
     Address block;
     Mask words, unloaded;
-    const Request* run;
+    const LinkRequest* run;
     std::size_t origin;  // Where the block would start in the answer, modulo 2^64.
     std::uint64_t fences;
     Serial older;  // The next with the same hash.
   };
   struct Run {
-    Ticket ticket;
+    RequestTicket ticket;
     Serial last_piece;
     std::size_t bytes;
   };
@@ -46,7 +46,7 @@ class Fetched {
   template <class Cut>
   void cut(Address block, Cut words_to_cut);
   void push(const Piece& fresh);
-  Run& keep(const Ticket& run);
+  Run& keep(const RequestTicket& run);
   bool evict_oldest_run();
 
   std::vector<Piece> pieces_;   // A ring, in the order in which they were asked for.

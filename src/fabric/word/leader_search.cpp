@@ -19,7 +19,7 @@ constexpr std::size_t kMostCalls = 4;  // To one server. The oldest is kept, in 
 
 LeaderSearch::LeaderSearch(Remote& remote, const Attach& attach, Signal& ready, Reason reason, Time start)
     : remote_(remote), attach_(attach), ready_(ready), start_(start) {
-  const Route known = remote.leader(attach.stripe);
+  const Endpoint known = remote.leader(attach.stripe);
   const bool leader_first = reason == Reason::first_use && !known.address.empty();
   const Time others_start = leader_first ? start + kHeadStart + 4 * remote.round_trip() : start;
   for (const std::string& address : remote.mirrors(attach.stripe))
@@ -34,11 +34,11 @@ LeaderSearch::LeaderSearch(Remote& remote, const Attach& attach, Signal& ready, 
 std::optional<LeaderSearch::Found> LeaderSearch::step(Time now) {
   for (Target& target : targets_) {
     if (now >= target.next_dial) dial(target, now);
-    target.calls.remove_if([&](Call& call) { return !target.offer && !listen(target, call, now); });
-    if (target.offer) target.calls.clear();
+    target.calls.remove_if([&](Dial& call) { return !target.candidate && !listen(target, call, now); });
+    if (target.candidate) target.calls.clear();
   }
   for (Target& target : targets_) {
-    if (target.offer && believed(target)) return accept(target);
+    if (target.candidate && believed(target)) return accept(target);
   }
   for (const Target& target : targets_) {
     const std::optional<Error>& refusal = target.said.refusal;
@@ -49,37 +49,38 @@ std::optional<LeaderSearch::Found> LeaderSearch::step(Time now) {
 }
 
 bool LeaderSearch::believed(const Target& target) const {
-  const Word& word = target.said;
+  const LastReply& said = target.said;
   const std::size_t listed = remote_.mirrors(attach_.stripe).size();
   // A lone server among mirrors may have an old copy of their region, so its format number is not enough.
   const auto lone = [&](const Target& it) {
-    return listed > 1 && it.offer && !it.offer->welcome.from_mirror();
+    return listed > 1 && it.candidate && !it.candidate->welcome.from_mirror();
   };
-  if (!lone(target) && word.format != 0 && word.format == remote_.expected_format()) return true;
+  if (!lone(target) && said.format != 0 && said.format == remote_.expected_format()) return true;
   const auto bears_out = [&](const Target& other) {
-    const Word& its = other.said;
+    const LastReply& its = other.said;
     if (!other.listed) return false;
-    if (its.refusal && word.refusal) return true;
+    if (its.refusal && said.refusal) return true;
     const bool names_it = its.leader == target.address;
     // A mirror's name for its leader may mean another server on the client's machine.
-    if (its.format == 0 || word.format == 0) return names_it && (target.listed || !word.refusal);
-    return its.format == word.format && (!lone(target) || lone(other) || names_it);
+    if (its.format == 0 || said.format == 0) return names_it && (target.listed || !said.refusal);
+    return its.format == said.format && (!lone(target) || lone(other) || names_it);
   };
   return 2 * static_cast<std::size_t>(std::ranges::count_if(targets_, bears_out)) > listed;
 }
 
 LeaderSearch::Found LeaderSearch::accept(Target& target) {
-  Offer& offer = *target.offer;
-  remote_.found_leader(attach_.stripe, {target.address, offer.call.choice}, offer.welcome, offer.position);
+  Candidate& candidate = *target.candidate;
+  remote_.found_leader(attach_.stripe, {target.address, candidate.call.choice}, candidate.welcome,
+                       candidate.position);
   if (!target.mirrors.empty()) remote_.hear_mirrors(attach_.stripe, std::move(target.mirrors));
-  return {std::move(offer.call.connection), target.address, offer.welcome};
+  return {std::move(candidate.call.connection), target.address, candidate.welcome};
 }
 
 Time LeaderSearch::due() const {
   Time due = kNever;
   for (const Target& target : targets_) {
     due = std::min(due, target.next_dial);
-    for (const Call& call : target.calls) due = std::min(due, call.again);
+    for (const Dial& call : target.calls) due = std::min(due, call.again);
   }
   return due;
 }
@@ -101,17 +102,17 @@ LeaderSearch::Target& LeaderSearch::target_at(const std::string& address, Time n
 
 // Each call tries the host's next address, and earlier ones go on beside it.
 void LeaderSearch::dial(Target& target, Time now) try {
-  target.calls.remove_if([&](const Call& call) { return now - call.asked > kLongestCall; });
+  target.calls.remove_if([&](const Dial& call) { return now - call.asked > kLongestCall; });
   if (target.calls.size() == kMostCalls) target.calls.erase(std::next(target.calls.begin()));
   target.dialled = true;
-  target.offer.reset();
-  const Route route{target.address, target.choice++};
-  ask(target, target.calls.emplace_back(Call{remote_.connect(route, ready_), route.choice, now}), now);
+  target.candidate.reset();
+  const Endpoint endpoint{target.address, target.choice++};
+  ask(target, target.calls.emplace_back(Dial{remote_.connect(endpoint, ready_), endpoint.choice, now}), now);
 } catch (const Error& error) {
   failed(target, error, now);
 }
 
-void LeaderSearch::ask(Target& target, Call& call, Time now) {
+void LeaderSearch::ask(Target& target, Dial& call, Time now) {
   call.connection->send(message(Verb::attach, remote_.introduce(attach_)));
   call.asked = now;
   call.again = kNever;
@@ -120,7 +121,7 @@ void LeaderSearch::ask(Target& target, Call& call, Time now) {
                      4 * remote_.round_trips(attach_.stripe).shortest();
 }
 
-bool LeaderSearch::listen(Target& target, Call& call, Time now) try {
+bool LeaderSearch::listen(Target& target, Dial& call, Time now) try {
   if (now >= call.again) ask(target, call, now);
   while (const std::optional<Reply> reply = call.connection->receive()) {
     if (!take_reply(target, call, *reply, now)) return false;
@@ -134,7 +135,7 @@ bool LeaderSearch::listen(Target& target, Call& call, Time now) try {
   return false;
 }
 
-bool LeaderSearch::take_reply(Target& target, Call& call, const Reply& reply, Time now) {
+bool LeaderSearch::take_reply(Target& target, Dial& call, const Reply& reply, Time now) {
   if (reply.status == Status::working) return true;
   if (reply.status == Status::ok) {
     Reader answer(reply.rest);
@@ -143,7 +144,7 @@ bool LeaderSearch::take_reply(Target& target, Call& call, const Reply& reply, Ti
     while (!answer.rest().empty() && target.mirrors.size() < kMaxMirrors)
       target.mirrors.push_back(answer.take_text());
     target.said = {welcome.region.format};
-    target.offer = {std::move(call), welcome, reply.position};
+    target.candidate = {std::move(call), welcome, reply.position};
     target.trouble =
         "it serves a region, but no other address of the stripe confirms that it is the right one";
     // The others may be slow to answer, and by then it may lead no more.

@@ -33,20 +33,20 @@ class LeaderSearch {
   std::string trouble() const;
 
  private:
-  struct Call {
+  struct Dial {
     std::unique_ptr<Connection> connection;
     std::size_t choice;
     Time asked;           // When its attach was sent.
     Time again = kNever;  // When to send another, after a redirect.
   };
   // What a server last said.
-  struct Word {
+  struct LastReply {
     std::uint64_t format = 0;  // Of its region, if it gave that.
     std::string leader{};
     std::optional<Error> refusal{};
   };
-  struct Offer {
-    Call call;
+  struct Candidate {
+    Dial call;
     Welcome welcome;
     std::uint64_t position;
   };
@@ -55,20 +55,20 @@ class LeaderSearch {
     Time next_dial;
     bool listed = false;  // In the URL.
     std::size_t choice = 0;
-    std::list<Call> calls{};
+    std::list<Dial> calls{};
     std::string trouble{};
     bool dialled = false;
-    Word said{};
-    std::vector<std::string> mirrors{};  // As its welcome gave them.
-    std::optional<Offer> offer{};        // A welcome that is not believed yet.
+    LastReply said{};
+    std::vector<std::string> mirrors{};    // As its welcome gave them.
+    std::optional<Candidate> candidate{};  // A welcome that is not believed yet.
   };
 
   Target& target_at(const std::string& address, Time next_dial);
   void dial(Target& target, Time now);
-  void ask(Target& target, Call& call, Time now);
+  void ask(Target& target, Dial& call, Time now);
   // False if the call is over.
-  bool listen(Target& target, Call& call, Time now);
-  bool take_reply(Target& target, Call& call, const Reply& reply, Time now);
+  bool listen(Target& target, Dial& call, Time now);
+  bool take_reply(Target& target, Dial& call, const Reply& reply, Time now);
   void failed(Target& target, const Error& error, Time now);
   bool believed(const Target& target) const;
   Found accept(Target& target);

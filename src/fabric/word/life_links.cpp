@@ -9,7 +9,7 @@ LifeLinks::LifeLinks(Remote& remote, const Attach& attach, const std::atomic<Lif
     own.stripe = index % stripes_;
     own.urgent = index / stripes_ == 1 ? 1 : 0;
     if (index >= 2 * stripes_) own.stream = ~main(own.stripe).stream();
-    links_.push_back(std::make_unique<Link>(remote, own, [this](const Error& error) { end(error); }));
+    links_.push_back(std::make_unique<StripeLink>(remote, own, [this](const Error& error) { end(error); }));
   }
 }
 

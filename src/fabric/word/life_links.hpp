@@ -2,7 +2,7 @@
 // connects at its first use. Thread-safe.
 #pragma once
 
-#include "fabric/word/link.hpp"
+#include "fabric/word/stripe_link.hpp"
 #include "platform/fork.hpp"
 
 namespace fablock::detail::word {
@@ -14,11 +14,11 @@ class LifeLinks {
   ~LifeLinks();
 
   const Attach& attach() const { return attach_; }
-  Link& main(std::uint32_t stripe) const { return *links_[stripe]; }
+  StripeLink& main(std::uint32_t stripe) const { return *links_[stripe]; }
   // For heartbeats. A server takes its requests first.
-  Link& urgent(std::uint32_t stripe) const { return *links_[stripes_ + stripe]; }
-  Link& side(std::uint32_t stripe) const { return *links_[2 * stripes_ + stripe]; }
-  std::span<const std::unique_ptr<Link>> all() const { return links_; }
+  StripeLink& urgent(std::uint32_t stripe) const { return *links_[stripes_ + stripe]; }
+  StripeLink& side(std::uint32_t stripe) const { return *links_[2 * stripes_ + stripe]; }
+  std::span<const std::unique_ptr<StripeLink>> all() const { return links_; }
 
   bool ended() const { return ended_; }
   // The same, but it first ends the life if the pool knows of its revocation.
@@ -53,7 +53,7 @@ class LifeLinks {
   std::mutex mutex_;
   std::optional<Error> cause_;  // Fixed once `ended_` is set.
   std::atomic<bool> ended_{false};
-  std::vector<std::unique_ptr<Link>> links_;
+  std::vector<std::unique_ptr<StripeLink>> links_;
 };
 
 }  // namespace fablock::detail::word

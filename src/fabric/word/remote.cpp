@@ -25,8 +25,8 @@ void Remote::hear_mirrors(std::uint32_t stripe, std::vector<std::string> address
     known.heard_mirrors = std::move(addresses);
 }
 
-std::unique_ptr<Connection> Remote::connect(const Route& route, Signal& ready) const {
-  return std::make_unique<Connection>(network_, route.address, route.choice, secret_, ready);
+std::unique_ptr<Connection> Remote::connect(const Endpoint& endpoint, Signal& ready) const {
+  return std::make_unique<Connection>(network_, endpoint.address, endpoint.choice, secret_, ready);
 }
 
 void Remote::expect(const RegionId& region) {
@@ -76,12 +76,12 @@ void Remote::start_saving(std::uint32_t stripe, SavedPositions& saved) {
   advance(stripe, 0);
 }
 
-Route Remote::leader(std::uint32_t stripe) const {
+Endpoint Remote::leader(std::uint32_t stripe) const {
   const std::lock_guard lock(mutex_);
   return stripes_[stripe].leader;
 }
 
-void Remote::found_leader(std::uint32_t stripe, const Route& route, const Welcome& welcome,
+void Remote::found_leader(std::uint32_t stripe, const Endpoint& endpoint, const Welcome& welcome,
                           std::uint64_t position) {
   const std::lock_guard lock(mutex_);
   if (!stripes_[stripe].checked) {
@@ -89,7 +89,7 @@ void Remote::found_leader(std::uint32_t stripe, const Route& route, const Welcom
   } else if (welcome.term < stripes_[stripe].term) {
     return;
   }
-  stripes_[stripe].leader = route;
+  stripes_[stripe].leader = endpoint;
   stripes_[stripe].term = welcome.term;
   stripes_[stripe].term_name = welcome.term_name;
   advance(stripe, position);

@@ -6,8 +6,8 @@
 #include <mutex>
 
 #include "fabric/word/connection.hpp"
+#include "fabric/word/request_queue.hpp"
 #include "fabric/word/round_trips.hpp"
-#include "fabric/word/stream.hpp"
 
 namespace fablock::detail::word {
 
@@ -19,7 +19,7 @@ void raise_to(std::atomic<T>& value, T least) {
 }
 
 // Where a server was reached.
-struct Route {
+struct Endpoint {
   std::string address;
   std::size_t choice = 0;  // Among the addresses of its host.
 };
@@ -37,7 +37,7 @@ class Remote {
   // Where the stripe's leader last said that they are. Any may have moved since the URL was written.
   std::vector<std::string> heard_mirrors(std::uint32_t stripe) const;
   void hear_mirrors(std::uint32_t stripe, std::vector<std::string> addresses);
-  std::unique_ptr<Connection> connect(const Route& route, Signal& ready) const;
+  std::unique_ptr<Connection> connect(const Endpoint& endpoint, Signal& ready) const;
 
   // From now on a server must hold this region.
   void expect(const RegionId& region);
@@ -48,11 +48,11 @@ class Remote {
   Attach introduce(Attach attach) const;
   // For a stripe that was out when the region was opened. No link may use it until a verdict that `check`
   // gives has succeeded.
-  void put_off(std::uint32_t stripe, std::function<Ticket()> check) {
+  void put_off(std::uint32_t stripe, std::function<RequestTicket()> check) {
     stripes_[stripe].check = std::move(check);
   }
   // Null unless it was put off.
-  Ticket pending_check(std::uint32_t stripe) const {
+  RequestTicket pending_check(std::uint32_t stripe) const {
     return stripes_[stripe].check ? stripes_[stripe].check() : nullptr;
   }
   // Until a stripe's file has passed its check, what its servers said is evidence against no other.
@@ -64,9 +64,10 @@ class Remote {
   void start_saving(std::uint32_t stripe, SavedPositions& saved);
 
   // The server that last welcomed a link, unless another had a later term. The address is empty at first.
-  Route leader(std::uint32_t stripe) const;
+  Endpoint leader(std::uint32_t stripe) const;
   std::uint64_t term(std::uint32_t stripe) const { return stripes_[stripe].term; }
-  void found_leader(std::uint32_t stripe, const Route& route, const Welcome& welcome, std::uint64_t position);
+  void found_leader(std::uint32_t stripe, const Endpoint& endpoint, const Welcome& welcome,
+                    std::uint64_t position);
   // As Pool::start_name().
   std::uint64_t start_name() const;
   void recovered(Time time) { raise_to(recovered_at_, time); }
@@ -88,9 +89,9 @@ class Remote {
   struct Stripe {
     std::vector<std::string> mirrors;
     std::vector<std::string> heard_mirrors{};
-    std::function<Ticket()> check{};  // It is set before any other thread has the pool.
+    std::function<RequestTicket()> check{};  // It is set before any other thread has the pool.
     std::atomic<bool> checked{true};
-    Route leader{};
+    Endpoint leader{};
     SavedPositions* saved = nullptr;
     std::uint64_t term_name = 0;
     std::atomic<std::uint64_t> term{0};

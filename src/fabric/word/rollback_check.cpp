@@ -32,7 +32,7 @@ void RollbackCheck::start(std::uint32_t stripe, const std::function<void(const R
     then(result);
   };
   if (same_restore_ && remote_.has_seen(stripe, recalled_.seen[stripe])) return conclude({});
-  links_[stripe].call(greeting(), [this, stripe, conclude](const Request& answered) {
+  links_[stripe].call(greeting(), [this, stripe, conclude](const LinkRequest& answered) {
     if (answered.error) return conclude(explained(*answered.error, stripe));
     links_[stripe].end({Errc::unavailable, "the check is over"});
     conclude({});

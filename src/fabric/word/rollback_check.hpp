@@ -2,8 +2,8 @@
 // past, and it judges at an attach, so the question needs a link of its own. Thread-safe.
 #pragma once
 
-#include "fabric/word/link.hpp"
 #include "fabric/word/saved_positions.hpp"
+#include "fabric/word/stripe_link.hpp"
 
 namespace fablock::detail::word {
 
@@ -15,14 +15,14 @@ class RollbackCheck {
   // Call it once the stripe has answered. Calls `then` at once if the server is still in the saved term, and
   // otherwise when link() has its answer. After a success, the stripe's positions are saved.
   void start(std::uint32_t stripe, const std::function<void(const Result<>&)>& then);
-  Link& link(std::uint32_t stripe) { return links_[stripe]; }
+  StripeLink& link(std::uint32_t stripe) { return links_[stripe]; }
 
  private:
   Remote& remote_;
   SavedPositions& saved_;
   const SavedPositions::Recalled recalled_;
   const bool same_restore_;
-  std::deque<Link> links_;
+  std::deque<StripeLink> links_;
 };
 
 }  // namespace fablock::detail::word

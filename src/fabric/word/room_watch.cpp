@@ -2,7 +2,7 @@
 
 namespace fablock::detail::word {
 
-void RoomWatch::ask_if_due(std::span<const std::unique_ptr<Link>> links) {
+void RoomWatch::ask_if_due(std::span<const std::unique_ptr<StripeLink>> links) {
   constexpr std::chrono::milliseconds kAskEvery{500};
   const Time now = remote_.platform().now();
   const std::lock_guard lock(mutex_);
@@ -10,7 +10,7 @@ void RoomWatch::ask_if_due(std::span<const std::unique_ptr<Link>> links) {
   due_ = now + kAskEvery;
   for (std::uint32_t stripe = 0; stripe < links.size(); ++stripe) {
     if (asked_[stripe] && !asked_[stripe]->finished()) continue;
-    asked_[stripe] = links[stripe]->call(greeting(), [this, stripe](const Request& answered) {
+    asked_[stripe] = links[stripe]->call(greeting(), [this, stripe](const LinkRequest& answered) {
       std::ignore =
           attempt([&] { remote_.allow_pages(stripe, Reader(answered.answer()).take<std::uint32_t>()); });
     });

@@ -2,7 +2,7 @@
 // Any thread may use it.
 #pragma once
 
-#include "fabric/word/link.hpp"
+#include "fabric/word/stripe_link.hpp"
 
 namespace fablock::detail::word {
 
@@ -20,7 +20,7 @@ inline AddressRange pages_of(Address address, std::uint64_t size) {
 struct RoomAnswer {
   std::uint32_t allowance, offered, wanted;
 
-  static RoomAnswer of(const Request& question) {
+  static RoomAnswer of(const LinkRequest& question) {
     return std::get<0>(Reader(question.answer()).take_last<RoomAnswer>());
   }
 };
@@ -34,13 +34,13 @@ class RoomWatch {
   explicit RoomWatch(Remote& remote) : remote_(remote), asked_(remote.stripes()) {}
 
   // It waits for no answer. `links` has one for each stripe.
-  void ask_if_due(std::span<const std::unique_ptr<Link>> links);
+  void ask_if_due(std::span<const std::unique_ptr<StripeLink>> links);
 
  private:
   Remote& remote_;
   std::mutex mutex_;
   Time due_ = Time::min();
-  std::vector<Ticket> asked_;
+  std::vector<RequestTicket> asked_;
 };
 
 }  // namespace fablock::detail::word

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "fabric/word/lull.hpp"
+#include "fabric/word/silence_timer.hpp"
 
 namespace fablock::detail::word {
 namespace {

@@ -2,21 +2,21 @@
 // succeeded. Thread-safe.
 #pragma once
 
-#include "fabric/word/link.hpp"
+#include "fabric/word/stripe_link.hpp"
 
 namespace fablock::detail::word {
 
 class StripeCheck {
  public:
   // Sends the question on that link, and gives the verdict to come.
-  using Ask = std::function<Ticket(Link&)>;
+  using Ask = std::function<RequestTicket(StripeLink&)>;
 
   // It must be made before Remote::put_off(), or its own link would wait for it.
-  StripeCheck(Remote& remote, const Attach& attach, Ticket first, Ask ask)
+  StripeCheck(Remote& remote, const Attach& attach, RequestTicket first, Ask ask)
       : ask_(std::move(ask)), verdict_(std::move(first)), link_(remote, attach) {}
 
   // A failure is not kept, since the right file may be served by now.
-  Ticket verdict() {
+  RequestTicket verdict() {
     const std::lock_guard lock(mutex_);
     if (verdict_->failed()) verdict_ = ask_(link_);
     return verdict_;
@@ -25,8 +25,8 @@ class StripeCheck {
  private:
   const Ask ask_;
   std::mutex mutex_;
-  Ticket verdict_;
-  Link link_;
+  RequestTicket verdict_;
+  StripeLink link_;
 };
 
 }  // namespace fablock::detail::word

@@ -23,15 +23,16 @@ std::vector<AddressRange> questions_about(std::vector<AddressRange> writes) {
 }  // namespace
 
 // A batch's ticket stands for its last run.
-class WordBatchStream::BatchRun final : public Request,
+class WordBatchStream::BatchRun final : public LinkRequest,
                                         public BatchTicket::Progress,
                                         public std::enable_shared_from_this<BatchRun> {
  public:
-  BatchRun(const LifeLinks& of_life, const Link& on_link, std::shared_ptr<Bytes> answer, std::size_t offset)
+  BatchRun(const LifeLinks& of_life, const StripeLink& on_link, std::shared_ptr<Bytes> answer,
+           std::size_t offset)
       : life(of_life), link(on_link), answer_(std::move(answer)) {
     is_run = is_of_batch = true;
     reply_into = answer_->data() + offset;
-    then = [this](const Request&) { wake_followers(); };
+    then = [this](const LinkRequest&) { wake_followers(); };
   }
 
   bool has_ended() const override { return finished(); }
@@ -43,26 +44,26 @@ class WordBatchStream::BatchRun final : public Request,
   }
 
   // For a run of that link to wait for. The link is woken once this has finished.
-  Ticket followed_by(Link& follower) const {
+  RequestTicket followed_by(StripeLink& follower) const {
     const std::lock_guard lock(mutex_);
     followers_.push_back(&follower);
     return std::const_pointer_cast<BatchRun>(shared_from_this());
   }
 
   const LifeLinks& life;
-  const Link& link;
+  const StripeLink& link;
 
  private:
   void wake_followers() {
     std::unique_lock lock(mutex_);
-    const std::vector<Link*> followers = std::move(followers_);
+    const std::vector<StripeLink*> followers = std::move(followers_);
     lock.unlock();
-    for (Link* const follower : followers) follower->wake();
+    for (StripeLink* const follower : followers) follower->wake();
   }
 
   const std::shared_ptr<Bytes> answer_;
   mutable std::mutex mutex_;
-  mutable std::vector<Link*> followers_;
+  mutable std::vector<StripeLink*> followers_;
 };
 
 WordBatchStream::WordBatchStream(Remote& remote, const PoolSpec& spec, LifeLinks& life, std::uint32_t stripe,
@@ -75,7 +76,7 @@ WordBatchStream::WordBatchStream(Remote& remote, const PoolSpec& spec, LifeLinks
 
 BatchTicket WordBatchStream::post(AccessBatch& batch, std::span<const BatchTicket> after) {
   require_access(batch);
-  std::vector<Ticket> earlier = follow(after);
+  std::vector<RequestTicket> earlier = follow(after);
   return batch.post_by([&](const std::shared_ptr<Bytes>& answer) {
     encode(batch, answer);
     encoded_.front()->after = std::move(earlier);
@@ -93,8 +94,8 @@ void WordBatchStream::require_access(const AccessBatch& batch) {
 }
 
 // Those on this link are ahead already, and to wait for their answers would cost a round trip.
-std::vector<Ticket> WordBatchStream::follow(std::span<const BatchTicket> after) {
-  std::vector<Ticket> earlier;
+std::vector<RequestTicket> WordBatchStream::follow(std::span<const BatchTicket> after) {
+  std::vector<RequestTicket> earlier;
   for (const BatchTicket& ticket : after) {
     if (ticket.poll()) continue;
     const auto* const run = dynamic_cast<const BatchRun*>(ticket.progress());
@@ -119,7 +120,7 @@ WordBatchStream::BatchRun& WordBatchStream::begin_run(const std::shared_ptr<Byte
 
 void WordBatchStream::encode(const AccessBatch& batch, const std::shared_ptr<Bytes>& answer) {
   encoded_.clear();
-  Request* run = &begin_run(answer, 0);
+  LinkRequest* run = &begin_run(answer, 0);
   AccessWriter writer;
   const std::byte* written = batch.written();
   std::size_t read_bytes = 0;
@@ -155,7 +156,7 @@ WaitEnd WordBatchStream::reserve(const AccessBatch& batch, const WaitPolicy& pol
   for (const AccessBatch::Item& item : batch.items()) {
     if (needs_room(item)) writes.push_back({item.address, item.address + item.size});
   }
-  std::vector<Ticket> asked;
+  std::vector<RequestTicket> asked;
   std::uint64_t wanted = 0, offered = 0;
   for (const AddressRange& range : questions_about(std::move(writes))) {
     asked.push_back(link_.call(message(Verb::room, range)));
@@ -165,7 +166,7 @@ WaitEnd WordBatchStream::reserve(const AccessBatch& batch, const WaitPolicy& pol
     if (remote_.use_allowance(stripe_, pages)) return WaitEnd::done;
   }
   if (const WaitEnd end = link_.wait(*asked.back(), policy); end != WaitEnd::done) return end;
-  for (const Ticket& question : asked) {
+  for (const RequestTicket& question : asked) {
     const RoomAnswer room = RoomAnswer::of(*question);
     wanted += room.wanted;
     offered = room.offered;

@@ -18,7 +18,7 @@ class WordBatchStream final : public BatchStream {
   class BatchRun;
 
   void require_access(const AccessBatch& batch);
-  std::vector<Ticket> follow(std::span<const BatchTicket> after);
+  std::vector<RequestTicket> follow(std::span<const BatchTicket> after);
   BatchRun& begin_run(const std::shared_ptr<Bytes>& answer, std::size_t offset);
   void encode(const AccessBatch& batch, const std::shared_ptr<Bytes>& answer);
   bool needs_room(const AccessBatch::Item& item) const {
@@ -28,9 +28,9 @@ class WordBatchStream final : public BatchStream {
   Remote& remote_;
   const PoolSpec spec_;
   LifeLinks& life_;
-  Link& link_;
-  std::vector<Ticket> encoded_;
-  std::deque<Ticket> posted_;  // Each has a buffer, which a new run takes once it has finished.
+  StripeLink& link_;
+  std::vector<RequestTicket> encoded_;
+  std::deque<RequestTicket> posted_;  // Each has a buffer, which a new run takes once it has finished.
 };
 
 }  // namespace fablock::detail::word

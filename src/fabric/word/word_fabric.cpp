@@ -70,7 +70,7 @@ WordFabric::WordFabric(Remote& remote, const PoolSpec& spec, const Attach& attac
 
 WordFabric::~WordFabric() {
   for (const auto& link : life_.all()) {
-    const Ticket last = link->newest_write();
+    const RequestTicket last = link->newest_write();
     if (last && !life_.ended() && attempt([&] { link->send(); })) wait_in_call(*link, *last, Time{});
   }
 }
@@ -145,7 +145,7 @@ void WordFabric::complete() {
   check(mine);
   // Only an answer to a run that has yet to leave shows that the life has access now.
   const std::uint32_t last = mine.last_stripe;
-  const Ticket probe = mine.runs[last].any = link_of(mine, last).open_run();
+  const RequestTicket probe = mine.runs[last].any = link_of(mine, last).open_run();
   mine.unsent |= only_stripe(last);
   mine.owes_trip = true;
   start_trip(mine);
@@ -179,7 +179,7 @@ LateLine WordFabric::read_later(Address line) {
 // These reads pass the cache by, since one that it dropped would be made again out of order.
 void WordFabric::read_in_order(std::span<const Copies> groups) {
   struct Asked {
-    Ticket run;
+    RequestTicket run;
     std::size_t offset;
     Copy copy;
   };
@@ -207,7 +207,7 @@ void WordFabric::read_in_order(std::span<const Copies> groups) {
 }
 
 void WordFabric::set_deadline(Time deadline) {
-  Call& call = this_call(platform_);
+  CallState& call = this_call(platform_);
   call.deadline = deadline;
   call.late_since = kNever;
 }
@@ -219,7 +219,7 @@ Stripes WordFabric::followed() {
   Stripes stripes = 0;
   for_each(mine.fenced | mine.unfenced, [&](std::uint32_t stripe) {
     const Accesses::Runs& runs = mine.runs[stripe];
-    const Ticket& last = (mine.unfenced & only_stripe(stripe)) != 0 ? runs.write : runs.fenced_write;
+    const RequestTicket& last = (mine.unfenced & only_stripe(stripe)) != 0 ? runs.write : runs.fenced_write;
     if (!last->finished()) stripes |= only_stripe(stripe);
   });
   return stripes;
@@ -230,7 +230,7 @@ void WordFabric::follow(Stripes stripes) {
   Accesses& mine = accesses();
   mine.fenced &= stripes;
   for (std::uint32_t stripe = 0; stripe < spec_.stripes; ++stripe) {
-    const Ticket newest =
+    const RequestTicket newest =
         (stripes & only_stripe(stripe)) != 0 ? link_of(mine, stripe).newest_write() : nullptr;
     if (!newest) continue;
     mine.runs[stripe].fenced_write = newest;
@@ -276,7 +276,7 @@ Accesses& WordFabric::accesses() {
 
 Reads& WordFabric::reads() { return entry_of(token_, this_call(platform_).fabrics); }
 
-Link& WordFabric::link_of(const Accesses& mine, std::uint32_t stripe) const {
+StripeLink& WordFabric::link_of(const Accesses& mine, std::uint32_t stripe) const {
   return mine.urgent ? life_.urgent(stripe) : life_.main(stripe);
 }
 
@@ -315,7 +315,7 @@ void WordFabric::write(Operation operation, Address address, std::uint64_t size,
   if (size > 0) reads().fetched.forget(address, size);
   for (std::uint64_t done = 0; done < size;) {
     const std::uint32_t stripe = stripe_of(address + done);
-    Link& link = link_of(mine, stripe);
+    StripeLink& link = link_of(mine, stripe);
     const std::size_t allowed = backlog_allowed(size, remote_.round_trips(stripe).shortest_write());
     const std::size_t piled_up = await_room(mine, stripe, allowed) ? 0 : link.unanswered_write_bytes();
     if (piled_up > kMaxBacklogBytes / 2 && size > kPieceBytes && bytes != nullptr) time_out(mine);
@@ -325,7 +325,7 @@ void WordFabric::write(Operation operation, Address address, std::uint64_t size,
       check(mine);
     }
     if (!await_fenced_writes(mine, stripe)) {
-      std::vector<Ticket> earlier;
+      std::vector<RequestTicket> earlier;
       for_each(mine.fenced & ~only_stripe(stripe),
                [&](std::uint32_t other) { earlier.push_back(mine.runs[other].fenced_write); });
       link.hold_back(earlier);
@@ -364,11 +364,11 @@ bool WordFabric::has_room(Accesses& mine, Address address, std::uint64_t size) {
   const auto covers = [&](const AddressRange& known) {
     return known.begin <= pages.begin && pages.end <= known.end;
   };
-  Link& link = link_of(mine, stripe);
+  StripeLink& link = link_of(mine, stripe);
   if (std::ranges::any_of(mine.has_room, covers) || link.silent()) return true;
   mine.owes_trip = true;
   start_trip(mine);
-  const Ticket asked = link.call(message(Verb::room, AddressRange{address, address + size}));
+  const RequestTicket asked = link.call(message(Verb::room, AddressRange{address, address + size}));
   if (!await(mine, stripe, *asked)) return true;
   const auto [allowance, offered, wanted] = RoomAnswer::of(*asked);
   remote_.allow_pages(stripe, allowance);
@@ -400,7 +400,7 @@ std::size_t WordFabric::queue(Accesses& mine, std::uint32_t stripe, const Access
   Accesses::Runs& runs = mine.runs[stripe];
   // The words of one access have no order.
   const bool joins = !std::exchange(mine.just_fenced, false) && stripe == mine.last_stripe;
-  Link& link = link_of(mine, stripe);
+  StripeLink& link = link_of(mine, stripe);
   for (; !access.reads() && !runs.late_reads.empty(); runs.late_reads.pop_back()) {
     if (!runs.late_reads.back().run->finished()) link.pin(runs.late_reads.back());
   }
@@ -413,7 +413,7 @@ std::size_t WordFabric::queue(Accesses& mine, std::uint32_t stripe, const Access
 bool WordFabric::await_fenced_writes(Accesses& mine, std::uint32_t stripe) {
   while (const Stripes others = mine.fenced & ~only_stripe(stripe)) {
     const auto other = static_cast<std::uint32_t>(std::countr_zero(others));
-    const Ticket run = mine.runs[other].fenced_write;
+    const RequestTicket run = mine.runs[other].fenced_write;
     if (!run->finished() && (mine.unsent & others) != 0) {
       mine.owes_trip = true;
       start_trip(mine);
@@ -425,10 +425,10 @@ bool WordFabric::await_fenced_writes(Accesses& mine, std::uint32_t stripe) {
 }
 
 bool WordFabric::await_room(Accesses& mine, std::uint32_t stripe, std::size_t backlog_bytes) {
-  Link& link = link_of(mine, stripe);
+  StripeLink& link = link_of(mine, stripe);
   while (link.backlog_bytes() > backlog_bytes) {
     link.send();
-    const Ticket oldest = link.oldest();
+    const RequestTicket oldest = link.oldest();
     if (oldest && !await(mine, stripe, *oldest)) return false;
   }
   return true;
@@ -444,7 +444,7 @@ void WordFabric::receive(Accesses& mine, Address address, const Fetched::Place& 
 
 // No deadline gives up on a server that answers, but a long read may go on for any time.
 bool WordFabric::is_late_for_bulk() {
-  Call& call = this_call(platform_);
+  CallState& call = this_call(platform_);
   const bool has_no_bound = call.deadline == kNever && attach_.role != Role::peer;
   const bool late = SilenceLimit::past(platform_, call.deadline).late == 0ns &&
                     platform_.expired(has_no_bound ? kFarOff : call.deadline);
@@ -464,8 +464,8 @@ void WordFabric::start_trip(Accesses& mine) {
   if (with_heartbeats_) with_heartbeats_();
 }
 
-bool WordFabric::await(Accesses& mine, std::uint32_t stripe, const Request& run) {
-  Link& link = link_of(mine, stripe);
+bool WordFabric::await(Accesses& mine, std::uint32_t stripe, const LinkRequest& run) {
+  StripeLink& link = link_of(mine, stripe);
   const Time deadline = bound_of_waits(platform_, attach_.role);
   const bool answered = deadline == kNever
                             ? await_without_deadline(link, run)
@@ -479,7 +479,7 @@ bool WordFabric::await(Accesses& mine, std::uint32_t stripe, const Request& run)
 }
 
 // A peer outlasts any outage, unless its user interrupts. A tool had better say what is wrong.
-bool WordFabric::await_without_deadline(Link& link, const Request& run) {
+bool WordFabric::await_without_deadline(StripeLink& link, const LinkRequest& run) {
   const Interruption* const interruption = Interruption::current();
   const bool peer = attach_.role == Role::peer;
   while (
@@ -498,7 +498,7 @@ bool WordFabric::await_without_deadline(Link& link, const Request& run) {
 // It names the server that has kept the caller waiting longest.
 void WordFabric::time_out(Accesses& mine) {
   reads().owes_timeout = false;
-  const Link* slowest = &link_of(mine, mine.last_stripe);
+  const StripeLink* slowest = &link_of(mine, mine.last_stripe);
   for (std::uint32_t stripe = 0; stripe < spec_.stripes; ++stripe) {
     if (link_of(mine, stripe).waiting_for() > slowest->waiting_for()) slowest = &link_of(mine, stripe);
   }

@@ -51,7 +51,7 @@ class WordFabric final : public Fabric {
  private:
   Accesses& accesses();
   Reads& reads();
-  Link& link_of(const Accesses& mine, std::uint32_t stripe) const;
+  StripeLink& link_of(const Accesses& mine, std::uint32_t stripe) const;
   std::uint32_t stripe_of(Address address) const;
   std::uint64_t piece_size(Address address, std::uint64_t size, std::uint64_t most) const;
   void check(Accesses& mine, Address address = 0, std::uint64_t size = 0);
@@ -69,8 +69,8 @@ class WordFabric final : public Fabric {
 
   void start_trip(Accesses& mine);
   // False if it timed out.
-  bool await(Accesses& mine, std::uint32_t stripe, const Request& run);
-  bool await_without_deadline(Link& link, const Request& run);
+  bool await(Accesses& mine, std::uint32_t stripe, const LinkRequest& run);
+  bool await_without_deadline(StripeLink& link, const LinkRequest& run);
   [[noreturn]] void time_out(Accesses& mine);
 
   Remote& remote_;

@@ -33,7 +33,7 @@ Attach control_of(std::uint32_t stripe) {
        " is not: serve the right file, or run `fablock restore`");
 }
 
-bool pending(const Ticket& ticket) { return ticket && !ticket->finished(); }
+bool pending(const RequestTicket& ticket) { return ticket && !ticket->finished(); }
 
 }  // namespace
 
@@ -41,7 +41,7 @@ WordPool::WordPool(Platform& platform, Network& network, const std::string& url,
                    bool restoring, std::unique_ptr<SavedPositions> saved)
     : platform_(platform), saved_(std::move(saved)), remote_(platform, network, url, secret, restoring) {
   for (std::uint32_t stripe = 0; stripe < remote_.stripes(); ++stripe)
-    links_.push_back(std::make_unique<Link>(remote_, control_of(stripe)));
+    links_.push_back(std::make_unique<StripeLink>(remote_, control_of(stripe)));
   ask(0, greeting());
   const Welcome welcome = links_[0]->welcome();
   spec_ = {Backend::shim,        static_cast<Profile>(welcome.profile),
@@ -58,7 +58,7 @@ WordPool::WordPool(Platform& platform, Network& network, const std::string& url,
   if (!restoring) refuse_wrong_files();
 }
 
-FirstUse WordPool::stage_of(std::uint32_t stripe, const Request& revocations) const {
+FirstUse WordPool::stage_of(std::uint32_t stripe, const LinkRequest& revocations) const {
   // Format 2 announced nothing. But a revocation reaches stripe 0 last, and a seat's second peer joins only
   // after that.
   const Life proof = stripe == 0 ? 1 : region_.restore != 0 ? kLifeStep : 2 * kLifeStep;
@@ -73,10 +73,10 @@ FirstUse WordPool::stage_of(std::uint32_t stripe, const Request& revocations) co
   return stage;
 }
 
-WordPool::Check WordPool::start_check(std::uint32_t stripe, Link& link, const Bytes& request) {
-  const Ticket verdict = std::make_shared<Request>();
+WordPool::Check WordPool::start_check(std::uint32_t stripe, StripeLink& link, const Bytes& request) {
+  const RequestTicket verdict = std::make_shared<LinkRequest>();
   remote_.set_checked(stripe, false);
-  const auto judge = [this, stripe, verdict](const Request& answered) {
+  const auto judge = [this, stripe, verdict](const LinkRequest& answered) {
     const Result<> used = attempt([&] {
       if (stage_of(stripe, answered) == FirstUse::none) fail_unused(stripe, 0);
     });
@@ -87,7 +87,7 @@ WordPool::Check WordPool::start_check(std::uint32_t stripe, Link& link, const By
   return {link.call(request, judge), verdict};
 }
 
-void WordPool::conclude(std::uint32_t stripe, Request& verdict, const Result<>& result) {
+void WordPool::conclude(std::uint32_t stripe, LinkRequest& verdict, const Result<>& result) {
   if (!result) verdict.error = result.error();
   remote_.set_checked(stripe, bool(result));
   verdict.finish(platform_);
@@ -101,13 +101,13 @@ void WordPool::check_other_stripes(const Bytes& request) {
   ++this_caller(platform_).round_trips;
   for (std::uint32_t stripe = 1; stripe < spec_.stripes; ++stripe) {
     const auto& [question, verdict] = checks[stripe];
-    Link& last_asked = rollback_check_ ? rollback_check_->link(stripe) : *links_[stripe];
+    StripeLink& last_asked = rollback_check_ ? rollback_check_->link(stripe) : *links_[stripe];
     if (wait_in_call(*links_[stripe], *question, platform_.now()) &&
         wait_in_call(last_asked, *verdict, platform_.now())) {
       verdict->answer();
       continue;
     }
-    const auto ask_again = [this, stripe, request](Link& link) {
+    const auto ask_again = [this, stripe, request](StripeLink& link) {
       return start_check(stripe, link, request).verdict;
     };
     StripeCheck& check = checks_.emplace_back(remote_, control_of(stripe), verdict, ask_again);
@@ -126,7 +126,7 @@ void WordPool::refuse_wrong_files() {
     return check_other_stripes(request);
   }
   std::vector<FirstUse> stages;
-  for (const Ticket& ticket : ask_all(request)) stages.push_back(stage_of(stages.size(), *ticket));
+  for (const RequestTicket& ticket : ask_all(request)) stages.push_back(stage_of(stages.size(), *ticket));
   const auto used = std::ranges::find(stages, FirstUse::begun);
   // The answers are of different moments, so the one that accuses is followed by another.
   for (std::uint32_t stripe = 0; used != stages.end() && stripe < spec_.stripes; ++stripe) {
@@ -139,7 +139,7 @@ void WordPool::refuse_wrong_files() {
 
 void WordPool::refuse_rollback(std::uint32_t stripe) {
   if (!rollback_check_) return;
-  const Ticket verdict = std::make_shared<Request>();
+  const RequestTicket verdict = std::make_shared<LinkRequest>();
   rollback_check_->start(
       stripe, [this, stripe, verdict](const Result<>& result) { conclude(stripe, *verdict, result); });
   if (!verdict->finished()) await(rollback_check_->link(stripe), *verdict);
@@ -188,7 +188,7 @@ std::unique_ptr<Fabric> WordPool::administer() {
 }
 
 AddressRange WordPool::next_written(AddressRange within) {
-  const Ticket ticket = ask(within.begin / spec_.stripe_bytes, message(Verb::next_written, within));
+  const RequestTicket ticket = ask(within.begin / spec_.stripe_bytes, message(Verb::next_written, within));
   const auto [found] = Reader(ticket->answer()).take_last<AddressRange>();
   if (found.begin < within.begin || found.end > within.end) fail(Errc::refused, "an answer is out of range");
   return found;
@@ -196,7 +196,7 @@ AddressRange WordPool::next_written(AddressRange within) {
 
 std::vector<DiskUse> WordPool::disk_use() {
   std::vector<DiskUse> disks;
-  for (const Ticket& ticket : ask_all(message(Verb::disk_use)))
+  for (const RequestTicket& ticket : ask_all(message(Verb::disk_use)))
     disks.push_back(std::get<0>(Reader(ticket->answer()).take_last<DiskUse>()));
   return disks;
 }
@@ -207,7 +207,7 @@ std::vector<Bytes> WordPool::ask_note_keepers(View request) {
   put_bytes(wrapped, request);
   std::vector<Bytes> answers;
   for (std::uint32_t stripe = 0; stripe < spec_.stripes; ++stripe) {
-    const Ticket ticket = ask(stripe, wrapped);
+    const RequestTicket ticket = ask(stripe, wrapped);
     const View answer = ticket->answer();
     answers.emplace_back(answer.begin(), answer.end());
   }
@@ -226,7 +226,7 @@ void WordPool::await_revocation(Seat seat, Duration wait) {
   const Time until = platform_.now() + wait;
   for (std::uint32_t stripe = spec_.stripes; stripe-- > 0;) {
     std::unique_lock lock(mutex_);
-    const Ticket ticket = revoking_[seat].asked[stripe];
+    const RequestTicket ticket = revoking_[seat].asked[stripe];
     lock.unlock();
     while (ticket && !ticket->finished() && !platform_.expired(until)) ticket->sleep(platform_, until);
     if (!ticket || !ticket->finished()) return;
@@ -240,17 +240,17 @@ bool WordPool::start_revoking(Seat seat, const Revocation& revocation) {
   const std::lock_guard lock(mutex_);
   Revoking& revoking = revoking_[seat];
   if (revoking.life >= revocation.life) {
-    for (const Ticket& ticket : revoking.asked) {
+    for (const RequestTicket& ticket : revoking.asked) {
       if (!ticket || pending(ticket) || !ticket->error) continue;
       revoking.life = 0;
       ticket->answer();
     }
     return false;
   }
-  revoking = {revocation.life, std::vector<Ticket>(spec_.stripes)};
+  revoking = {revocation.life, std::vector<RequestTicket>(spec_.stripes)};
   for (std::uint32_t stripe = 1; stripe < spec_.stripes; ++stripe) {
     revoking.asked[stripe] = links_[stripe]->call(message(Verb::revoke, seat, Ended::from(revocation)),
-                                                  [this, seat, revocation](const Request&) {
+                                                  [this, seat, revocation](const LinkRequest&) {
                                                     const std::lock_guard later(mutex_);
                                                     continue_revoking(seat, revocation);
                                                   });
@@ -262,11 +262,11 @@ bool WordPool::start_revoking(Seat seat, const Revocation& revocation) {
 // Asks stripe 0, if all the others have agreed. The caller holds the mutex.
 void WordPool::continue_revoking(Seat seat, const Revocation& revocation) {
   Revoking& revoking = revoking_[seat];
-  const auto agreed = [](const Ticket& ticket) { return ticket->finished() && !ticket->error; };
+  const auto agreed = [](const RequestTicket& ticket) { return ticket->finished() && !ticket->error; };
   if (revoking.life != revocation.life || revoking.asked[0]) return;
   if (!std::all_of(revoking.asked.begin() + 1, revoking.asked.end(), agreed)) return;
   revoking.asked[0] = links_[0]->call(message(Verb::revoke, seat, Ended::from(revocation)),
-                                      [this, seat, life = revocation.life](const Request& request) {
+                                      [this, seat, life = revocation.life](const LinkRequest& request) {
                                         if (!request.error) raise_to(revoked_[seat], life);
                                       });
 }
@@ -286,11 +286,11 @@ Revocation WordPool::inquire(Seat seat) {
   inquiry.asked.resize(spec_.stripes - 1);
   Revocation newest;
   for (std::uint32_t stripe = 1; stripe < spec_.stripes; ++stripe) {
-    Ticket& asked = inquiry.asked[stripe - 1];
+    RequestTicket& asked = inquiry.asked[stripe - 1];
     if (pending(asked) || (asked && asked->error)) streaks_.erase(stripe);
     if (pending(asked)) continue;
     streaks_.try_emplace(stripe, Streak{now}).first->second.last = now;
-    const Ticket last =
+    const RequestTicket last =
         std::exchange(asked, links_[stripe]->call(message(Verb::read_revocations, seat, Seat{1})));
     if (!last || last->error) continue;
     const Revocation found = Reader(last->answer()).take<Ended>().revocation();
@@ -307,7 +307,7 @@ Duration WordPool::answering_for(std::uint32_t stripe) {
 
 void WordPool::read_revocations(Seat first, std::span<Revocation> into) {
   spec_.require_seats(first, into.size());
-  const Ticket ticket = ask(0, message(Verb::read_revocations, first, static_cast<Seat>(into.size())));
+  const RequestTicket ticket = ask(0, message(Verb::read_revocations, first, static_cast<Seat>(into.size())));
   Reader answer(ticket->answer());
   for (Revocation& revocation : into) {
     revocation = answer.take<Ended>().revocation();
@@ -317,29 +317,29 @@ void WordPool::read_revocations(Seat first, std::span<Revocation> into) {
 
 std::string WordPool::revocation_obstacle(Seat seat) {
   const std::lock_guard lock(mutex_);
-  const std::vector<Ticket>& asked = revoking_[seat].asked;
+  const std::vector<RequestTicket>& asked = revoking_[seat].asked;
   const auto waiting = std::ranges::find_if(asked, pending);
   return waiting == asked.end() ? "" : links_[waiting - asked.begin()]->trouble();
 }
 
-std::vector<Ticket> WordPool::ask_all(const Bytes& request) {
-  std::vector<Ticket> tickets;
+std::vector<RequestTicket> WordPool::ask_all(const Bytes& request) {
+  std::vector<RequestTicket> tickets;
   tickets.reserve(links_.size());
   for (const auto& link : links_) tickets.push_back(link->call(request));
   for (std::uint32_t stripe = 0; stripe < tickets.size(); ++stripe) await(stripe, *tickets[stripe]);
   return tickets;
 }
 
-Ticket WordPool::ask(std::uint32_t stripe, Bytes request) {
-  Link& link = *links_[stripe];
+RequestTicket WordPool::ask(std::uint32_t stripe, Bytes request) {
+  StripeLink& link = *links_[stripe];
   // Requests that nobody waits for any more must not pile up behind a silent server.
   if (link.backlog_bytes() > kMaxBacklogBytes) fail(Errc::unavailable, link.trouble());
-  Ticket ticket = link.call(std::move(request));
+  RequestTicket ticket = link.call(std::move(request));
   await(stripe, *ticket);
   return ticket;
 }
 
-void WordPool::await(Link& link, const Request& request) {
+void WordPool::await(StripeLink& link, const LinkRequest& request) {
   ++this_caller(platform_).round_trips;
   const Time deadline = bound_of_waits(platform_, Role::control);
   if (!wait_in_call(link, request, deadline == kNever ? platform_.now() + kReachTimeout : deadline,
@@ -355,7 +355,7 @@ void WordPool::await(Link& link, const Request& request) {
 // answer that accuses a stripe is older than that stripe's own.
 std::vector<std::uint32_t> WordPool::older_stripes() {
   const Bytes request = message(Verb::read_revocations, Seat{0}, Seat{spec_.seats});
-  const std::vector<Ticket> earlier = ask_all(request), later = ask_all(request);
+  const std::vector<RequestTicket> earlier = ask_all(request), later = ask_all(request);
   const auto is_behind = [&](std::uint32_t stripe, std::uint32_t other) {
     if (stage_of(stripe, *later[stripe]) == FirstUse::none &&
         stage_of(other, *earlier[other]) == FirstUse::begun)
@@ -377,7 +377,7 @@ std::vector<std::uint32_t> WordPool::older_stripes() {
 
 std::vector<std::string> WordPool::find_damage(std::uint32_t stripe) {
   for (std::uint64_t page = 0;;) {
-    const Ticket ticket = ask(stripe, message(Verb::find_damage, page));
+    const RequestTicket ticket = ask(stripe, message(Verb::find_damage, page));
     Reader answer(ticket->answer());
     const std::uint64_t asked = std::exchange(page, answer.take<std::uint64_t>());
     if (page > asked) continue;
@@ -394,8 +394,8 @@ void WordPool::begin_restore(Cause cause) {
     region_.restore = std::max(region_.restore, link->welcome().region.restore + 1);
   // A server first reads all of its file, and says meanwhile that it is working.
   for (std::uint32_t stripe = spec_.stripes; stripe-- > 0;) {
-    Link& link = *links_[stripe];
-    const Ticket begun = link.call(message(Verb::begin_restore, region_.restore));
+    StripeLink& link = *links_[stripe];
+    const RequestTicket begun = link.call(message(Verb::begin_restore, region_.restore));
     const Time deadline = this_call(platform_).deadline;
     while (!begun->finished() && link.quiet() < kReachTimeout && !platform_.expired(deadline))
       begun->sleep(platform_, std::min(deadline, platform_.now() + kSuspectAfter));
@@ -404,7 +404,7 @@ void WordPool::begin_restore(Cause cause) {
   remote_.expect(region_);
 
   std::vector<Life> newest(spec_.seats);
-  for (const Ticket& ticket : ask_all(message(Verb::read_revocations, Seat{0}, spec_.seats))) {
+  for (const RequestTicket& ticket : ask_all(message(Verb::read_revocations, Seat{0}, spec_.seats))) {
     Reader answer(ticket->answer());
     for (Life& life : newest) life = std::max(life, answer.take<Ended>().life);
   }
@@ -421,10 +421,10 @@ void WordPool::end_restore() { tell_all({message(Verb::end_restore)}); }
 // Stripe 0 hears last.
 void WordPool::tell_all(const std::vector<Bytes>& requests) {
   for (std::uint32_t stripe = spec_.stripes; stripe-- > 0;) {
-    std::vector<Ticket> tickets;
+    std::vector<RequestTicket> tickets;
     tickets.reserve(requests.size());
     for (const Bytes& request : requests) tickets.push_back(links_[stripe]->call(request));
-    for (const Ticket& ticket : tickets) await(stripe, *ticket);
+    for (const RequestTicket& ticket : tickets) await(stripe, *ticket);
   }
 }
 

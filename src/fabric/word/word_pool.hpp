@@ -58,12 +58,12 @@ class WordPool : public Pool {
  private:
   struct Revoking {
     Life life = 0;
-    std::vector<Ticket> asked;  // For each stripe. Stripe 0's is null until the others have answered.
+    std::vector<RequestTicket> asked;  // For each stripe. Stripe 0's is null until the others have answered.
   };
 
   struct Inquiry {
     Time next = Time::min();
-    std::vector<Ticket> asked;  // For each stripe but 0.
+    std::vector<RequestTicket> asked;  // For each stripe but 0.
   };
 
   // Of inquiries to one stripe, each of which was answered before the next was due.
@@ -72,21 +72,21 @@ class WordPool : public Pool {
   };
 
   struct Check {
-    Ticket question, verdict;
+    RequestTicket question, verdict;
   };
 
-  FirstUse stage_of(std::uint32_t stripe, const Request& revocations) const;
-  Check start_check(std::uint32_t stripe, Link& link, const Bytes& request);
+  FirstUse stage_of(std::uint32_t stripe, const LinkRequest& revocations) const;
+  Check start_check(std::uint32_t stripe, StripeLink& link, const Bytes& request);
   void check_other_stripes(const Bytes& request);
-  void conclude(std::uint32_t stripe, Request& verdict, const Result<>& result);
+  void conclude(std::uint32_t stripe, LinkRequest& verdict, const Result<>& result);
   void refuse_wrong_files();
   void refuse_rollback(std::uint32_t stripe);
   void begin_first_use();
   // Each stripe's answer to a request.
-  std::vector<Ticket> ask_all(const Bytes& request);
-  Ticket ask(std::uint32_t stripe, Bytes request);
-  void await(std::uint32_t stripe, const Request& request) { await(*links_[stripe], request); }
-  void await(Link& link, const Request& request);
+  std::vector<RequestTicket> ask_all(const Bytes& request);
+  RequestTicket ask(std::uint32_t stripe, Bytes request);
+  void await(std::uint32_t stripe, const LinkRequest& request) { await(*links_[stripe], request); }
+  void await(StripeLink& link, const LinkRequest& request);
   void tell_all(const std::vector<Bytes>& requests);
   void await_revocation(Seat seat, Duration wait);
   bool start_revoking(Seat seat, const Revocation& revocation);
@@ -108,7 +108,7 @@ class WordPool : public Pool {
   std::map<std::uint32_t, Streak> streaks_;
   std::optional<RollbackCheck> rollback_check_;
   std::list<StripeCheck> checks_;
-  std::vector<std::unique_ptr<Link>> links_;
+  std::vector<std::unique_ptr<StripeLink>> links_;
 };
 
 }  // namespace fablock::detail::word

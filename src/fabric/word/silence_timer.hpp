@@ -12,7 +12,7 @@ namespace fablock::detail::word {
 // A server that owes an answer and has said nothing for this long may be gone.
 inline constexpr Duration kSuspectAfter = std::chrono::milliseconds(100);
 
-class Lull {
+class SilenceTimer {
  public:
   void restart(Time now) {
     unanswered_ = {};
@@ -42,7 +42,7 @@ class Lull {
   // With no byte from the server. One that waits for its disk keeps saying so.
   Duration quiet() const { return quiet_; }
   Duration unanswered() const { return unanswered_; }
-  // All the lulls so far.
+  // All such times so far.
   Duration watched() const { return watched_; }
 
  private:

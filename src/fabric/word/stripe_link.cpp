@@ -1,4 +1,4 @@
-#include "fabric/word/link.hpp"
+#include "fabric/word/stripe_link.hpp"
 
 #include <algorithm>
 #include <utility>
@@ -28,77 +28,77 @@ Attach with_stream(Attach attach, Platform& platform) {
 
 }  // namespace
 
-Link::Link(Remote& remote, const Attach& attach, std::function<void(const Error&)> on_refusal)
+StripeLink::StripeLink(Remote& remote, const Attach& attach, std::function<void(const Error&)> on_refusal)
     : remote_(remote),
       platform_(remote.platform()),
       attach_(with_stream(attach, platform_)),
       on_refusal_(std::move(on_refusal)),
       ready_(platform_) {
-  stream_.bar(remote.pending_check(attach.stripe));
+  queue_.bar(remote.pending_check(attach.stripe));
 }
 
-void Link::post(std::span<const Ticket> runs) {
+void StripeLink::post(std::span<const RequestTicket> runs) {
   Lock lock(mutex_);
   prepare_to_queue();
-  for (const Ticket& run : runs) stream_.add_request(run);
-  backlog_bytes_.store(stream_.backlog_bytes(), std::memory_order_relaxed);
+  for (const RequestTicket& run : runs) queue_.add_request(run);
+  backlog_bytes_.store(queue_.backlog_bytes(), std::memory_order_relaxed);
   lock.unlock();
   send();
 }
 
-std::size_t Link::add(const Access& access, bool joins, Ticket& run) {
+std::size_t StripeLink::add(const Access& access, bool joins, RequestTicket& run) {
   const Lock lock(mutex_);
   prepare_to_queue();
-  const std::size_t place = stream_.add(access, joins);
-  if (run != stream_.open_run()) run = stream_.open_run();
-  backlog_bytes_.store(stream_.backlog_bytes(), std::memory_order_relaxed);
+  const std::size_t place = queue_.add(access, joins);
+  if (run != queue_.open_run()) run = queue_.open_run();
+  backlog_bytes_.store(queue_.backlog_bytes(), std::memory_order_relaxed);
   return place;
 }
 
-LateRead Link::add_late_read(Address line) {
+LateRead StripeLink::add_late_read(Address line) {
   const Lock lock(mutex_);
   prepare_to_queue();
-  return stream_.add_late_read(line);
+  return queue_.add_late_read(line);
 }
 
-void Link::pin(const LateRead& read) {
+void StripeLink::pin(const LateRead& read) {
   const Lock lock(mutex_);
   prepare_to_queue();
-  stream_.pin(read);
+  queue_.pin(read);
 }
 
-Ticket Link::open_run() {
+RequestTicket StripeLink::open_run() {
   const Lock lock(mutex_);
   prepare_to_queue();
-  return stream_.open_run();
+  return queue_.open_run();
 }
 
-void Link::hold_back(const std::vector<Ticket>& requests) {
+void StripeLink::hold_back(const std::vector<RequestTicket>& requests) {
   const Lock lock(mutex_);
   prepare_to_queue();
-  stream_.hold_back(requests);
+  queue_.hold_back(requests);
 }
 
-void Link::bar(Ticket check) {
+void StripeLink::bar(RequestTicket check) {
   const Lock lock(mutex_);
-  stream_.bar(std::move(check));
+  queue_.bar(std::move(check));
 }
 
-Ticket Link::call(Bytes request, std::function<void(const Request&)> then) {
+RequestTicket StripeLink::call(Bytes request, std::function<void(const LinkRequest&)> then) {
   Lock lock(mutex_);
   prepare_to_queue();
-  Ticket ticket = stream_.add_call(std::move(request));
+  RequestTicket ticket = queue_.add_call(std::move(request));
   ticket->then = std::move(then);
-  backlog_bytes_ = stream_.backlog_bytes();
+  backlog_bytes_ = queue_.backlog_bytes();
   lock.unlock();
   send();
   return ticket;
 }
 
-void Link::send() {
+void StripeLink::send() {
   Lock lock(mutex_);
-  if (ended_ || stream_.unsent() == 0) return;
-  const bool asked_before = wanted_ && stream_.unsent() == 1;
+  if (ended_ || queue_.unsent() == 0) return;
+  const bool asked_before = wanted_ && queue_.unsent() == 1;
   want(platform_.now());
   lock.unlock();
   if (asked_before) return;
@@ -106,15 +106,15 @@ void Link::send() {
   if (gather || transmit()) ready_.raise();
 }
 
-void Link::send_stray_writes() {
+void StripeLink::send_stray_writes() {
   Lock lock(mutex_, std::try_to_lock);
-  if (!lock || ended_ || wanted_ || !stream_.has_unsent_writes()) return;
+  if (!lock || ended_ || wanted_ || !queue_.has_unsent_writes()) return;
   want(platform_.now());
   lock.unlock();
   ready_.raise();
 }
 
-WaitEnd Link::wait(const Request& request, const WaitPolicy& policy) const {
+WaitEnd StripeLink::wait(const LinkRequest& request, const WaitPolicy& policy) const {
   const std::stop_callback on_stop(policy.stop, [&] { request.rouse(platform_); });
   const auto stopped = [&] { return policy.stop.stop_requested(); };
   const bool minds_silence = policy.silence != Duration::max();
@@ -130,7 +130,7 @@ WaitEnd Link::wait(const Request& request, const WaitPolicy& policy) const {
   return WaitEnd::done;
 }
 
-void Link::end(const Error& error) {
+void StripeLink::end(const Error& error) {
   Lock lock(mutex_);
   if (ended_) return;
   ended_ = error;
@@ -139,56 +139,56 @@ void Link::end(const Error& error) {
   alone ? fail_all(error) : ready_.raise();
 }
 
-void Link::stop() {
+void StripeLink::stop() {
   end({Errc::revoked, "the attachment was closed"});
   Lock lock(mutex_);
   const std::unique_ptr<Activity> task = std::move(task_);
   lock.unlock();
 }
 
-std::size_t Link::unanswered_write_bytes() const {
+std::size_t StripeLink::unanswered_write_bytes() const {
   const Lock lock(mutex_);
-  return stream_.unanswered_write_bytes();
+  return queue_.unanswered_write_bytes();
 }
 
-Ticket Link::oldest() const {
+RequestTicket StripeLink::oldest() const {
   const Lock lock(mutex_);
-  return stream_.oldest();
+  return queue_.oldest();
 }
 
-Ticket Link::newest_write() const {
+RequestTicket StripeLink::newest_write() const {
   const Lock lock(mutex_);
-  return stream_.newest_write();
+  return queue_.newest_write();
 }
 
-Welcome Link::welcome() const {
+Welcome StripeLink::welcome() const {
   const Lock lock(mutex_);
   return welcome_;
 }
 
-Duration Link::waiting_for() const {
+Duration StripeLink::waiting_for() const {
   const Time since = waiting_since_;
   return since == kNever ? 0ns : platform_.now() - since;
 }
 
-Duration Link::quiet() const {
+Duration StripeLink::quiet() const {
   const Lock lock(mutex_);
-  return lull_.quiet();
+  return silence_.quiet();
 }
 
-bool Link::silent(Duration at_least) const {
+bool StripeLink::silent(Duration at_least) const {
   const Duration patience = round_trips().patience(), for_disk = round_trips().patience_for_disk();
   const Lock lock(mutex_);
-  return waiting_since_.load() != kNever && lull_.unanswered() >= at_least &&
-         (lull_.quiet() >= patience || lull_.unanswered() >= for_disk);
+  return waiting_since_.load() != kNever && silence_.unanswered() >= at_least &&
+         (silence_.quiet() >= patience || silence_.unanswered() >= for_disk);
 }
 
-Duration Link::watched() const {
+Duration StripeLink::watched() const {
   const Lock lock(mutex_);
-  return lull_.watched();
+  return silence_.watched();
 }
 
-std::string Link::trouble() const {
+std::string StripeLink::trouble() const {
   const std::vector<std::string>& mirrors = remote_.mirrors(attach_.stripe);
   const Lock lock(mutex_);
   const std::string& address = address_.empty() ? mirrors.front() : address_;
@@ -198,12 +198,12 @@ std::string Link::trouble() const {
   return trouble_.empty() ? who : text(who, ": ", trouble_);
 }
 
-void Link::prepare_to_queue() {
+void StripeLink::prepare_to_queue() {
   if (ended_) throw Error(*ended_);
-  if (stream_.bar_is_spent()) stream_.bar(remote_.pending_check(attach_.stripe));
+  if (queue_.bar_is_spent()) queue_.bar(remote_.pending_check(attach_.stripe));
 }
 
-void Link::want(Time now) {
+void StripeLink::want(Time now) {
   if (!task_) {
     const auto body = [this] { run(); };
     task_ = attach_.urgent != 0 ? platform_.start_urgent_task(body) : platform_.start_task(body);
@@ -211,38 +211,38 @@ void Link::want(Time now) {
   wanted_ = true;
   if (waiting_since_.load() != kNever) return;
   waiting_since_ = now;
-  lull_.restart(now);
+  silence_.restart(now);
 }
 
 // kNever if only an answer, or a new connection, can let another request leave.
-Time Link::next_departure() {
+Time StripeLink::next_departure() {
   if (!wanted_ || !connection_ || ended_ || remote_.term(attach_.stripe) != term_) return kNever;
-  const Request* const next = stream_.next_to_send();
+  const LinkRequest* const next = queue_.next_to_send();
   if (next == nullptr) return kNever;
-  if (stream_.in_flight() == 0 || attach_.urgent != 0 || !stream_.is_open(*next)) return Time::min();
+  if (queue_.in_flight() == 0 || attach_.urgent != 0 || !queue_.is_open(*next)) return Time::min();
   return last_sent_ + (pause_for(remote_) < kShortestPause ? kLateAnswer : pause_for(remote_));
 }
 
-Time Link::overdue_at() const {
-  if (stream_.in_flight() == 0) return kNever;
+Time StripeLink::overdue_at() const {
+  if (queue_.in_flight() == 0) return kNever;
   return last_heard_ + (kSuspectAfter + round_trips().shortest()) * (1 << fruitless_moves_);
 }
 
-Time Link::next_look() const { return waiting_since_.load() == kNever ? kNever : lull_.next_look(); }
+Time StripeLink::next_look() const { return waiting_since_.load() == kNever ? kNever : silence_.next_look(); }
 
-bool Link::transmit() {
+bool StripeLink::transmit() {
   const Lock wire(wire_mutex_);
   Lock lock(mutex_);
   const Time now = platform_.now();
   Time departure;
   while ((departure = next_departure()) <= now) {
-    if (stream_.in_flight() == 0) lull_.restart_quiet(last_heard_ = now);
-    Request& request = *stream_.next_to_send();
+    if (queue_.in_flight() == 0) silence_.restart_quiet(last_heard_ = now);
+    LinkRequest& request = *queue_.next_to_send();
     request.sent = last_sent_ = now;
-    connection_->send(stream_.send_next(), request.body);
-    wanted_ = stream_.unsent() > 0;
+    connection_->send(queue_.send_next(), request.body);
+    wanted_ = queue_.unsent() > 0;
   }
-  const bool stuck = wanted_ && stream_.in_flight() == 0;
+  const bool stuck = wanted_ && queue_.in_flight() == 0;
   if (pause_for(remote_) < kShortestPause) departure = kNever;
   const bool wake_task = stuck || std::min({departure, overdue_at(), next_look()}) < task_due_;
   lock.unlock();
@@ -250,13 +250,13 @@ bool Link::transmit() {
   return wake_task;
 }
 
-void Link::run() {
+void StripeLink::run() {
   for (;;) {
     const std::uint32_t ticket = ready_.ticket();
     if (const Lock lock(mutex_); ended_) break;
     try {
       look();
-      if (const Lock lock(mutex_); wanted_) stream_.require_no_failed_bar();
+      if (const Lock lock(mutex_); wanted_) queue_.require_no_failed_bar();
       search();
     } catch (const Error& error) {
       search_.reset();
@@ -272,22 +272,22 @@ void Link::run() {
   fail_all(*ended_);
 }
 
-void Link::look() {
+void StripeLink::look() {
   const Time now = platform_.now();
   const bool heard = receive();
   const Lock lock(mutex_);
   if (heard) last_heard_ = platform_.now();
-  if (waiting_since_.load() != kNever) lull_.look(now, heard);
+  if (waiting_since_.load() != kNever) silence_.look(now, heard);
 }
 
-bool Link::receive() {
+bool StripeLink::receive() {
   if (!connection_) return false;
   const Result<bool> result = attempt([&] {
     const Lock wire(wire_mutex_);
     while (const std::optional<Reply> reply = connection_->receive()) answered(*reply);
     return connection_->heard();
   });
-  for (const Ticket& request : answered_) request->finish(platform_);
+  for (const RequestTicket& request : answered_) request->finish(platform_);
   answered_.clear();
   if (result) return *result;
   const Error& error = result.error();
@@ -297,17 +297,17 @@ bool Link::receive() {
   return false;
 }
 
-void Link::answered(const Reply& reply) {
+void StripeLink::answered(const Reply& reply) {
   if (reply.status == Status::working) return;
   if (reply.status == Status::redirect) fail(Errc::unavailable, Redirect::from(Reader(reply.rest)).reason);
   if (reply.status != Status::ok) throw error_of(reply.status, reply.rest);
   remote_.saw(attach_.stripe, reply.position);
   const Time now = platform_.now();
   Lock lock(mutex_);
-  Request& request = *answered_.emplace_back(stream_.take_answered(reply.rest));
-  backlog_bytes_.store(stream_.backlog_bytes(), std::memory_order_relaxed);
-  waiting_since_ = stream_.in_flight() == 0 && !wanted_ ? kNever : now;
-  lull_.answered(now);
+  LinkRequest& request = *answered_.emplace_back(queue_.take_answered(reply.rest));
+  backlog_bytes_.store(queue_.backlog_bytes(), std::memory_order_relaxed);
+  waiting_since_ = queue_.in_flight() == 0 && !wanted_ ? kNever : now;
+  silence_.answered(now);
   fruitless_moves_ = 0;
   lock.unlock();
   last_search_ = Time::min();
@@ -320,7 +320,7 @@ void Link::answered(const Reply& reply) {
 }
 
 // A silent server keeps its connection meanwhile, since it may be only slow.
-void Link::search() {
+void StripeLink::search() {
   using Reason = LeaderSearch::Reason;
   const bool deposed = connection_ && remote_.term(attach_.stripe) != term_;
   if (deposed) hang_up({});
@@ -344,7 +344,7 @@ void Link::search() {
   if (!trouble.empty()) trouble_ = std::move(trouble);
 }
 
-void Link::adopt(LeaderSearch::Found found) {
+void StripeLink::adopt(LeaderSearch::Found found) {
   const bool moved = connection_ != nullptr;
   search_.reset();
   if (moved) hang_up({});
@@ -367,11 +367,11 @@ void Link::adopt(LeaderSearch::Found found) {
   if (moved) platform_.mark("word.left_silent_server", attach_.seat);
 }
 
-void Link::hang_up(std::string trouble) {
+void StripeLink::hang_up(std::string trouble) {
   const Lock wire(wire_mutex_), lock(mutex_);
   lost_ = true;
   connection_.reset();
-  stream_.rewind();
+  queue_.rewind();
   wanted_ = waiting_since_.load() != kNever;
   trouble_ = std::move(trouble);
   search_.reset();
@@ -379,24 +379,24 @@ void Link::hang_up(std::string trouble) {
 
 // When the task must look again. After a recent run it does so anyway, and so the next need not wake it.
 // Beats come too seldom to gain by that.
-Time Link::plan() {
+Time StripeLink::plan() {
   const Time now = platform_.now();
   const Lock lock(mutex_);
   Time due = std::min({next_departure(), next_look(), search_ ? search_->due() : overdue_at()});
   if (attach_.urgent == 0 && now < last_sent_ + kSuspectAfter)
     due = std::min(due, last_sent_ + kSuspectAfter);
-  if (wanted_ && !search_ && stream_.in_flight() == 0) due = std::min(due, now + kHeldBackPoll);
+  if (wanted_ && !search_ && queue_.in_flight() == 0) due = std::min(due, now + kHeldBackPoll);
   return task_due_ = due;
 }
 
-void Link::fail_all(const Error& error) {
+void StripeLink::fail_all(const Error& error) {
   Lock lock(mutex_);
-  const std::deque<Ticket> all = stream_.take_all();
+  const std::deque<RequestTicket> all = queue_.take_all();
   backlog_bytes_ = 0;
   wanted_ = false;
   waiting_since_ = kNever;
   lock.unlock();
-  for (const Ticket& request : all) {
+  for (const RequestTicket& request : all) {
     request->error = error;
     request->finish(platform_);
   }

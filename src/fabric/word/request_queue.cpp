@@ -1,4 +1,4 @@
-#include "fabric/word/stream.hpp"
+#include "fabric/word/request_queue.hpp"
 
 #include <algorithm>
 #include <utility>
@@ -12,9 +12,9 @@ constexpr std::size_t kRequestBytes = 256;
 
 }  // namespace
 
-const Ticket& Stream::open_run() {
+const RequestTicket& RequestQueue::open_run() {
   if (!open_) {
-    Request& run = *add_call(std::exchange(spare_body_, {}));
+    LinkRequest& run = *add_call(std::exchange(spare_body_, {}));
     run.is_run = open_ = true;
     run.body.reserve(kUsualRunBytes);
     writer_ = {};
@@ -22,9 +22,9 @@ const Ticket& Stream::open_run() {
   return requests_.back();
 }
 
-std::size_t Stream::add(const Access& access, bool joins) {
+std::size_t RequestQueue::add(const Access& access, bool joins) {
   open_ = open_ && requests_.back()->has_room_for(access);
-  Request& run = *open_run();
+  LinkRequest& run = *open_run();
   const std::size_t place = run.read_bytes;
   const std::size_t added = run.add(writer_, access, joins);
   backlog_bytes_ += added + (run.read_bytes - place);
@@ -32,10 +32,10 @@ std::size_t Stream::add(const Access& access, bool joins) {
   return place;
 }
 
-LateRead Stream::add_late_read(Address line) {
+LateRead RequestQueue::add_late_read(Address line) {
   const Access access{Operation::pinned_read, line, kLineBytes};
   open_ = open_ && requests_.back()->has_room_for(access);
-  const Ticket& run = open_run();
+  const RequestTicket& run = open_run();
   const bool recorded = run->recorded;
   LateRead read{run, run->body.size(), add(access, false)};
   AccessWriter::set_pinned(run->body, read.head, false);
@@ -43,29 +43,29 @@ LateRead Stream::add_late_read(Address line) {
   return read;
 }
 
-void Stream::pin(const LateRead& read) {
+void RequestQueue::pin(const LateRead& read) {
   if (read.run->numbered) return hold_back({read.run});
   AccessWriter::set_pinned(read.run->body, read.head, true);
   read.run->recorded = true;
 }
 
-void Stream::hold_back(const std::vector<Ticket>& requests) {
+void RequestQueue::hold_back(const std::vector<RequestTicket>& requests) {
   if (open_ && requests_.back()->after == requests) return;
   open_ = false;
   std::ranges::copy(requests, std::back_inserter(open_run()->after));
 }
 
-void Stream::require_no_failed_bar() const {
+void RequestQueue::require_no_failed_bar() const {
   if (bar_ && bar_->finished()) bar_->answer();
 }
 
-const Ticket& Stream::add_call(Bytes request) {
-  Ticket call = std::make_shared<Request>();
+const RequestTicket& RequestQueue::add_call(Bytes request) {
+  RequestTicket call = std::make_shared<LinkRequest>();
   call->body = std::move(request);
   return add_request(std::move(call));
 }
 
-const Ticket& Stream::add_request(Ticket request) {
+const RequestTicket& RequestQueue::add_request(RequestTicket request) {
   open_ = false;
   backlog_bytes_ += kRequestBytes + request->body.size() + request->read_bytes;
   write_bytes_ += request->write_bytes;
@@ -74,15 +74,15 @@ const Ticket& Stream::add_request(Ticket request) {
   return requests_.emplace_back(std::move(request));
 }
 
-Request* Stream::next_to_send() {
+LinkRequest* RequestQueue::next_to_send() {
   if (unsent() == 0 || sent_ == kMaxUnansweredRuns) return nullptr;
-  Request& next = *requests_[sent_];
-  std::erase_if(next.after, [](const Ticket& other) { return other->finished() && !other->error; });
+  LinkRequest& next = *requests_[sent_];
+  std::erase_if(next.after, [](const RequestTicket& other) { return other->finished() && !other->error; });
   return next.after.empty() ? &next : nullptr;
 }
 
-View Stream::send_next() {
-  Request& request = *requests_[sent_++];
+View RequestQueue::send_next() {
+  LinkRequest& request = *requests_[sent_++];
   open_ = open_ && unsent() > 0;
   if (!request.is_run) return {};
   if (!std::exchange(request.numbered, true)) request.number = request.recorded ? ++numbered_ : numbered_;
@@ -92,12 +92,12 @@ View Stream::send_next() {
   return head_;
 }
 
-Ticket Stream::take_answered(View answer) {
+RequestTicket RequestQueue::take_answered(View answer) {
   if (sent_ == 0) fail(Errc::refused, "an answer came for no request");
   if (requests_.front()->is_run && answer.size() != requests_.front()->read_bytes) {
     fail(Errc::refused, "an answer has the wrong size");
   }
-  Ticket request = std::move(requests_.front());
+  RequestTicket request = std::move(requests_.front());
   requests_.pop_front();
   --sent_;
   settled_ = std::max(settled_, request->number);
@@ -109,16 +109,16 @@ Ticket Stream::take_answered(View answer) {
   return request;
 }
 
-std::deque<Ticket> Stream::take_all() {
+std::deque<RequestTicket> RequestQueue::take_all() {
   sent_ = backlog_bytes_ = write_bytes_ = 0;
   open_ = false;
-  for (const Ticket& request : requests_) request->after.clear();
+  for (const RequestTicket& request : requests_) request->after.clear();
   return std::exchange(requests_, {});
 }
 
-Ticket Stream::newest_write() const {
-  const auto found =
-      std::find_if(requests_.rbegin(), requests_.rend(), [](const Ticket& run) { return run->recorded; });
+RequestTicket RequestQueue::newest_write() const {
+  const auto found = std::find_if(requests_.rbegin(), requests_.rend(),
+                                  [](const RequestTicket& run) { return run->recorded; });
   return found == requests_.rend() ? nullptr : *found;
 }
 

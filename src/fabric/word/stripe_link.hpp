@@ -13,34 +13,34 @@
 
 #include "fabric/wait_policy.hpp"
 #include "fabric/word/leader_search.hpp"
-#include "fabric/word/lull.hpp"
-#include "fabric/word/stream.hpp"
+#include "fabric/word/request_queue.hpp"
+#include "fabric/word/silence_timer.hpp"
 
 namespace fablock::detail::word {
 
-class Link {
+class StripeLink {
  public:
   // `on_refusal` runs on the link's task, and must end() it. Without one, a refusal fails only the requests
   // that are queued.
-  Link(Remote& remote, const Attach& attach, std::function<void(const Error&)> on_refusal = {});
-  ~Link() { stop(); }
+  StripeLink(Remote& remote, const Attach& attach, std::function<void(const Error&)> on_refusal = {});
+  ~StripeLink() { stop(); }
 
   Platform& platform() const { return platform_; }
   std::uint64_t stream() const { return attach_.stream; }
 
   // Queues and sends the runs of one batch.
-  void post(std::span<const Ticket> runs);
+  void post(std::span<const RequestTicket> runs);
   // Sets `run` to the one that took the access, and gives the place of a read's bytes in its answer.
-  std::size_t add(const Access& access, bool joins, Ticket& run);
+  std::size_t add(const Access& access, bool joins, RequestTicket& run);
   LateRead add_late_read(Address line);
   void pin(const LateRead& read);
   // A run that has yet to leave.
-  Ticket open_run();
-  void hold_back(const std::vector<Ticket>& requests);
+  RequestTicket open_run();
+  void hold_back(const std::vector<RequestTicket>& requests);
   // Nothing that is queued from now on leaves until that has succeeded. Its failure counts as a refusal.
-  void bar(Ticket check);
+  void bar(RequestTicket check);
   // Queues and sends a request that is safe to repeat.
-  Ticket call(Bytes request, std::function<void(const Request&)> then = {});
+  RequestTicket call(Bytes request, std::function<void(const LinkRequest&)> then = {});
 
   // Lets all that is queued travel.
   void send();
@@ -49,7 +49,7 @@ class Link {
   // Has it look at once whether what it holds back may leave.
   void wake() { ready_.raise(); }
   // WaitEnd::done says only that the request has finished, perhaps with an error.
-  WaitEnd wait(const Request& request, const WaitPolicy& policy) const;
+  WaitEnd wait(const LinkRequest& request, const WaitPolicy& policy) const;
 
   // Fails every request, present and future.
   void end(const Error& error);
@@ -58,8 +58,8 @@ class Link {
 
   std::size_t backlog_bytes() const { return backlog_bytes_.load(std::memory_order_relaxed); }
   std::size_t unanswered_write_bytes() const;
-  Ticket oldest() const;
-  Ticket newest_write() const;
+  RequestTicket oldest() const;
+  RequestTicket newest_write() const;
   Welcome welcome() const;
   // How long an answer has been due with none arriving, through any pause of this process.
   Duration waiting_for() const;
@@ -111,11 +111,11 @@ class Link {
   std::mutex wire_mutex_;  // For using the connection. It is taken before `mutex_`.
   mutable std::mutex mutex_;
   std::unique_ptr<Connection> connection_;  // Only the task changes it, and holds both mutexes for that.
-  Stream stream_;
+  RequestQueue queue_;
   std::atomic<std::size_t> backlog_bytes_{0};
   std::atomic<bool> wanted_{false};  // Somebody waits for what is unsent.
   std::atomic<Time> waiting_since_{kNever};
-  Lull lull_;  // It stands still while nobody waits.
+  SilenceTimer silence_;  // It stands still while nobody waits.
   Time last_sent_, last_heard_;
   Time task_due_ = Time::min();  // When the task wakes by itself.
   std::uint64_t term_ = 0;       // The newest that was known when the connection was made.
@@ -129,7 +129,7 @@ class Link {
   std::optional<LeaderSearch> search_;
   Time last_search_ = Time::min();
   bool lost_ = false;
-  std::vector<Ticket> answered_;
+  std::vector<RequestTicket> answered_;
 };
 
 }  // namespace fablock::detail::word

@@ -10,14 +10,14 @@
 
 namespace fablock::detail::word {
 
-struct Request;
-using Ticket = std::shared_ptr<Request>;
+struct LinkRequest;
+using RequestTicket = std::shared_ptr<LinkRequest>;
 
 // A longer access is cut into pieces of this size.
 inline constexpr std::size_t kPieceBytes = kMaxRunBytes / 4;
 
 // Any number of threads and tasks may wait for one.
-struct Request {
+struct LinkRequest {
   bool finished() const { return (state_.load(std::memory_order_acquire) & kFinished) != 0; }
   bool failed() const { return finished() && error; }
   // Only once it has finished. Throws what the request failed with.
@@ -66,7 +66,7 @@ struct Request {
 
   Bytes reply;
   std::optional<Error> error;
-  std::function<void(const Request&)> then;  // Runs on the link's task.
+  std::function<void(const LinkRequest&)> then;  // Runs on the link's task.
 
   // The rest is the stream's and the link's.
   Bytes body;  // Of a run, the accesses.
@@ -78,7 +78,7 @@ struct Request {
   std::size_t read_bytes = 0;
   std::size_t write_bytes = 0;  // Of the body.
   std::uint64_t discarded_bytes = 0;
-  std::vector<Ticket> after;  // It may leave only once these have succeeded.
+  std::vector<RequestTicket> after;  // It may leave only once these have succeeded.
   std::byte* reply_into = nullptr;
   Time sent;
 
@@ -91,15 +91,15 @@ struct Request {
 // A read that must come before its caller's later writes. A pinned one goes through the servers' log, so it
 // stays plain unless such a write comes.
 struct LateRead {
-  Ticket run;
+  RequestTicket run;
   std::size_t head;    // In the run's body.
   std::size_t offset;  // In its answer.
 };
 
-class Stream {
+class RequestQueue {
  public:
   // The run that takes the next accesses. It has not left yet.
-  const Ticket& open_run();
+  const RequestTicket& open_run();
   // Adds the access to open_run(), and gives the place of a read's bytes in that run's answer.
   // `joins` is as for AccessWriter.
   std::size_t add(const Access& access, bool joins);
@@ -107,39 +107,39 @@ class Stream {
   // If it has left already, later accesses wait for its answer instead.
   void pin(const LateRead& read);
   // Later accesses will leave only once those requests, of other streams, have succeeded.
-  void hold_back(const std::vector<Ticket>& requests);
+  void hold_back(const std::vector<RequestTicket>& requests);
   // Holds back everything that is added from now on, until that request has succeeded.
-  void bar(Ticket request) { bar_ = std::move(request); }
+  void bar(RequestTicket request) { bar_ = std::move(request); }
   // Whether it has failed, and nothing waits behind it any more.
   bool bar_is_spent() const { return bar_ && requests_.empty() && bar_->failed(); }
   void require_no_failed_bar() const;
-  const Ticket& add_call(Bytes request);
+  const RequestTicket& add_call(Bytes request);
   // One that is complete: no access will join it.
-  const Ticket& add_request(Ticket request);
+  const RequestTicket& add_request(RequestTicket request);
 
   // Null if nothing is unsent, or the next must wait for an answer.
-  Request* next_to_send();
+  LinkRequest* next_to_send();
   // Counts next_to_send() as sent, and gives what goes before its body.
   View send_next();
   // The oldest request has been answered.
-  Ticket take_answered(View answer);
+  RequestTicket take_answered(View answer);
   // All that was sent must be sent again, on another connection.
   void rewind() { sent_ = 0; }
-  std::deque<Ticket> take_all();
+  std::deque<RequestTicket> take_all();
 
   std::size_t in_flight() const { return sent_; }
   std::size_t unsent() const { return requests_.size() - sent_; }
-  bool is_open(const Request& request) const { return open_ && &request == requests_.back().get(); }
+  bool is_open(const LinkRequest& request) const { return open_ && &request == requests_.back().get(); }
   bool has_unsent_writes() const { return unsent() > 0 && (unsent() > 1 || requests_.back()->recorded); }
-  Ticket oldest() const { return requests_.empty() ? nullptr : requests_.front(); }
-  Ticket newest_write() const;
+  RequestTicket oldest() const { return requests_.empty() ? nullptr : requests_.front(); }
+  RequestTicket newest_write() const;
   // What the unanswered requests weigh, on the way out and back.
   std::size_t backlog_bytes() const { return backlog_bytes_; }
   std::size_t unanswered_write_bytes() const { return write_bytes_; }
 
  private:
-  Ticket bar_;
-  std::deque<Ticket> requests_;
+  RequestTicket bar_;
+  std::deque<RequestTicket> requests_;
   std::size_t sent_ = 0;
   bool open_ = false;  // The newest request is a run that may still grow.
   AccessWriter writer_;
