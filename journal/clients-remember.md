@@ -43,9 +43,16 @@ unchanged. Nothing is recorded of a stripe until it has passed, so an old server
 | A thread that writes every second | Not enough alone: a kill loses the last second, and a rollback to just before it goes unnoticed |
 | A mapped page in `/dev/shm`, and that thread for the state folder | Chosen. The first outlasts a kill, and the second a restart of the machine |
 
-The mapped line costs two uncontended mutexes, a hash and eight stores for each reply that raises the position. `bench/word/count-instructions` gave 9,050 to 9,200 instructions for an append before and
-9,190 to 9,370 after, and 36,100 to 36,300 against 36,700 to 37,000 for a lock and its unlock. A bare write and read went from 10,100 to 11,800 in that script and from 10,750 to 11,470 in one profile, where
-more than half of the rise was in `malloc`, whose heap lay differently.
+The mapped line costs two uncontended mutexes, a hash and eight stores for each reply that raises the position. In three runs each of `bench/word/count-instructions`:
+
+| Instructions in the client | Release 0.3 | With the record |
+|---|---:|---:|
+| A write and a read | 10,048-10,152 | 10,379-10,513 |
+| A lock and its unlock | 36,186-36,634 | 36,896-37,571 |
+| An append | 9,061-9,231 | 9,321-9,343 |
+
+That is about 300 instructions a reply, beside system calls and a round trip that the count leaves out. The first measurement showed 1,700, and a profile seemed to blame `malloc`. That guess was wrong: the first client of an address lists a folder
+of up to 1,024 files to make room, and only one of the two runs that were subtracted did that.
 
 The thread does not write by itself. A write to a frozen file system sleeps where no signal reaches it, and a process cannot end while any of its threads does that, so `fablock append`
 would hang at its exit until the thaw. The write is made by a child that shares the memory and none of the descriptors, as holes are punched. Only that child is left behind.
