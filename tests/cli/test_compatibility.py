@@ -23,7 +23,7 @@ class OldRegion(Region):
 
 @pytest.fixture(params=ARCHIVES, ids=lambda archive: archive.name)
 def old(request, served, tmp_path, monkeypatch):
-    monkeypatch.setenv("XDG_STATE_HOME", str(tmp_path / "state"))  # Clients remember each earlier copy's port.
+    monkeypatch.setenv("XDG_STATE_HOME", str(tmp_path / "state"))  # Clients remember earlier copies' ports.
     with tarfile.open(request.param) as archive:
         (tmp_path / "region").write_bytes(archive.extractfile("region").read())
     region = OldRegion(tmp_path / "region", served, 2 if "striped" in request.param.name else 1)

@@ -12,16 +12,11 @@ namespace {
 using testing::ElementsAreArray;
 using Cut = Rig::Cut;
 
-class BatchContract : public Conformance {
+class BatchContract : public TwoAttached {
  protected:
-  BatchContract() { rig_->make_pool(kTwoStripes); }
+  BatchContract() : TwoAttached(kTwoStripes) {}
 
   void SetUp() override {
-    site_.emplace(rig_->new_site());
-    pool_ = site_->pool();
-    other_pool_ = rig_->new_site().pool();
-    ann_ = pool_->attach(0, 1);
-    bob_ = other_pool_->attach(1, 1);
     near_ = open_stream(*ann_, 0);
     far_ = open_stream(*ann_, 1);
     for (const auto& stream : {near_, far_}) {
@@ -46,13 +41,9 @@ class BatchContract : public Conformance {
   std::uint64_t bob_reads(std::size_t line, std::uint32_t stripe = 0) const {
     return read_word(*bob_, place(line, stripe));
   }
-  void revoke_ann() { revoke_fully(platform(), *other_pool_, 0, {1, 1, Cause::silent}); }
 
   static constexpr std::size_t kLines = 32;
 
-  std::optional<Site> site_;
-  std::shared_ptr<Pool> pool_, other_pool_;
-  std::unique_ptr<Fabric> ann_, bob_;
   std::shared_ptr<BatchStream> near_, far_;
 };
 
@@ -286,17 +277,19 @@ TEST_P(DelayedBatches, ARevocationThatOvertakesBatchesFailsThemAndThoseThatFollo
 
 TEST_P(DelayedBatches, ABatchKeepsItsBuffersAndMayBeReusedWhileItIsOnItsWay) {
   AccessBatch batch(kTwoStripes, 0);
+  ReadSlot slot;
   const auto build = [&](std::size_t line, std::uint64_t word) {
     batch.clear();
     const std::span<std::byte> bytes = batch.write(place(line), sizeof word);
     std::memcpy(bytes.data(), &word, sizeof word);
     batch.fence();
-    return std::pair(bytes.data(), batch.read(place(line), sizeof word));
+    slot = batch.read(place(line), sizeof word);
+    return bytes.data();
   };
   rig_->cut(0, Cut::requests);
   build(0, 1);
   near_->post(batch);
-  const auto [written, slot] = build(1, 2);
+  const std::byte* const written = build(1, 2);
   const BatchTicket ticket = near_->post(batch);
   EXPECT_EQ(attempt([&] { batch.result(slot); }).is(Errc::invalid_argument), rig_->has_faults());
   rig_->heal();
@@ -305,7 +298,7 @@ TEST_P(DelayedBatches, ABatchKeepsItsBuffersAndMayBeReusedWhileItIsOnItsWay) {
   EXPECT_EQ(bob_reads(0), 1);
 
   const std::byte* const answer = batch.result(slot).data();
-  EXPECT_EQ(build(2, 3).first, written);
+  EXPECT_EQ(build(2, 3), written);
   EXPECT_THAT(attempt([&] { batch.result(slot); }), FailsWith(Errc::invalid_argument, "no answer"));
   EXPECT_EQ(near_->reserve(batch, {}), WaitEnd::done);
   finish(near_->post(batch));

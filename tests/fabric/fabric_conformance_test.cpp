@@ -28,26 +28,9 @@ void publish_word(Fabric& fabric, Address address, std::uint64_t word) {
   fabric.complete();
 }
 
-class FabricContract : public Conformance {
+class FabricContract : public TwoAttached {
  protected:
-  FabricContract() { rig_->make_pool(kSpec); }
-
-  void SetUp() override {
-    site_.emplace(rig_->new_site());
-    pool_ = site_->pool();
-    other_pool_ = rig_->new_site().pool();
-    ann_ = pool_->attach(0, 1);
-    bob_ = other_pool_->attach(1, 1);
-  }
-
-  void revoke(Seat seat, const Revocation& revocation) {
-    revoke_fully(site_->platform, *other_pool_, seat, revocation);
-  }
-  void revoke_ann() { revoke(0, {1, 1, Cause::silent}); }
-
-  std::optional<Site> site_;
-  std::shared_ptr<Pool> pool_, other_pool_;
-  std::unique_ptr<Fabric> ann_, bob_;
+  FabricContract() : TwoAttached(kSpec) {}
 };
 
 TEST_P(FabricContract, EveryOpenerSeesTheShapeThatThePoolWasMadeWith) {

@@ -64,6 +64,28 @@ bool await(Platform& platform, const std::function<bool()>& condition);
 // Returns once the revocation is complete.
 void revoke_fully(Platform& platform, Pool& pool, Seat seat, const Revocation& revocation);
 
+// Ann and Bob, each attached from a site of their own.
+class TwoAttached : public Conformance {
+ protected:
+  explicit TwoAttached(const PoolSpec& spec) {
+    rig_->make_pool(spec);
+    site_.emplace(rig_->new_site());
+    pool_ = site_->pool();
+    other_pool_ = rig_->new_site().pool();
+    ann_ = pool_->attach(0, 1);
+    bob_ = other_pool_->attach(1, 1);
+  }
+
+  void revoke(Seat seat, const Revocation& revocation) {
+    revoke_fully(site_->platform, *other_pool_, seat, revocation);
+  }
+  void revoke_ann() { revoke(0, {1, 1, Cause::silent}); }
+
+  std::optional<Site> site_;
+  std::shared_ptr<Pool> pool_, other_pool_;
+  std::unique_ptr<Fabric> ann_, bob_;
+};
+
 inline Line filled(std::uint64_t word) {
   Line line;
   line.fill(word);

@@ -65,7 +65,7 @@ def archive(request):
 
 @pytest.fixture(params=["by-path", "served"])
 def region(request, archive, tmp_path, monkeypatch):
-    monkeypatch.setenv("XDG_STATE_HOME", str(tmp_path / "state"))  # Clients remember each earlier copy's port.
+    monkeypatch.setenv("XDG_STATE_HOME", str(tmp_path / "state"))  # Clients remember earlier copies' ports.
     subprocess.run(["tar", "-xf", archive, "--no-same-owner", "-C", tmp_path, request.param], check=True)
     path = str(tmp_path / request.param)
     if request.param == "by-path":
