@@ -65,6 +65,9 @@ In the simulator, with two stripes of three mirrors 2 ms apart, every figure is 
 So a batch costs 446 instructions an access, 3.7 times fewer, with the copying of its bytes. It allocates for each run of up to 256 KiB, and not for each access. The other differences are within the noise, but for 2% on single accesses.
 In virtual time, 16 batches on one stream take one round trip, and 16 that alternate between two stripes, each following the last, take 16.
 
+One suite runs over the mapping, `direct`, the simulator and word servers, with cuts and broken connections on real sockets and in the simulator. Five rules were removed in turn, and a test noticed each: waking a follower,
+following at all, not waiting for one's own stream, the judgement of room, and refreshing a line that is written in part.
+
 ## What is not there
 
 - A batch has no pinned read and no discard. A read may see later writes of its own stream.

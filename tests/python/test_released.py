@@ -1,6 +1,7 @@
 """A region of a released format with one of everything, by path and as a killed server left it, opens whole.
 
-To write an archive, run this file with its name and that release's programs. Never change one that has been released.
+To write an archive, run this file with its name and that release's programs.
+Never change one that has been released.
 """
 
 import os
