@@ -11,7 +11,7 @@ found that `Fabric` cannot say that.
 
 ## The design
 
-`AccessBatch` holds the accesses and their buffers, `BatchStream::post` gives a `BatchTicket`, and the ticket waits by a `WaitPolicy`. [The manual](../docs/fabric.md#batches) has an example. The wire format is as it was.
+`AccessBatch` holds the accesses and their buffers, `BatchStream::post` gives a `BatchTicket`, and the ticket waits by a `WaitPolicy`. [The manual](../docs/batches.md) has an example. The wire format is as it was.
 
 The client now has three parts. `StripeLink` is the ordered stream, and knows nothing of the calling thread. `WordBatchStream` encodes a batch into runs and posts them there. `WordFabric` is the lock's adapter
 over the same links: it adds single accesses to a shared run, and `wait_in_call` turns the thread's deadline and scopes into waits. `LifeLinks` has what both need, the links of one life and their common end.

@@ -1,4 +1,4 @@
-// Explicit batches, on any back end. docs/fabric.md has an example.
+// Explicit batches, on any back end. docs/batches.md has an example.
 //
 // B1. A stream's batches take effect in the order in which they were posted, and their writes only once,
 // through

@@ -198,6 +198,8 @@ struct Revocation {
 // How much later than one peer another may find a stripe's new server.
 inline constexpr Duration kRecoverySpread = std::chrono::milliseconds(250);
 
+using StartName = std::uint64_t;  // A hash, which is only ever compared.
+
 // The shared memory and its control plane. Thread-safe, and it outlives the Fabrics that it gives out.
 // A call that cannot reach the memory throws Errc::unavailable within a bounded time.
 class Pool {
@@ -212,7 +214,7 @@ class Pool {
   virtual Time recovered_at() const { return Time::min(); }
   // Differs after each start at which the memory may have come back from a snapshot: of a server, of a
   // mirror's lead, or of a file's machine. Processes agree on it. It is 0 for memory that has no such starts.
-  virtual std::uint64_t start_name() const { return 0; }
+  virtual StartName start_name() const { return 0; }
   // While a life beats, the stripes after the first are asked now and then. These say whether one has left
   // that unanswered for so long, and for how long it has answered without a break. They never wait.
   virtual bool silent_for(std::uint32_t /*stripe*/, Duration /*length*/) const { return false; }

@@ -48,6 +48,7 @@ PLAIN_RESULTS = {
     "Time",
     "Duration",
     "Stripes",
+    "StartName",
     "LateLine",
     "const PoolSpec&",
     "std::string",
