@@ -56,7 +56,7 @@ Two removals went unnoticed at first, the bell's and the forgetting at a lending
 
 ## The searches
 
-All have two peers. The suite runs those under 10 million states, and 33 removals, each of which gives a violation.
+All but the last have two peers. The suite runs those under 10 million states, and 33 of the 34 removals, each of which gives a violation.
 
 | Bounds | States | Result |
 |---|---:|---|
@@ -67,6 +67,9 @@ All have two peers. The suite runs those under 10 million states, and 33 removal
 | One call, no kill, a repair, two terms, a fenced row, with progress | 15 M | No violation |
 | Two calls, no kill, a repair, three rows and a chore | 25 M | No violation |
 | Two calls, a kill, a repair, two terms and two rows | 192 M | No violation |
+| One call, a kill, a repair, two terms, two rows, a chore and a reader | 499 M | No violation |
+| The same with fenced rows in place of the reader | | Not finished in 40 minutes, with no violation until then |
+| Three peers, three calls and four terms, delegating while the cursor is not at rest | 213 M | The bypass bound is broken, as it should be. The search without that mistake was not made |
 
 ## Left out
 

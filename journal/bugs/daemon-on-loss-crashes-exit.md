@@ -13,3 +13,6 @@ Found by a model that tested the interfaces.
 **Test.** `test_daemon_on_loss_crashes_exit`.
 
 **Cost.** None.
+
+It still crashed once in 120 to 420 exits. The core showed a new thread in `_PyThreadState_SetCurrent`, before any code of ours: CPython 3.11 frees the state of a thread that has been started and has not yet run.
+`on_loss` starts such a thread, so the exit now waits for a start that is under way, and a daemon thread starts none afterwards. None of 1,500 exits then crashed.

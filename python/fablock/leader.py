@@ -2,6 +2,8 @@
 
 from __future__ import annotations
 
+import atexit
+import os
 import threading
 from collections.abc import Callable
 
@@ -37,10 +39,35 @@ class Stop:
         _native.stops.set(tuple(reversed(sources)))
 
 
+class _Starts:
+    """Python before 3.12 can crash if it ends while a daemon thread is starting another thread."""
+
+    def __init__(self) -> None:
+        self._reset()
+        atexit.register(self._close)
+        os.register_at_fork(after_in_child=self._reset)
+
+    def _reset(self) -> None:
+        self._lock, self._closed = threading.RLock(), False
+
+    def _close(self) -> None:
+        self._closed = True
+        with self._lock:
+            pass
+
+    def start(self, thread: threading.Thread) -> None:
+        with self._lock:
+            if not (self._closed and threading.current_thread().daemon):
+                thread.start()
+
+
+_starts = _Starts()
+
+
 def _call_back(watch: _native.LossWatch, callback: Callable[[Error], object]) -> None:
     """For Guard.on_loss(). A thread of the library must never wait for the interpreter."""
     def wait() -> None:
         if cause := watch.wait():
             callback(cause)
 
-    threading.Thread(target=wait, name="fablock-loss", daemon=True).start()
+    _starts.start(threading.Thread(target=wait, name="fablock-loss", daemon=True))

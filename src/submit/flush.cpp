@@ -58,7 +58,8 @@ Result<> report_losses(const Table& table) {
 Result<> report_losses(const Table& table, const FlushMark& since) {
   return with_submitter(table, [&](Submitter& submitter) {
     const auto& mark = submitter.own_mark(since);
-    require_none(submitter.queue.backlog.losses(Lock(submitter.context.mutex)).take_since(mark));
+    Caller& caller = LossListener::current(submitter.context.platform);
+    require_none(submitter.queue.backlog.losses(Lock(submitter.context.mutex)).take_since(mark, caller));
   });
 }
 

@@ -72,8 +72,14 @@ Losses LossLog::take_last(Caller& caller) {
   return losses;
 }
 
-// Earlier ones that nobody has heard of stay unheard.
-Losses LossLog::take_since(const std::shared_ptr<const LossEntry>& mark) {
+// Whoever had yet to hear of an earlier one still has.
+Losses LossLog::take_since(const std::shared_ptr<const LossEntry>& mark, Caller& caller) {
+  auto& cursors = caller.get<Cursors>();
+  const std::lock_guard lock(cursors.mutex);
+  if (Cursor& heard = cursor_in(cursors); mark->number <= heard->number) heard = next_;
+  if (const auto untold = untold_.find(caller.serial);
+      untold != untold_.end() && mark->number <= untold->second.first)
+    note_told(caller.serial);
   if (mark->number <= unheard_->number) {
     unheard_ = next_;
     take_unseen();

@@ -61,7 +61,7 @@ class LossLog {
   // Where the next loss will be.
   std::shared_ptr<const LossEntry> mark() const { return next_; }
   // All from that mark on, whoever has heard of them.
-  Losses take_since(const std::shared_ptr<const LossEntry>& mark);
+  Losses take_since(const std::shared_ptr<const LossEntry>& mark, Caller& caller);
   // Those that no flush has reported, and whose receipts nobody has read.
   Losses take_unseen();
   // From now on a new caller is spared the losses of which any has heard.

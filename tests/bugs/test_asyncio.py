@@ -328,6 +328,20 @@ def test_a_pools_thread_hides_no_loss_from_its_next_user(table):
     promised(errors == [fablock.errors.ColumnFull] * 2, errors)
 
 
+def test_a_marked_flush_tells_its_sender(table):
+    column = table.column("small", 4096)
+    column.append(bytes(3000))
+
+    def store():
+        mark = table.flush_mark()
+        column.submit(bytes(3000))
+        table.flush(since=mark)
+
+    with ThreadPoolExecutor(1) as pool:
+        assert isinstance(pool.submit(store).exception(), fablock.errors.ColumnFull)
+        promised(pool.submit(table.flush).exception() is None, "a later job was told of it too")
+
+
 def test_one_loss_fails_a_pools_flushes_for_good(table):
     column = table.column("small", 4096)
     column.append(bytes(3000))
