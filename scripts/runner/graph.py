@@ -4,6 +4,7 @@ import subprocess
 import tempfile
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass, field
+from functools import partial
 from pathlib import Path
 from xml.etree import ElementTree
 
@@ -24,12 +25,14 @@ def quoted(value: object) -> str:
     return f"[==[{';'.join(map(str, value)) if isinstance(value, list) else value}]==]"
 
 
-def declare(test: Test, number: int, limit_s: int) -> str:
+def declare(folder: str, test: Test, number: int, limit_s: int) -> str:
+    # Clients remember the servers that they have seen, and two tests may serve one saved file on one port.
+    environment = [f"XDG_STATE_HOME={folder}/state/{number}", f"{NUMBER_VARIABLE}={number}"]
     properties = {
         **test.properties,
         "COST": times.usual_s(test),  # The longest start first.
         "TIMEOUT": limit_s + TIME_FOR_STACKS_S,
-        "ENVIRONMENT": [*test.properties.get("ENVIRONMENT", []), f"{NUMBER_VARIABLE}={number}"],
+        "ENVIRONMENT": [*environment, *test.properties.get("ENVIRONMENT", [])],
     }
     pairs = " ".join(f"{name} {quoted(value)}" for name, value in properties.items())
     return (f"add_test({quoted(test.name)} {' '.join(map(quoted, test.command))})\n"
@@ -51,7 +54,7 @@ def run(tests: Sequence[Test], limit_s: Callable[[Test], int] = times.limit_s) -
     """Runs each test once. A failure is never retried."""
     limits_s = list(map(limit_s, tests))
     with tempfile.TemporaryDirectory(prefix="fablock-tests-") as folder:
-        declarations = map(declare, tests, range(len(tests)), limits_s)
+        declarations = map(partial(declare, folder), tests, range(len(tests)), limits_s)
         Path(folder, "CTestTestfile.cmake").write_text("".join(declarations))
         report = Path(folder, "report.xml")
         ctest = subprocess.Popen([
