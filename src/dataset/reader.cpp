@@ -121,6 +121,20 @@ bool is_before_last_gap(const DatasetSource& source, const Store& store, Time de
                               });
 }
 
+// A restore's jump ends at a multiple of the grid, so any other gap is of rows that it took out. A reader may
+// stand at the start of a jump, or at a multiple, which bounds() may have given though no row ever follows
+// it.
+void require_not_lost(const Store& store, const Heads& heads, const Log& log, RowNumber row) {
+  const Place place = seek(store, log.manifest, heads, row);
+  const RowNumber next = first_row_from(store, log, place, row);
+  const auto may_stand_there = [&] {
+    return row == heads.first_row || row % kGapGrid == 0 || out_of_gap(store, log, place, row) == row;
+  };
+  if (next == row || (next % kGapGrid == 0 && may_stand_there())) return;
+  fail(Errc::truncated, "row ", row, " of the dataset '", store.name(),
+       "' was lost in a restore; its rows go on at ", next);
+}
+
 void choose_rows(SnapshotData& snapshot, const Store& store, const Heads& heads, const Bounds& bounds,
                  const Selection& selection) {
   const RowNumber from = selection.from ? meant_by(store, *selection.from) : heads.first_row;
@@ -130,7 +144,9 @@ void choose_rows(SnapshotData& snapshot, const Store& store, const Heads& heads,
          "; its rows now start at ", heads.first_row);
   }
   LogCursor known = snapshot.source->last_snapshot.get();
-  if (from < known.end) known = {};
+  // Telling a restore's gaps apart takes the whole log.
+  snapshot.may_have_gaps = from < lowest_row_at(store.log.entry, bounds.tail);
+  if (from < known.end || snapshot.may_have_gaps) known = {};
   const Log& log = snapshot.log = read_log(store.log, bounds, known);
   if (from > log.end)
     fail(Errc::out_of_range, "row ", from, " is past the end of the dataset '", store.name(), "', ", log.end);
@@ -139,20 +155,12 @@ void choose_rows(SnapshotData& snapshot, const Store& store, const Heads& heads,
   // dropped.
   const bool in_first_blocks = from == heads.first_row && from < log.manifest.next_row;
   const Place place = in_first_blocks ? Place{heads.first_block} : seek(store, log.manifest, heads, from);
-  // bounds() may have given a multiple of the grid, though no row ever follows it.
-  if (from != heads.first_row && from != known.end && from % kGapGrid != 0) {
-    if (const RowNumber next = out_of_gap(store, log, place, from); next != from) {
-      fail(Errc::truncated, "row ", from, " of the dataset '", store.name(),
-           "' was lost in a restore; its rows go on at ", next);
-    }
-  }
-  snapshot.may_have_gaps = from < lowest_row_at(store.log.entry, bounds.tail);
+  if (selection.from && snapshot.may_have_gaps) require_not_lost(store, heads, log, from);
   RowNumber to = std::clamp(selection.to.value_or(log.end), from, log.end);
   // A later snapshot could not tell a start inside a gap from a lost row.
   if (snapshot.may_have_gaps && from < to && to < log.end)
     to = out_of_gap(store, log, seek(store, log.manifest, heads, to), to);
-  if (to == log.end && to % kGapGrid == 0)
-    to = std::max(from, end_of_rows(store, heads, known.manifest_at ? read_log(store.log, bounds) : log));
+  if (to == log.end && snapshot.may_have_gaps) to = std::max(from, end_of_rows(store, heads, log));
   snapshot.range = {from, to};
   const Place last =
       seek(store, log.manifest, heads, to > from && to < log.manifest.next_row ? to - 1 : log.end);

@@ -131,6 +131,20 @@ def test_dataset_reader_at_gap_skips_rows(scene, packed):
     assert page(region, cursor) == (2, end)
 
 
+@pytest.mark.parametrize("lost", [0, 1])
+def test_dataset_reader_skips_lost_append(scene, lost):
+    region, rows = scene.region(size="16M", domains=4), [bytes([letter]) * 100_000 for letter in b"ABC"]
+    with fablock.Table(region) as table:
+        for row in rows:
+            table.dataset("events", {"v": "binary"}, 1 << 20).append((row,))
+    with open(region, "r+b") as file:
+        file.seek(file.read().index(rows[lost][:1000]))
+        file.write(b"!")
+    scene.fablock("restore", "--accept-loss", region)
+    promised(page(region, lost) is None, "the reader passed over a lost row")
+    assert page(region, lost + 1) == (2 - lost, 3) and page(region, None) == (2, 3)
+
+
 def test_emptied_column_says_out_of_range(scene):
     region = scene.region()
     with fablock.Table(region) as table:
