@@ -62,7 +62,8 @@ A busy column is not, and is not protected. A restore does add its clock's value
 | Mechanism | How they fit |
 |---|---|
 | A handle that has missed 2,048 epochs asks the catalogue | A skip looks like that, so each handle asks once. Hiding the skip would also hide a growth's 4,096 |
-| Deleting a domain raises the root's floor | The clock counts from its own stored base, so the two do not compound |
+| Deleting a domain raises the root's floor | The clock counts from its own stored base, so the two do not compound. With a fixed base, a model that tested it showed that one busy domain's removal put every later domain above the floor. So a start now moves the base up by what grants alone have added to the root's floor. A restore does the same with the highest epoch that it finds, or one busy domain would make two restores alike |
+| The rate of grants in `status` | It took a skip for thousands of grants, as the same model found. It now counts from the floor if a domain has crossed that |
 | Tokens and cuts | They compare epochs, and never count them. A lost row's token can no longer match a new row's epoch |
 | A crash in the skip | Nobody has been told the new epoch, and the repair goes past whichever record stands |
 | Damage to the line | There is no floor until a restore, and `check` says so. Beginning again from the root could use the range twice |

@@ -9,16 +9,22 @@ namespace {
 // Any life may write the line, and die halfway. So each word has its own check, and is zero until it is
 // written.
 struct ClockFloor {
-  std::optional<Epoch> base;            // The root's floor when this one began.
-  std::optional<std::uint64_t> origin;  // The date then, in ticks.
+  std::optional<Epoch> base;            // The root's floor, less what the clock has added to it.
+  std::optional<std::uint64_t> origin;  // The date when a domain was first opened, in ticks.
   std::optional<Epoch> floor;
   // The name of the start that `floor` is for, mixed with that, so that half a write matches none.
   std::optional<std::uint64_t> start;
 
-  Epoch at(std::uint64_t ticks) const {
-    if (!base || !origin) return floor.value_or(0);
-    const Epoch rise = std::min(ticks - std::min(ticks, *origin), restore_margin(*base) / 2);
-    return std::max(floor.value_or(0), *base + rise);
+  bool begun() const { return base && origin && floor; }
+  Epoch reached() const { return std::max(base.value_or(0), floor.value_or(0)); }
+
+  // `highest` is an epoch from which domains go on. Grants alone have put it above the floor, so the base
+  // moves up by as much, and the clock's own share stays within its bound.
+  void raise(std::uint64_t ticks, Epoch highest) {
+    const Epoch moved = base.value() + (highest - std::min(highest, reached()));
+    const Epoch rise = std::min(ticks - std::min(ticks, origin.value()), restore_margin(moved) / 2);
+    floor = std::max({reached(), highest, moved + rise});
+    base = moved;
   }
 };
 
@@ -35,6 +41,12 @@ ClockFloor decode(const Layout& layout, const Line& line) {
     if (line[word] != 0 && !(stored.*kFields[word])) fail_damaged_line(kClockFloorLine);
   }
   return stored;
+}
+
+ClockFloor read_if_intact(Fabric& fabric, const Layout& layout) {
+  const Result<ClockFloor> stored =
+      attempt([&] { return decode(layout, read_line(fabric, kClockFloorLine)); });
+  return stored.is(Errc::corrupt) ? ClockFloor{} : stored.value();
 }
 
 Line encode(const Layout& layout, const ClockFloor& stored) {
@@ -56,16 +68,16 @@ Epoch floor_for(Member& member) {
   ClockFloor stored = decode(layout, load_line(fabric, kClockFloorLine));
   const std::uint64_t start = member.pool.start_name() & low_bits(kEpochBits);
   const std::uint64_t now = ticks_at(member.platform.date());
-  const bool begun = stored.base && stored.origin && stored.floor;
-  if (begun && stored.start == (start ^ *stored.floor)) return *stored.floor;
-  // A line that is still blank after this read of the root has let no floor into that.
-  if (!stored.base) {
-    const Epoch base = read_root(fabric, layout).epoch_floor;
-    stored = decode(layout, read_line(fabric, kClockFloorLine));
-    stored.base = stored.base.value_or(base);
+  if (stored.begun() && stored.start == (start ^ *stored.floor)) return *stored.floor;
+  // The line is read after the root, so that it knows of any floor that a deleted domain has carried there.
+  const Epoch of_new_domains = read_root(fabric, layout).epoch_floor;
+  stored = decode(layout, read_line(fabric, kClockFloorLine));
+  if (stored.begun()) {
+    stored.raise(now, of_new_domains);
+  } else {
+    stored = {
+        stored.base.value_or(of_new_domains), stored.origin.value_or(now), stored.floor.value_or(0), {}};
   }
-  stored.origin = stored.origin.value_or(now);
-  stored.floor = begun ? stored.at(now) : stored.floor.value_or(0);
   stored.start = start ^ *stored.floor;
   member.platform.mark("floor.new_start", member.seat);
   post_line(fabric, kClockFloorLine, encode(layout, stored));
@@ -87,10 +99,14 @@ void adopt_clock_floor(LockTable& locks) {
   locks.set_floor(floor.is(Errc::corrupt) ? 0 : floor.value());
 }
 
-Epoch read_clock_floor(Fabric& fabric, const Layout& layout, Date date) {
-  const Result<ClockFloor> stored =
-      attempt([&] { return decode(layout, read_line(fabric, kClockFloorLine)); });
-  return stored.is(Errc::corrupt) ? 0 : stored->at(ticks_at(date));
+Epoch read_clock_floor(Fabric& fabric, const Layout& layout) {
+  return read_if_intact(fabric, layout).reached();
+}
+
+Epoch raised_by_the_clock(Epoch highest, Fabric& fabric, const Layout& layout, Date date) {
+  ClockFloor stored = read_if_intact(fabric, layout);
+  if (stored.begun()) stored.raise(ticks_at(date), highest);
+  return std::max(highest, stored.reached());
 }
 
 void check_clock_floor(Fabric& fabric, const Layout& layout) {

@@ -4,9 +4,9 @@
 // where the clock stands, and it and all later lives take no grant below that. What was granted since the
 // snapshot is below it too, unless a domain has outrun the clock.
 //
-// Nothing rests on the clock being right. A floor never lowers an epoch. It also stays within half a
-// restore's margin of where the table began, so the restore of a copy that knows nothing of it still goes
-// past it.
+// Nothing rests on the clock being right. A floor never lowers an epoch. Between two restores the clock adds
+// at most half a restore's margin, so the restore of a copy that knows nothing of the floor still goes past
+// it.
 #pragma once
 
 #include "catalogue/lines.hpp"
@@ -24,9 +24,10 @@ constexpr Address kClockFloorLine = Layout::catalogue(36);
 void request_clock_floor(LockTable& locks);
 void adopt_clock_floor(LockTable& locks);
 
-// The highest that the floor has been, or that the clock would make it at that date. It is 0 before the first
-// domain is opened, and if the line is damaged.
-Epoch read_clock_floor(Fabric& fabric, const Layout& layout, Date date);
+// As it is stored. It is 0 before the first domain is opened, and if the line is damaged.
+Epoch read_clock_floor(Fabric& fabric, const Layout& layout);
+// For whatever replaces the table: its highest epoch, and on top of that what a start at that date would add.
+Epoch raised_by_the_clock(Epoch highest, Fabric& fabric, const Layout& layout, Date date);
 // Fails with Errc::corrupt if the line is damaged.
 void check_clock_floor(Fabric& fabric, const Layout& layout);
 // For a restore. The floor begins again from the root's when a domain is next opened.

@@ -2,6 +2,7 @@
 
 #include <thread>
 
+#include "catalogue/clock_floor.hpp"
 #include "catalogue/offer_space.hpp"
 #include "inspect/batches.hpp"
 #include "inspect/columns.hpp"
@@ -125,11 +126,12 @@ void Watch::add_domains(Report& report) {
       columns.push_back({&entries[first + i], censuses[i].record.cargo});
     const std::vector<std::uint64_t> row_bytes = bytes_of_rows(region_, columns);
     const std::vector<Epoch> spent = spent_epochs(*region_.fabric, region_.layout, censuses);
+    const Epoch floor = read_clock_floor(*region_.fabric, region_.layout);
     auto bytes = row_bytes.begin();
     auto epoch = spent.begin();
     for (const Census& census : censuses) {
       domains[first] = describe(std::move(entries[first]), census);
-      domains[first].grants_per_s = rate(domains[first], at);
+      domains[first].grants_per_s = rate(domains[first], floor, at);
       domains[first].row_bytes = *bytes++;
       domains[first].spent = *epoch++;
       ++first;
@@ -179,13 +181,14 @@ Party Watch::party(const SeatedSlot& slot) const {
   return party;
 }
 
-double Watch::rate(const DomainReport& domain, Time now) {
+double Watch::rate(const DomainReport& domain, Epoch floor, Time now) {
   if (domain.damaged) return 0;
   const Reading last =
       std::exchange(readings_[domain.entry.index], {domain.entry.generation, domain.epoch, now});
   if (last.at == Time() || last.generation != domain.entry.generation || last.epoch >= domain.epoch) return 0;
-  return static_cast<double>(domain.epoch - last.epoch) /
-         std::chrono::duration<double>(now - last.at).count();
+  // A skip to the clock's floor is one grant.
+  const Epoch since = last.epoch < floor && floor <= domain.epoch ? floor - 1 : last.epoch;
+  return static_cast<double>(domain.epoch - since) / std::chrono::duration<double>(now - last.at).count();
 }
 
 Report sample(const Region& region, Duration window) {

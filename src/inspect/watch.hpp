@@ -37,7 +37,7 @@ class Watch {
   void add_domains(Report& report);
   DomainReport describe(DomainEntry entry, const Census& census) const;
   Party party(const SeatedSlot& slot) const;
-  double rate(const DomainReport& domain, Time now);
+  double rate(const DomainReport& domain, Epoch floor, Time now);
 
   const Region& region_;
   std::vector<SeatView> seats_;

@@ -29,7 +29,7 @@ bool is_url(const std::string& region) { return region.starts_with("tcp://"); }
 // A dataset's row numbers start from the floor of positions, and can be far ahead of its own positions.
 FoundFloors floors_in(Pool& pool, Fabric& fabric, const Layout& layout) {
   FoundFloors found = read_floors(fabric, layout, highest_index(fabric, layout));
-  found.epoch = std::max(found.epoch, read_clock_floor(fabric, layout, system_platform().date()));
+  found.epoch = raised_by_the_clock(found.epoch, fabric, layout, system_platform().date());
   std::vector<std::string> faults;
   for (const DomainEntry& entry : list_domains(fabric, layout, &faults)) {
     if (!entry.dataset) continue;

@@ -122,7 +122,7 @@ class Restorer {
     Floors found;
     for (const RestoredColumn& column : columns_) found = found.raised_to(column.highest());
     found = found.raised_to(read_floors(*fabric_, layout_, salvage_.highest));
-    found.epoch = std::max(found.epoch, read_clock_floor(*fabric_, layout_, platform_.date()));
+    found.epoch = raised_by_the_clock(found.epoch, *fabric_, layout_, platform_.date());
     floors_ = noted_floors(notes, layout_, found, options_.above);
     for (Vacancy& vacancy : salvage_.vacant) vacancy.tail = std::min(vacancy.tail, floors_.position);
     losses_.keep();

@@ -1,6 +1,7 @@
 """A rollback that leaves no witness loses writes, which nothing can prevent. But it repeats no epoch."""
 import contextlib
 import glob
+import json
 import os
 import pathlib
 import shutil
@@ -9,12 +10,13 @@ import subprocess
 import tempfile
 import uuid
 
+import fablock
 import pytest
 
 from files import copy
 from known import needs_namespaces, promised
 from mirrors import Mirrors
-from scene import FABLOCK
+from scene import FABLOCK, eventually
 from servers import Server
 
 SMALL = dict(peers=4, domains=8, size="16M")
@@ -146,8 +148,42 @@ def test_two_mirrors_that_go_back_together_repeat_no_epoch(scene):
     promised(epoch > highest, f"epoch {epoch} follows {highest}")
 
 
+def outrun_the_clock(region, remove):
+    with fablock.Table(region) as table:
+        scratch = table.domain("scratch")
+        for _ in range(50_000):
+            scratch.lock().unlock()
+        del scratch
+        if remove:
+            table.remove("scratch")
+
+
+def test_cold_domain_after_hot_one_repeats_epochs(scene, region):
+    def start_and_grant():
+        empty_the_memory(region)
+        return grant(scene, region)
+
+    outrun_the_clock(region, remove=True)
+    grant(scene, region)
+    snapshot = Snapshot(scene, "region*")
+    highest = start_and_grant()
+    snapshot.put_back()
+    promised(start_and_grant() > highest, "an epoch was granted again")
+
+
+def test_floor_inflates_grant_rate(scene, region):
+    grant(scene, region)
+    watcher = scene.spawn("status", "--json", "--sample", 2, region)
+    eventually(lambda: region in pathlib.Path(f"/proc/{watcher.pid}/maps").read_text())
+    empty_the_memory(region)
+    assert grant(scene, region, **with_date_error(scene, YEAR)) > 2**30
+    rate = json.loads(watcher.finish()[1])["totals"]["grants_per_s"]
+    promised(rate < 100, f"one grant showed as {rate} a second")
+
+
 def test_two_restores_of_one_snapshot_repeat_no_epoch(scene, region):
     """The note of the first restore goes back too, and the operator has forgotten it."""
+    outrun_the_clock(region, remove=False)
     grant(scene, region)
     snapshot, highest = Snapshot(scene, "region*"), 0
     for _ in range(2):

@@ -73,6 +73,20 @@ TEST_P(ClockFloor, KeepsEpochsFromRepeatingAfterARollback) {
   }
 }
 
+TEST_P(ClockFloor, CoversADomainThatStartsAboveABusyOneThatWasRemoved) {
+  grant();
+  detail::Root root = detail::read_root(world_.memory(), world_.layout());
+  root.epoch_floor = 100'000'000;
+  detail::write_root(world_.memory(), world_.layout(), root);
+  restart();
+  const Epoch first = grant();
+  EXPECT_GT(first, root.epoch_floor);
+  world_.shift_date(1s);
+  restart();
+  const Epoch by_the_clock = grant() - first;
+  EXPECT_THAT(by_the_clock, testing::AllOf(testing::Ge(1024), testing::Lt(100 * 1024)));
+}
+
 TEST_P(ClockFloor, NeverLowersAnEpochWhenTheClockGoesBack) {
   Epoch last = grant();
   for (const Duration shift : {-kYear, 2 * kYear, -100 * kYear}) {
