@@ -13,7 +13,7 @@ class DisciplineOfOffers : public testing::TestWithParam<Paths> {
   static void contend(const std::function<void(sim::World&)>& prepare) {
     WatchedScene scene(GetParam());
     const std::array peers{&scene.join_watched(), &scene.join_watched(), &scene.join_watched()};
-    peers[0]->column("x", 16 * kPage);
+    peers[0]->column("x", 256 * kPage);
     prepare(scene.world);
     std::vector<sim::Task<void>> tasks;
     tasks.reserve(peers.size());
@@ -33,7 +33,8 @@ class DisciplineOfOffers : public testing::TestWithParam<Paths> {
  private:
   static void append_rows(WatchedScene& scene, const Peer& peer) {
     const Column column = peer.column("x");
-    for (int row = 0; row < 60 && peer.process.alive(); ++row) {
+    // For long enough that a holder hears of a death while it has parcels.
+    for (const detail::Time end = scene.world.now() + 6ms; scene.world.now() < end && peer.process.alive();) {
       const Receipt receipt = column.append(bytes("row"));
       EXPECT_TRUE(receipt || !peer.process.alive() || settle(peer.table, receipt.token));
       scene.monitor.note_return();
