@@ -86,6 +86,14 @@ TEST_F(NeededColumnStep, DeniesPlainBytesToAnOwnerThatWasRevokedDuringTheRead) {
   EXPECT_TRUE(guard.read(0, into).is(Errc::revoked));
 }
 
+TEST_F(NeededColumnStep, DeniesTheCommitOfADraftToARevokedOwner) {
+  Guard guard = peer.column("x").domain().lock().value();
+  append(guard, kRow).value();
+  Draft draft(guard, kRow);
+  revoke(peer);
+  EXPECT_TRUE(draft.commit().is(Errc::revoked));
+}
+
 TEST_F(NeededColumnStep, DeniesATransactionToARevokedOwnerThatHasNothingToRead) {
   for (const bool network : {false, true}) {
     sim::Process& process = world.start_process();
