@@ -2,7 +2,7 @@
 
 ## Commit 354f4fdc, under the benchmark that judges the new append path
 
-The library is that of 354f4fdc, unchanged. The benchmark is the reworked one of [faster-harness.md](faster-harness.md). Compare later libraries with these figures, and not with older ones,
+The library is that of 354f4fdc, unchanged. The benchmark is the reworked one of [faster-harness.md](faster-harness.md). **Commit 6319fda3 is that pair, and is the fair baseline for later runs.** Compare later libraries with these figures, and not with older ones,
 which had no warm-up.
 
 **Method.** `scripts/compare targets`, on a 32-core AMD EPYC virtual machine that ran nothing else, in two sittings. Servers' files were on ext4, all on one virtual disk. Runs have a warm-up of 1 s, and

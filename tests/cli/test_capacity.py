@@ -139,5 +139,6 @@ def test_looking_needs_only_read_permission_and_gives_no_more(kind):
                           ["restore", "--above", 1, region], ["init", "--force", "--above", 1, region]):
                 assert as_nobody(*words).returncode != 0
             assert region.domain("leader")["state"] == "held"
+            holder.communicate()  # A killed one would leave its keeper at work in the folder that is to go.
         finally:
             region.close()
