@@ -12,7 +12,7 @@ std::uint32_t hosts(const Settings& settings) { return (settings.peers + 1) / 2;
 std::vector<std::string> lock_names() {
   std::vector<std::string> names{"fablock"};
   for (const std::string_view name : rival_names()) names.emplace_back(name);
-  names.insert(names.end(), {"none", "broken"});
+  names.insert(names.end(), {"none", "broken", "atomic"});
   return names;
 }
 
@@ -29,7 +29,8 @@ Locks::Locks(const Plan& plan, decltype(RivalSetting::fetch_and_add) fetch_and_a
                      .hosts = hosts(settings),
                      .words = host_words_,
                      .fetch_and_add = std::move(fetch_and_add)};
-  for (std::uint32_t peer = 0; settings.lock != "fablock" && peer < settings.peers; ++peer) {
+  const bool replaced = settings.lock != "fablock" && !settings.atomic();
+  for (std::uint32_t peer = 0; replaced && peer < settings.peers; ++peer) {
     rival.host = peer / 2;
     protocols_.push_back(settings.lock == "none"     ? make_no_lock()
                          : settings.lock == "broken" ? make_broken_lock()

@@ -6,12 +6,15 @@
 #include "check/accounts.hpp"
 #include "fablock/column.hpp"
 #include "locks.hpp"
+#include "run/machine.hpp"
 #include "run/run.hpp"
 
 namespace fablock::bench {
 namespace {
 
 enum ExitStatus : std::uint8_t { kPassed, kViolation, kCouldNotRun };
+
+constexpr const char* kFolderOnDisk = "/var/tmp";
 
 struct Command {
   Settings settings;
@@ -55,14 +58,18 @@ void declare_load(CLI::App& app, Settings& settings) {
          "--profile", [=, &settings](const std::string& name) { settings.profile = profiles.at(name); },
          "What an access costs [serial]")
       ->check(CLI::IsMember(profiles));
+  app.add_flag("--direct", settings.direct, "With shm, use the processor's flush instructions and no shim")
+      ->excludes("--profile");
   add("--peers", settings.peers, "Processes, two to a host")->check(between(1, kMaxPeers));
   add("--workers", settings.workers, "Threads in each peer")->check(between(1, kMaxWorkers));
   add("--domains", settings.domains, "Columns")->check(between(1, kMaxDomains));
   add("--rate", settings.rate, "Appends a second, over all peers")->check(between(0.001, 1e9));
   add("--zipf", settings.zipf, "Skew of the domains' popularity; 0 is uniform")->check(between(0, 10));
   add("--bytes", settings.bytes, "Size of a row")->check(between(0, kMaxRowBytes));
-  app.add_option("--seconds", settings.seconds, "Length of the load [1 on sim, otherwise 5]")
+  app.add_option("--seconds", settings.seconds, "Length of the timed load [1 on sim, otherwise 5]")
       ->check(between(1e-6, 86'400));
+  add("--warm-up", settings.warm_up, "Seconds of the same load before the timed part")
+      ->check(between(0, 86'400));
   add("--seed", settings.seed, "Fixes the load and the faults, and on sim the whole run");
   add("--busy", settings.busy, "Other programs that each want a whole core")->check(between(0, 4096));
   add("--steal", settings.steal_percent, "Percent of each core to take away, in pieces of 2 ms")
@@ -140,7 +147,8 @@ void declare_rest(CLI::App& app, Command& command) {
   CLI::Option* history = app.add_option("--history", settings.history, "Write every call and result here");
   app.add_flag("--json", command.json, "Print one JSON object");
   app.add_flag("--progress", settings.progress, "Print a line each second to standard error");
-  app.add_option("--directory", settings.directory, "Where the region is made")->capture_default_str();
+  app.add_option("--directory", settings.directory,
+                 "Where the region is made [/dev/shm, or /var/tmp with --durable]");
   CLI::Option* prepare = app.add_flag("--prepare", command.prepare, "Make the columns for a run in parts");
   CLI::Option* part = app.add_option("--part", command.part, "Run part I of N, counting from 0")
                           ->type_name("I/N")
@@ -157,6 +165,21 @@ void declare_rest(CLI::App& app, Command& command) {
                "Merge though a history is missing or cut short");
 }
 
+void complete_region(const CLI::App& app, Settings& settings) {
+  if (settings.direct && settings.fabric != "shm") throw CLI::ValidationError("--direct needs --fabric shm");
+  if (settings.durable && settings.starts_servers() && app.count("--directory") == 0) {
+    settings.directory = kFolderOnDisk;
+    if (is_in_memory(settings.directory)) {
+      throw CLI::ValidationError("--durable needs a disk, and " + settings.directory +
+                                 " is in memory: give --directory");
+    }
+  }
+  if (settings.atomic() && (settings.fabric != "shm" || settings.api != Api::submit ||
+                            !settings.trace.empty() || !settings.faults.empty())) {
+    throw CLI::ValidationError("--lock atomic needs --fabric shm --api submit, with no trace and no faults");
+  }
+}
+
 void complete(const CLI::App& app, Command& command) {
   Settings& settings = command.settings;
   if (app.count("--seconds") == 0 && !settings.simulated()) settings.seconds = 5;
@@ -166,6 +189,8 @@ void complete(const CLI::App& app, Command& command) {
     throw CLI::ValidationError("--busy and --steal need real processes: give --fabric shm or tcp");
   }
   complete_servers(app, settings);
+  complete_region(app, settings);
+  if (settings.makes_region()) settings.room_bytes = spare_bytes_in(settings.directory) / settings.mirrors;
   const bool served = settings.fabric.starts_with("tcp://");
   const bool by_path = settings.fabric.starts_with('/');
   if (by_path && !command.prepare) throw CLI::ValidationError("--fabric takes a path only with --prepare");

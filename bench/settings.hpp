@@ -24,18 +24,25 @@ struct Settings {
   std::string lock = "fablock";
   Api api = Api::lock;
   Profile profile = Profile::serial;
+  // The region uses the processor's own flush instructions, and not the shim. It is faster, as
+  // journal/baseline.md shows, and is off because this machine's coherent caches hide a missing flush. Turn
+  // it on to time the path that real hardware takes.
+  bool direct = false;
   std::uint32_t peers = 64;
   std::uint32_t workers = 1;
   std::uint32_t domains = 4096;
   double rate = 400'000;
   double zipf = 0.99;
   std::uint32_t bytes = 64;
-  double seconds = 1;
+  double seconds = 1;  // Of the timed part,
+  double warm_up = 0;  // and of the load before it, which is checked like the rest.
   std::uint64_t seed = 1;
   std::uint32_t dead_after_ms = 50;
   std::uint32_t timeout_ms = 2000;
   std::uint64_t pool_gb = 2048;
   std::uint64_t column_bytes = 0;  // 0 sizes each column by its traffic.
+  // Submits go to columns that hold the whole run if that takes no more than this.
+  double room_bytes = 0x1p29;
   // Submits too go to columns that must be truncated as the run goes on, as in a long-lived service. It gains
   // no speed, and is off so that a short run times appends alone. Turn it on to time them beside a consumer.
   // See journal/switches.md.
@@ -69,6 +76,8 @@ struct Settings {
   double patience_s = 120;  // For the other parts.
 
   bool simulated() const { return fabric == "sim"; }
+  bool starts_servers() const { return fabric == "tcp"; }
+  bool makes_region() const { return fabric == "shm" || starts_servers(); }
   bool networked() const { return fabric.starts_with("tcp") || round_trip != Duration{}; }
   // Peers 2k and 2k+1 share a host, and so a part.
   bool runs_here(std::uint32_t peer) const { return parts == 0 || peer / 2 % parts == part; }
@@ -76,6 +85,8 @@ struct Settings {
   bool accounted() const { return api == Api::submit || (parts != 0 && history.empty()); }
   // Without a lock the columns hold rubbish, so there is nothing to check.
   bool checked() const { return lock != "none"; }
+  // Rows go to AtomicColumns, and not to the library.
+  bool atomic() const { return lock == "atomic"; }
 };
 
 inline Duration from_seconds(double seconds) {

@@ -21,6 +21,10 @@ void Checker::add(const Event& event) {
                    "a read with no lock missed a row or got a wrong one");
     verdict.reads_verified += event.answer == Answer::done && !event.misread ? 1 : 0;
   }
+  if (event.truncates && event.answer == Answer::done) {
+    verdict.expect(!event.misread, Promise::order, event,
+                   "a truncation left other bounds than it was asked for");
+  }
   if (event.error != Errc{}) {
     verdict.expect(faults_explain(event.error), Promise::errors, event, "a call failed: ", name(event.error));
   }

@@ -42,8 +42,12 @@ struct Event {
   bool repeat = false;     // The request's wait is counted by another call.
   bool last_try = false;   // The request ended with this call.
   bool settled = false;    // The answer came from a token.
-  bool misread = false;    // Of a peek: it missed its own peer's last row, or got a damaged one.
-  bool host_lost = false;  // Of a fault: no peer of that host was left running.
+  bool truncates = false;  // Of a read: it read nothing, and dropped the rows that had been audited.
+  // A peek missed its own peer's last row or got a damaged one, or a truncation left the wrong bounds.
+  bool misread = false;
+  bool first_second = false;  // The request was due in the load's first second,
+  bool warm_up = false;       // or before its timed part.
+  bool host_lost = false;     // Of a fault: no peer of that host was left running.
   Errc error{};
   std::uint16_t peer = 0;
   std::uint16_t clock = 0;

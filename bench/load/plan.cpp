@@ -6,6 +6,7 @@
 #include <numeric>
 
 #include "fablock/column.hpp"
+#include "fabric/direct/host_board.hpp"
 #include "load/row.hpp"
 #include "platform/fail.hpp"
 
@@ -18,12 +19,18 @@ constexpr std::uint64_t kFewestRows = 8;  // The audit of a half-full column the
 constexpr double kSecondsInAColumn = 1;
 // A cold column would otherwise be truncated after every few rows, and each truncation takes the lock.
 constexpr double kSpareRowsForSubmits = 512;
-constexpr double kRoomInMemory = 0x1p29;  // Every peer maps all of it before the load.
-constexpr double kRoomInServers = 0x1p33;
 constexpr double kDeviations = 8;  // By which chance never exceeds the mean.
 constexpr double kLargestReplayedColumn = 64 << 20;
 
+std::uint32_t peers_of_a_host(const Settings& settings) {
+  return settings.direct ? std::max(2U, (settings.peers + detail::kMaxHosts - 1) / detail::kMaxHosts) : 2;
+}
+
 }  // namespace
+
+std::string host_of(const Settings& settings, std::uint32_t peer) {
+  return "host-" + std::to_string(peer / peers_of_a_host(settings));
+}
 
 Plan::Plan(Settings settings) : settings_(std::move(settings)) {
   if (settings_.trace.empty()) {
@@ -34,7 +41,8 @@ Plan::Plan(Settings settings) : settings_(std::move(settings)) {
 }
 
 void Plan::generate() {
-  trace_.length = from_seconds(settings_.seconds);
+  const double seconds = settings_.warm_up + settings_.seconds;
+  trace_.length = from_seconds(seconds);
   std::vector<double> weights;
   for (std::uint32_t domain = 0; domain < settings_.domains; ++domain) {
     trace_.names.push_back("column/" + std::to_string(domain));
@@ -51,11 +59,10 @@ void Plan::generate() {
 
   const auto row = static_cast<double>(Column::footprint(settings_.bytes));
   // A backlog that ends in a burst would overflow a short column, so these are recycled only in a long run.
-  const double room = settings_.fabric == "tcp" ? kRoomInServers / settings_.mirrors : kRoomInMemory;
-  const bool all_fit = !settings_.consume && settings_.rate * settings_.seconds * row <= room;
+  const bool all_fit = !settings_.consume && settings_.rate * seconds * row <= settings_.room_bytes;
   for (const double weight : weights) {
     const double rate = settings_.rate * weight / popularity_.back();
-    const double all = rate * settings_.seconds;
+    const double all = rate * seconds;
     const double enough = all + kDeviations * std::sqrt(all) + kFewestRows;
     const double for_submits =
         all_fit ? enough : std::min(enough, rate * kSecondsInAColumn + kSpareRowsForSubmits);
@@ -75,9 +82,13 @@ void Plan::replay() {
   trace_ = read_trace(settings_.trace, settings_.peers == 0 ? kMaxPeers : settings_.peers);
   if (settings_.peers == 0) settings_.peers = std::max(trace_.peers, 2U);
   settings_.domains = trace_.names.size();
-  settings_.seconds = std::chrono::duration<double>(trace_.length).count();
-
-  settings_.rate = static_cast<double>(trace_.requests.size()) / std::max(settings_.seconds, 1e-6);
+  const double seconds = std::chrono::duration<double>(trace_.length).count();
+  if (settings_.warm_up > seconds) {
+    detail::fail(Errc::invalid_argument, "--warm-up leaves nothing to time: the trace ends at ", seconds,
+                 " s");
+  }
+  settings_.seconds = seconds - settings_.warm_up;
+  settings_.rate = static_cast<double>(trace_.requests.size()) / std::max(seconds, 1e-6);
 
   assigned_.resize(std::size_t{settings_.peers} * settings_.workers);
   std::vector<std::uint32_t> turns(settings_.peers);
@@ -87,11 +98,15 @@ void Plan::replay() {
     const Request& request = trace_.requests[index];
     assigned_[request.peer * settings_.workers + turns[request.peer]++ % settings_.workers].push_back(index);
     most_domains_ = std::max(most_domains_, request.domain_count);
-    has_reads_ |= request.read;
-    if (request.read) longest_read_ = std::max(longest_read_, request.bytes);
+    if (request.action == Action::truncate) truncations_.push_back(request);
+    if (request.action == Action::read) {
+      has_reads_ = true;
+      longest_read_ = std::max(longest_read_, request.bytes);
+    }
+    if (!request.appends()) continue;
     // A row for several columns also carries a list of them.
     const std::uint64_t row = Column::footprint(request.bytes + 64 * (request.domain_count - 1));
-    for (const std::uint32_t domain : request.read ? std::span<const std::uint32_t>{} : domains(request)) {
+    for (const std::uint32_t domain : domains(request)) {
       totals[domain] += static_cast<double>(row);
       widest[domain] = std::max(widest[domain], row);
     }
@@ -99,6 +114,9 @@ void Plan::replay() {
   for (std::uint32_t domain = 0; domain < settings_.domains; ++domain) {
     const double total = totals[domain];
     size_column(total, std::min(total, kLargestReplayedColumn), widest[domain]);
+  }
+  if (settings_.parts != 0 && !truncations_.empty()) {
+    detail::fail(Errc::invalid_argument, "a run in parts checks its rows at the end, so it cannot truncate");
   }
 }
 
@@ -110,6 +128,7 @@ void Plan::size_column(double enough_bytes, double wanted_bytes, std::uint64_t w
       settings_.column_bytes != 0 ? settings_.column_bytes : static_cast<std::uint64_t>(wanted_bytes);
   column_bytes_.push_back((std::max(wanted, kFewestRows * widest_row) / kPageBytes + 1) * kPageBytes);
   lasts_.push_back(static_cast<double>(column_bytes_.back()) >= enough_bytes);
+  all_last_ = all_last_ && lasts_.back();
 }
 
 Duration Plan::grace() const {
@@ -118,12 +137,20 @@ Duration Plan::grace() const {
 }
 
 FormatOptions Plan::format_options() const {
-  return {.peers = settings_.peers,
-          .domains = settings_.domains,
-          .size = settings_.pool_gb << 30,
-          .dead_after = std::chrono::milliseconds(settings_.dead_after_ms),
-          .profile = settings_.profile,
-          .stripes = settings_.stripes};
+  FormatOptions options{.peers = settings_.peers,
+                        .domains = settings_.domains,
+                        .size = settings_.pool_gb << 30,
+                        .dead_after = std::chrono::milliseconds(settings_.dead_after_ms),
+                        .profile = settings_.profile,
+                        .stripes = settings_.stripes};
+  if (!settings_.direct) return options;
+  options.backend = Backend::direct;
+  const std::uint32_t each = peers_of_a_host(settings_);
+  for (std::uint32_t peer = 0; peer < settings_.peers; peer += each) {
+    options.hosts.push_back(host_of(settings_, peer));
+  }
+  options.peers = each * options.hosts.size();
+  return options;
 }
 
 std::vector<std::uint32_t> Plan::all_domains() const {
@@ -168,7 +195,7 @@ std::optional<Request> Arrivals::next_generated() {
   for (;;) {
     within_second_ -= std::log1p(-random_.fraction()) / rate;
     const double at = static_cast<double>(second_) + std::min(within_second_, 1.0);
-    if (at >= settings.seconds) return std::nullopt;
+    if (at >= settings.warm_up + settings.seconds) return std::nullopt;
     if (within_second_ < 1) {
       return Request{.at = from_seconds(at),
                      .peer = peer_,

@@ -17,10 +17,15 @@ class Plan {
   // Those of a trace.
   const std::vector<Request>& requests() const { return trace_.requests; }
   bool has_reads() const { return has_reads_; }
+  // Those of the requests that truncate.
+  const std::vector<Request>& truncations() const { return truncations_; }
+  // Of the whole load, and of its first part, which is not timed.
   Duration length() const { return trace_.length; }
+  Duration warm_up() const { return from_seconds(settings_.warm_up); }
   std::uint64_t column_bytes(std::uint32_t domain) const { return column_bytes_[domain]; }
   // Whether the column holds all of the run's rows, so that it needs no truncation.
   bool lasts(std::uint32_t domain) const { return lasts_[domain]; }
+  bool all_last() const { return all_last_; }
   std::uint32_t most_domains_in_a_call() const { return most_domains_; }
   std::uint32_t longest_read() const { return longest_read_; }
   // How long after the last arrival a backlog is still served.
@@ -49,10 +54,15 @@ class Plan {
   std::vector<std::vector<std::uint32_t>> assigned_;  // Each worker's requests in the trace.
   std::vector<std::uint64_t> column_bytes_;
   std::vector<bool> lasts_;
+  bool all_last_ = true;
+  std::vector<Request> truncations_;
   bool has_reads_ = false;
   std::uint32_t most_domains_ = 1;
   std::uint32_t longest_read_ = 0;
 };
+
+// Two peers share a host, or more where the direct back end could not name so many hosts.
+std::string host_of(const Settings& settings, std::uint32_t peer);
 
 // One worker's requests from a given time on. They are the same whatever the lock and the faults.
 class Arrivals {

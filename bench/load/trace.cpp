@@ -17,6 +17,7 @@ namespace {
 
 enum Field : std::uint8_t { kAt, kPeer, kOp, kDomains, kBytes, kHold };
 constexpr std::array<std::string_view, 6> kHeader{"at_us", "peer", "op", "domains", "bytes", "hold_us"};
+constexpr std::array<std::string_view, 3> kActionNames{"append", "read", "truncate"};
 constexpr std::string_view kByteOrderMark = "\xEF\xBB\xBF";
 constexpr std::uint64_t kLongestMicroseconds = 86'400'000'000;  // A day.
 
@@ -58,7 +59,7 @@ class Parser {
 
   Trace finish() {
     if (width_ == 0) refuse("it is empty");
-    if (trace_.requests.empty()) refuse("it has no append or read");
+    if (trace_.requests.empty()) refuse("it has no append, read or truncate");
     return std::move(trace_);
   }
 
@@ -86,10 +87,15 @@ class Parser {
 
     const std::string op = boost::to_lower_copy(field(kOp));
     const Duration hold = field(kHold).empty() && op != "pause" ? Duration{} : microseconds(kHold);
-    if (op == "append" || op == "read") {
-      Request request{.at = at, .peer = peer, .read = op == "read", .hold = hold};
+    if (const auto* action = std::ranges::find(kActionNames, op); action != kActionNames.end()) {
+      Request request{
+          .at = at, .peer = peer, .action = static_cast<Action>(action - kActionNames.begin()), .hold = hold};
       read_domains(request);
-      request.bytes = whole(kBytes, kMaxRowBytes);
+      if (request.action != Action::truncate) {
+        request.bytes = whole(kBytes, kMaxRowBytes);
+      } else if (!field(kBytes).empty() && whole(kBytes, kMaxRowBytes) != 0) {
+        refuse("bytes must be 0 or empty for truncate, which drops all the rows that have been checked");
+      }
       trace_.requests.push_back(request);
     } else {
       trace_.faults.push_back({at, peer, fault(op), hold});
@@ -101,7 +107,7 @@ class Parser {
     if (op == "kill") return Fault::kill;
     if (op == "pause") return Fault::pause;
     if (op == "restart") return Fault::restart;
-    refuse("op is ", shown(op), ", not append, read, kill, pause or restart");
+    refuse("op is ", shown(op), ", not append, read, truncate, kill, pause or restart");
   }
 
   void read_domains(Request& request) {

@@ -8,15 +8,18 @@
 
 namespace fablock::bench {
 
+enum class Action : std::uint8_t { append, read, truncate };
+
 struct Request {
   Duration at{};  // The intended start.
   std::uint32_t peer = 0;
-  bool read = false;
+  Action action = Action::append;
   std::uint32_t first_domain = 0;  // With `domain_count`, a range of Trace::domain_lists.
   std::uint32_t domain_count = 1;
   std::uint32_t bytes = 0;
   Duration hold{};
 
+  bool appends() const { return action == Action::append; }
   bool operator==(const Request&) const = default;
 };
 

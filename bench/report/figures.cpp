@@ -4,26 +4,30 @@ namespace fablock::bench {
 
 void Figures::add(const Event& event) {
   if (event.op == Op::submit) unsettled += event.answer == Answer::unknown ? 1 : 0;
-  if (event.op == Op::peek) {
-    ++requests;
-    timeouts += event.answer == Answer::done ? 0 : 1;
-    wait.add(event.ended - event.intended);
-  }
+  if (event.op == Op::peek) add_wait(event, event.ended, event.answer == Answer::done);
   if (!event.is_call() || event.part != 0) return;
   crashed_calls += event.answer == Answer::crashed ? 1 : 0;
   revoked_calls += event.error == Errc::revoked ? 1 : 0;
   settled_by_token += event.settled ? 1 : 0;
   unsettled += event.answer == Answer::unknown ? 1 : 0;
-  appends += event.op == Op::append && event.answer == Answer::done ? 1 : 0;
-  if (event.op == Op::append && event.last_try) commit.add(event.ended - event.intended);
+  truncations += event.truncates && event.answer == Answer::done ? 1 : 0;
+  (event.warm_up ? warm_up_appends : appends) +=
+      event.op == Op::append && event.answer == Answer::done ? 1 : 0;
+  if (event.op == Op::append && event.last_try && !event.warm_up) commit.add(event.ended - event.intended);
   if (event.repeat) return;
 
   const bool granted = event.epoch != 0 || (event.shared && event.settled);
   if (!granted && event.answer == Answer::crashed) return;
+  add_wait(event, granted ? event.granted : event.ended, granted);
+  if (granted && !event.warm_up) add_passage(event);
+}
+
+void Figures::add_wait(const Event& request, Duration ended, bool served) {
+  if (request.first_second) first_second.add(ended - request.intended);
+  (request.warm_up ? warm_up_timeouts : timeouts) += served ? 0 : 1;
+  if (request.warm_up) return;
   ++requests;
-  if (granted) return add_passage(event);
-  ++timeouts;
-  wait.add(event.ended - event.intended);
+  wait.add(ended - request.intended);
 }
 
 void Figures::add_submits(const Histogram& times, std::uint64_t committed, std::uint64_t failed,
@@ -41,7 +45,6 @@ void Figures::add_passage(const Event& call) {
   auto& [first, last] = spans_.try_emplace(call.clock, call.intended, call.granted).first->second;
   first = std::min(first, call.intended);
   last = std::max(last, call.granted);
-  wait.add(call.granted - call.intended);
   if (call.answer != Answer::done) return;
 
   const std::array<Duration, kStages> taken{call.called - call.intended, call.granted - call.called,

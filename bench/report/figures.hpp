@@ -15,7 +15,7 @@ class Figures {
   using Stages = std::array<double, kStages>;
 
   void add(const Event& event);
-  // One worker's submitted rows, the last of which was committed `span` after the load began.
+  // One worker's timed submits, the last of which was committed `span` after the timed part began.
   void add_submits(const Histogram& times, std::uint64_t committed, std::uint64_t failed, Duration span);
   void extend_span(Duration span) { longest_span_ = std::max(longest_span_, span); }
   // From the first intended start to the last grant.
@@ -27,12 +27,16 @@ class Figures {
   std::uint64_t acquires = 0;  // By lock(). A request for several domains counts each.
   std::uint64_t appends = 0;   // Rows that were acknowledged.
   std::uint64_t timeouts = 0;
+  std::uint64_t warm_up_appends = 0;  // The four above leave out the warm-up, as do the times.
+  std::uint64_t warm_up_timeouts = 0;
+  std::uint64_t truncations = 0;
   std::uint64_t crashed_calls = 0;
   std::uint64_t revoked_calls = 0;
   std::uint64_t settled_by_token = 0;
   std::uint64_t unsettled = 0;
-  Histogram wait;    // A timeout counts with the time that it took.
-  Histogram commit;  // Until the receipt, whatever it says.
+  Histogram wait;          // A timeout counts with the time that it took.
+  Histogram first_second;  // The waits of that second's requests, timed or not.
+  Histogram commit;        // Until the receipt, whatever it says.
   std::array<Histogram, kStages> stages;
   Histogram accesses;
   Histogram lock_trips;
@@ -44,6 +48,7 @@ class Figures {
     Stages sums{};
   };
 
+  void add_wait(const Event& request, Duration ended, bool served);
   void add_passage(const Event& call);
 
   Duration longest_span_{};

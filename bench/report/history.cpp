@@ -23,6 +23,8 @@ void plain_fields(auto& event, auto&& field) {
   each("dirty", &Event::dirty), each("abandoned", &Event::abandoned), each("shared", &Event::shared);
   each("repeat", &Event::repeat), each("settled", &Event::settled), each("host_lost", &Event::host_lost);
   each("last_try", &Event::last_try), each("misread", &Event::misread);
+  each("truncates", &Event::truncates), each("first_second", &Event::first_second);
+  each("warm_up", &Event::warm_up);
   each("seat", &Event::seat), each("life", &Event::life), each("accesses", &Event::accesses);
   each("lock_trips", &Event::lock_trips), each("trips", &Event::trips);
   each("intended_ns", &Event::intended), each("called_ns", &Event::called);
@@ -67,11 +69,8 @@ void for_each_line(const std::string& path, const std::function<void(const std::
 
 json shape_of(const Plan& plan) {
   const Settings& settings = plan.settings();
-  return {{"peers", settings.peers},
-          {"workers", settings.workers},
-          {"domains", settings.domains},
-          {"seed", settings.seed},
-          {"seconds", settings.seconds}};
+  return {{"peers", settings.peers}, {"workers", settings.workers}, {"domains", settings.domains},
+          {"seed", settings.seed},   {"seconds", settings.seconds}, {"warm_up", settings.warm_up}};
 }
 
 HistoryWriter::HistoryWriter(std::string path, const Plan& plan)

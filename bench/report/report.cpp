@@ -21,22 +21,27 @@ std::uint64_t total(const Results& results, const std::string& name) {
   return found == results.totals.end() ? 0 : found->second;
 }
 
-Json describe(const Settings& settings) {
+Json describe(const Settings& settings, const Results& results) {
   constexpr std::array kProfileNames{"", "serial", "overlapped", "free"};
-  return {{"fabric", settings.fabric},
-          {"lock", settings.lock},
-          {"api", kApiNames.at(static_cast<std::size_t>(settings.api))},
-          {"profile", kProfileNames.at(static_cast<std::size_t>(settings.profile))},
-          {"peers", settings.peers},
-          {"workers", settings.workers},
-          {"domains", settings.domains},
-          {"seconds", settings.seconds},
-          {"seed", settings.seed},
-          {"servers", settings.networked() ? Json(settings.stripes) : Json()},
-          {"mirrors", settings.networked() ? Json(settings.mirrors) : Json()},
-          {"busy", settings.busy},
-          // A part with a history is checked when it is merged.
-          {"checked", settings.checked() && (settings.parts == 0 || settings.accounted())}};
+  return {
+      {"fabric", settings.fabric},
+      {"lock", settings.lock},
+      {"api", kApiNames.at(static_cast<std::size_t>(settings.api))},
+      {"profile", settings.direct ? "direct" : kProfileNames.at(static_cast<std::size_t>(settings.profile))},
+      {"direct", settings.direct},
+      {"peers", settings.peers},
+      {"workers", settings.workers},
+      {"domains", settings.domains},
+      {"seconds", settings.seconds},
+      {"warm_up", settings.warm_up},
+      {"seed", settings.seed},
+      {"servers", settings.networked() ? Json(settings.stripes) : Json()},
+      {"mirrors", settings.networked() ? Json(settings.mirrors) : Json()},
+      {"durable", settings.durable},
+      {"file_system", results.file_system.empty() ? Json() : Json(results.file_system)},
+      {"busy", settings.busy},
+      // A part with a history is checked when it is merged.
+      {"checked", settings.checked() && (settings.parts == 0 || settings.accounted())}};
 }
 
 Json speed(const Settings& settings, const Results& results) {
@@ -60,7 +65,12 @@ Json speed(const Settings& settings, const Results& results) {
                {"commit_p50_us", microseconds(figures.commit.quantile(0.5))},
                {"commit_p99_us", microseconds(figures.commit.quantile(0.99))},
                {"commit_p999_us", microseconds(figures.commit.quantile(0.999))},
-               {"commit_max_us", microseconds(figures.commit.max())}});
+               {"commit_max_us", microseconds(figures.commit.max())},
+               {"first_second_p99_us", microseconds(figures.first_second.quantile(0.99))},
+               {"warm_up_appends", figures.warm_up_appends},
+               {"warm_up_timeouts", figures.warm_up_timeouts},
+               {"truncations", figures.truncations},
+               {"truncated_mb", rounded(total(results, "truncated_bytes") / 1e6)}});
   const Figures::Stages typical = figures.stages_between(0.45, 0.55);
   const Figures::Stages tail = figures.stages_between(0.985, 0.995);
   Json where;
@@ -82,6 +92,10 @@ Json costs(const Settings& settings, const Results& results) {
   const double ticks = std::max<double>(total(results, "machine_ticks"), 1);
   const double appends = std::max<double>(figures.appends, 1);
   const std::uint64_t private_bytes = total(results, "private_bytes");
+  const double all_processors = processor + total(results, "server_processor_ns");
+  const auto longest = [&](const char* name) {
+    return settings.starts_servers() && settings.durable ? Json(milliseconds(total(results, name))) : Json();
+  };
   return {{"accesses_per_acquire", figures.accesses.quantile(0.5)},
           {"accesses_per_acquire_mean", rounded(figures.accesses.mean())},
           {"accesses_per_reacquire", median(results.verdict.reacquire_accesses)},
@@ -89,11 +103,25 @@ Json costs(const Settings& settings, const Results& results) {
           {"round_trips_per_acquire", settings.networked() ? median(figures.lock_trips) : Json()},
           {"round_trips_per_append", settings.networked() ? median(figures.append_trips) : Json()},
           {"cpu_us_per_append", settings.simulated() ? Json() : Json(microseconds(processor / appends))},
+          {"total_cpu_us_per_append",
+           settings.makes_region() ? Json(microseconds(all_processors / appends)) : Json()},
+          {"longest_sync_ms", longest("longest_sync_ns")},
+          {"longest_log_sync_ms", longest("longest_log_sync_ns")},
           {"steal_percent", rounded(100 * total(results, "stolen_ticks") / ticks)},
           {"repairs", total(results, "repair.began")},
           {"heartbeat_cpu_percent", rounded(100 * total(results, "background_ns") / loaded)},
           {"private_mb_per_peer", private_bytes == 0 ? Json() : Json(rounded(private_bytes / 1e6))},
           {"table_mb", rounded(results.table_bytes / 1e6)}};
+}
+
+Json untimed(const Settings& settings, const Results& results) {
+  Json seconds;
+  for (const std::string_view phase : settings.simulated() ? std::span<const std::string_view>() : kPhases) {
+    const bool of_each_peer = phase == "join" || phase == "open" || phase == "map";
+    seconds[std::string(phase)] =
+        rounded(total(results, std::string(phase) + "_ns") / 1e9 / (of_each_peer ? settings.peers : 1));
+  }
+  return {{"untimed_s", seconds}};
 }
 
 Json recovery(const Results& results) {
@@ -107,6 +135,8 @@ Json recovery(const Results& results) {
     longest = std::max(longest, times.max());
   }
   return {{"revocations", verdict.revocations},
+          {"fenced_peers", total(results, "fenced_peers")},
+          {"fenced_in_set_up", total(results, "fenced_in_set_up")},
           {"dirty_grants", verdict.dirty_grants},
           {"reclaim_max_ms", milliseconds(std::max(verdict.regrant.max(), verdict.sweep.max()))},
           {"regrant_p50_ms", milliseconds(verdict.regrant.quantile(0.5))},
@@ -179,14 +209,16 @@ Json happenings(const Results& results) {
 
 void add_totals(Totals& totals, const Totals& more) {
   for (const auto& [name, count] : more) {
-    totals[name] = name == "private_bytes" ? std::max(totals[name], count) : totals[name] + count;
+    const bool of_each_part = name == "private_bytes" || name == "plan_ns" || name == "start_ns";
+    totals[name] = of_each_part ? std::max(totals[name], count) : totals[name] + count;
   }
 }
 
 Json to_json(const Settings& settings, const Results& results) {
-  Json report = describe(settings);
-  for (const Json& section : {speed(settings, results), costs(settings, results), recovery(results),
-                              standstills(results.verdict), checks(results), happenings(results)}) {
+  Json report = describe(settings, results);
+  for (const Json& section :
+       {speed(settings, results), costs(settings, results), untimed(settings, results), recovery(results),
+        standstills(results.verdict), checks(results), happenings(results)}) {
     report.update(section);
   }
   return report;

@@ -12,6 +12,10 @@ namespace fablock::bench {
 
 using Totals = std::map<std::string, std::uint64_t>;
 
+// The parts of a real run that are not its load. Totals has each one's time under its name and "_ns".
+inline constexpr std::array<std::string_view, 9> kPhases{"plan", "region", "create", "start", "join",
+                                                         "open", "map",    "close",  "audit"};
+
 void add_totals(Totals& totals, const Totals& more);
 
 struct Results {
@@ -23,6 +27,7 @@ struct Results {
   Verdict verdict;
   Figures figures;
   Totals totals;  // The library's marks, the director's faults and the peers' use of their machine.
+  std::string file_system{};  // Under the region, if the run made one.
   std::uint64_t table_bytes = 0;
   detail::HazardCounts hazards{};
 };

@@ -14,14 +14,15 @@ void visit_fields(auto& results, auto&& sum, auto&& most, auto&& histogram) {
        {&figures.requests, &figures.acquires, &figures.appends, &figures.timeouts, &figures.crashed_calls,
         &figures.revoked_calls, &figures.settled_by_token, &figures.unsettled, &verdict.appends_verified,
         &verdict.reads_verified, &verdict.doubtful_present, &verdict.doubtful_absent,
-        &verdict.rows_of_lost_peers, &verdict.dirty_grants, &verdict.late_reclaims}) {
+        &verdict.rows_of_lost_peers, &verdict.dirty_grants, &verdict.late_reclaims, &figures.warm_up_appends,
+        &figures.warm_up_timeouts}) {
     sum(*count);
   }
   for (auto& tally : verdict.tallies) sum(tally.checked), sum(tally.broken);
   // Every part hears of every revocation.
   for (auto* count : {&verdict.max_bypass, &verdict.max_bypass_from_call, &verdict.revocations}) most(*count);
-  for (auto* times : {&figures.wait, &figures.commit, &figures.accesses, &figures.lock_trips,
-                      &figures.append_trips, &verdict.regrant, &verdict.sweep}) {
+  for (auto* times : {&figures.wait, &figures.first_second, &figures.commit, &figures.accesses,
+                      &figures.lock_trips, &figures.append_trips, &verdict.regrant, &verdict.sweep}) {
     histogram(*times);
   }
   for (auto& stage : figures.stages) histogram(stage);

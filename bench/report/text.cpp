@@ -39,6 +39,13 @@ constexpr std::string_view kFigures =
   Rate          {/appends_per_s} appends/s in {/grants_per_s} grants/s, {/offers} offers, {/timeouts} timeouts
   Commit, us    p50 {/commit_p50_us}, p99 {/commit_p99_us}, p99.9 {/commit_p999_us}, max {/commit_max_us}
 )";
+constexpr std::string_view kWarmUp =
+    "  Warm-up       {/warm_up} s, {/warm_up_timeouts} timeouts; p99 {/first_second_p99_us} us in the first "
+    "second\n";
+constexpr std::string_view kProcessor =
+    "  Processor     {/cpu_us_per_append} us an append in the peers, {/total_cpu_us_per_append} in all\n";
+constexpr std::string_view kDisk =
+    "  Disk          {/file_system}; the longest sync took {/longest_sync_ms} ms\n";
 constexpr std::string_view kLocking =
     R"(  Wait, us      p50 {/wait_p50_us}, p99 {/wait_p99_us}, p99.9 {/wait_p999_us}, max {/wait_max_us}
   In lock(), us p50 {/lock_p50_us}, p99 {/lock_p99_us}
@@ -78,8 +85,11 @@ constexpr std::string_view kPromises = R"(
 std::string to_text(const Json& report) {
   std::string text = fill(kFigures, report);
   if (report.at("api") != "submit") text += fill(kLocking, report);
+  if (report.at("warm_up") != 0) text += fill(kWarmUp, report);
+  if (!report.at("servers").is_null() && report.at("fabric") != "sim") text += fill(kProcessor, report);
+  if (!report.at("longest_sync_ms").is_null()) text += fill(kDisk, report);
   text += fill(kFootprint, report);
-  text += fill(report.at("servers").is_null() ? kShim : kNetwork, report);
+  if (!report.at("direct")) text += fill(report.at("servers").is_null() ? kShim : kNetwork, report);
   text += fill(kFaults, report);
   const bool submits = report.at("api") == "submit";
   if (!submits) text += fill(kOutage, report);

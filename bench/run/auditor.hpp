@@ -10,6 +10,8 @@ namespace fablock::bench {
 
 class Auditor {
  public:
+  static constexpr std::size_t kBytesAtOnce = 1 << 20;
+
   explicit Auditor(detail::Pool& pool)
       : fabric_(pool.observe()), layout_(detail::read_layout(*fabric_, pool.spec())) {}
 
@@ -46,8 +48,6 @@ class Auditor {
   }
 
  private:
-  static constexpr std::size_t kBytesAtOnce = 1 << 20;
-
   static Event stored(std::uint32_t domain, const Rows& rows, std::size_t row) {
     return {.op = Op::stored,
             .domain = domain,

@@ -6,8 +6,11 @@ namespace {
 // Each start of a worker may open two, and a fault may restart both peers of a host.
 std::size_t most_streams(const Plan& plan) {
   const Settings& settings = plan.settings();
-  const double aimed = settings.faults.empty() ? 0 : 2 * (settings.fault_rate * settings.seconds + 1);
-  return (settings.peers + plan.faults().size() + static_cast<std::size_t>(aimed)) * settings.workers * 2;
+  const double seconds = settings.warm_up + settings.seconds;
+  const auto aimed =
+      static_cast<std::size_t>(settings.faults.empty() ? 0 : 2 * (settings.fault_rate * seconds + 1));
+  const std::size_t fenced = settings.direct ? aimed + kMostFencingsOfAPeer * settings.peers : 0;
+  return (settings.peers + plan.faults().size() + aimed + fenced) * settings.workers * 2;
 }
 
 }  // namespace
@@ -32,9 +35,11 @@ Board::Board(const Plan& plan, Time origin, std::size_t log_capacity)
     : plan(plan),
       settings(plan.settings()),
       origin(origin),
+      warm_up_(plan.warm_up()),
       peers_(settings.peers),
       columns_(settings.domains),
       accounts_(settings.part, settings.accounted() ? most_streams(plan) : 0, settings.domains),
+      atomic_columns_(settings.atomic() ? std::make_unique<AtomicColumns>(plan) : nullptr),
       tallies_(settings.api == Api::submit ? settings.peers * settings.workers : 1),
       used_(settings.peers),
       peer_logs_(settings.peers) {
@@ -57,6 +62,8 @@ std::span<Log> Board::logs_of(std::uint32_t peer) { return peer_logs_[peer]; }
 Totals Board::totals() const {
   Totals totals;
   signals().counters.add_to(totals);
+  totals["longest_sync_ns"] = signals().longest_sync.load().count();
+  totals["longest_log_sync_ns"] = signals().longest_log_sync.load().count();
   std::uint64_t& most_private = totals["private_bytes"];
   for (const PeerStatus& peer : peers_) {
     peer.counters.add_to(totals);

@@ -4,6 +4,7 @@
 #include "check/accounts.hpp"
 #include "load/plan.hpp"
 #include "report/report.hpp"
+#include "run/atomic_columns.hpp"
 #include "run/log.hpp"
 #include "run/tally.hpp"
 
@@ -13,6 +14,10 @@ namespace fablock::bench {
 enum class Aim : std::uint8_t { anyone, holder, waiter, repairer, revoker };
 inline constexpr std::array<std::string_view, 5> kAimNames{"anyone", "holder", "waiter", "repairer",
                                                            "revoker"};
+
+// The direct back end revokes a peer by killing it. A run ends if that happens to one peer more often,
+// unasked.
+inline constexpr std::uint32_t kMostFencingsOfAPeer = 8;
 
 // A short text in shared memory, set once.
 template <std::size_t kSize>
@@ -34,6 +39,7 @@ class SharedText {
 class Counters {
  public:
   void add(std::string_view name, std::uint64_t amount = 1);
+  void add_time(std::string_view name, Duration time) { add(name, time.count()); }
   void add_to(Totals& totals) const;
 
  private:
@@ -66,7 +72,10 @@ class Board {
  public:
   struct Signals {
     std::atomic<Duration> start;  // When the load begins. 0 until that is known.
+    std::atomic<bool> answered;   // Every request of the load has been.
     std::atomic<bool> dismissed;
+    std::atomic<Duration> longest_sync;      // By any server, in the timed part,
+    std::atomic<Duration> longest_log_sync;  // and of those that a commit waits for.
     // The next peer to do that stops itself, one less than so many accesses later.
     std::array<std::atomic<std::uint32_t>, kAimNames.size()> armed;
     SharedText<512> failure;
@@ -82,9 +91,20 @@ class Board {
   Signals& signals() const { return signals_[0]; }
   // From the start of the load until the peers leave.
   bool loading() const { return signals().start.load() != Duration{} && !signals().dismissed; }
+  // Whether the timed part is under way at that moment.
+  bool timing(Time now) const {
+    return loading() && !signals().answered && now >= origin + signals().start.load() + warm_up_;
+  }
+  Period period_of(Duration intended) const {
+    const Duration at = intended - signals().start.load(std::memory_order_relaxed);
+    const bool of_load = at >= Duration{};
+    return {.first_second = of_load && at < std::chrono::seconds(1), .warm_up = of_load && at < warm_up_};
+  }
   PeerStatus& status(std::uint32_t peer) const { return peers_[peer]; }
   ColumnStatus& column(std::uint32_t domain) const { return columns_[domain]; }
   const Accounts& accounts() const { return accounts_; }
+  // Null unless the settings ask for them.
+  const AtomicColumns* atomic_columns() const { return atomic_columns_.get(); }
   // Only with Api::submit.
   Tally& tally(std::uint32_t peer, std::uint32_t worker) const {
     return tallies_[peer * settings.workers + worker];
@@ -106,10 +126,12 @@ class Board {
   const Time origin;  // Events' times count from here.
 
  private:
+  const Duration warm_up_;
   SharedArray<Signals> signals_{1};
   SharedArray<PeerStatus> peers_;
   SharedArray<ColumnStatus> columns_;
   Accounts accounts_;
+  std::unique_ptr<AtomicColumns> atomic_columns_;
   SharedArray<Tally> tallies_;
   std::vector<std::vector<std::uint32_t>> used_;
   std::vector<Log> logs_;

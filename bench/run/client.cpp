@@ -56,7 +56,8 @@ bool Client::serve(const Request& request, std::span<const std::uint32_t> domain
   }
   const bool done = events_.front().answer == Answer::done;
   // A shared grant leaves the notice alone, because clearing it unseen would blind the checker.
-  if (events_.front().shared && events_.front().dirty) serve({.read = true}, domains, /*counted=*/false);
+  if (events_.front().shared && events_.front().dirty)
+    serve({.action = Action::read}, domains, /*counted=*/false);
   return done;
 }
 
@@ -76,14 +77,15 @@ void Client::miss(const Request& request) {
 void Client::prepare(const Request& request, std::span<const std::uint32_t> domains, bool counted) {
   while (!log_.has_room()) host_.make_room(log_);
   log_.complete_before(std::max(request.at, now()));
-  const bool plain_append = !request.read && domains.size() == 1 && request.hold == Duration{};
+  const bool plain_append = request.appends() && domains.size() == 1 && request.hold == Duration{};
   const bool shared = plain_append && board_.settings.api != Api::lock;
-  const bool accounted = !request.read && board_.settings.accounted();
+  const bool accounted = request.appends() && board_.settings.accounted();
   if (accounted && !stream_) stream_.emplace(board_.accounts().open_stream(peer_.number));
   events_.assign(domains.size(),
-                 {.op = request.read ? Op::read : Op::append,
+                 {.op = request.appends() ? Op::append : Op::read,
                   .shared = shared,
                   .repeat = !counted,
+                  .truncates = request.action == Action::truncate,
                   .peer = static_cast<std::uint16_t>(peer_.number),
                   .parts = static_cast<std::uint16_t>(domains.size()),
                   .bytes = request.bytes,
@@ -93,6 +95,7 @@ void Client::prepare(const Request& request, std::span<const std::uint32_t> doma
   heads_.clear();
   domains_.clear();
   for (std::size_t part = 0; part < domains.size(); ++part) {
+    board_.period_of(request.at).stamp(events_[part]);
     events_[part].part = part;
     events_[part].domain = domains[part];
     if (domains.size() > 1) domains_.push_back(column(events_[part]).domain());
@@ -107,7 +110,11 @@ void Client::call(const Request& request) {
   log_.save(events_);
   host_.keep_announcements_in(&announcements_);
   if (events_.front().shared) append_sharing_the_grant();
-  if (!events_.front().shared && lock()) request.read ? read(request.hold) : append(request.hold);
+  if (!events_.front().shared && lock()) {
+    if (request.action == Action::append) append(request.hold);
+    if (request.action == Action::read) read(request.hold);
+    if (request.action == Action::truncate) truncate_audited(request.hold);
+  }
   guards_.clear();
   host_.keep_announcements_in(nullptr);
   if (events_.front().ended == Duration{}) set(&Event::ended, now());
@@ -173,6 +180,25 @@ void Client::read(Duration hold) {
   unlock(Answer::done);
 }
 
+// The audit would find out if more were dropped.
+void Client::truncate_audited(Duration hold) {
+  for (Event& event : events_) {
+    Guard& guard = guards_[event.part];
+    event.digest = digest({});
+    const Result<> done = detail::attempt([&] {
+      const Bounds before = bounds(guard).value();
+      const Position head = std::max(before.head, audited(event, before));
+      truncate(guard, head).value();
+      const Bounds after = bounds(guard).value();
+      event.misread = after != Bounds{head, before.tail};
+      board_.status(peer_.number).counters.add("truncated_bytes", (head - before.head) * detail::kLineBytes);
+    });
+    if (!done) set(&Event::error, done.error().code());
+  }
+  keep_holding(hold);
+  unlock(Answer::done);
+}
+
 void Client::unlock(Answer unless_failed) {
   for (Guard& guard : guards_) {
     if (const Result<> unlocked = guard.unlock(); !unlocked) set(&Event::error, unlocked.error().code());
@@ -199,6 +225,10 @@ void Client::append_sharing_the_grant() {
   take_receipt(receipt);
 }
 
+Position Client::audited(const Event& event, const Bounds& rows) const {
+  return board_.settings.checked() ? board_.column(event.domain).audited.load() : rows.tail;
+}
+
 // Drops the rows that the audit has passed. False if there are none, and `heads_` then says where they start.
 bool Client::recycle() {
   bool freed = false;
@@ -207,9 +237,9 @@ bool Client::recycle() {
     const Result<Bounds> rows = bounds(guard);
     freed |= !rows;  // The append will meet the same error, and report it.
     if (!rows) break;
-    const Position audited =
-        board_.settings.checked() ? board_.column(event.domain).audited.load() : rows->tail;
-    if (audited > rows->head) freed |= static_cast<bool>(truncate(guard, audited));
+    if (const Position head = audited(event, *rows); head > rows->head) {
+      freed |= static_cast<bool>(truncate(guard, head));
+    }
     heads_.push_back(rows->head);
   }
   if (freed) heads_.clear();

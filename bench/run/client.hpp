@@ -38,8 +38,10 @@ class Client {
   bool lock();
   void append(Duration hold);
   void read(Duration hold);
+  void truncate_audited(Duration hold);
   void unlock(Answer unless_failed);
   void append_sharing_the_grant();
+  Position audited(const Event& event, const Bounds& rows) const;
   bool recycle();
   void wait_for_audit(Duration give_up);
   Duration first_announced(const Event& event) const;

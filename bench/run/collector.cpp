@@ -10,6 +10,7 @@ using std::chrono::milliseconds;
 constexpr Duration kJudgeEvery = milliseconds(100);
 // Each peer dates a revocation for itself, and the earliest date may be logged a little later.
 constexpr Duration kLag = milliseconds(10);
+constexpr Duration kAuditAhead = milliseconds(3);  // Of a truncation in a trace.
 constexpr std::size_t kLargestBatch = 1 << 18;
 
 }  // namespace
@@ -34,7 +35,8 @@ Collector::Collector(Board& board, detail::Pool* memory, Rules rules, std::funct
       clock_(std::move(clock)),
       judges_calls_(settings_.checked() && (memory != nullptr || settings_.accounted())),
       checker_(std::move(rules)),
-      unaudited_bytes_(settings_.domains) {
+      unaudited_bytes_(settings_.domains),
+      truncations_(board.plan.truncations()) {
   if (memory != nullptr && settings_.checked()) {
     if (settings_.accounted()) {
       row_audit_.emplace(board, *memory, std::vector{&board.accounts()}, threads);
@@ -76,10 +78,25 @@ void Collector::collect() {
   for (const std::uint32_t domain : std::exchange(filling_, {})) {
     if (!audit(domain)) filling_.push_back(domain);
   }
+  if (board_.loading()) audit_before_truncations();
   if (row_audit_) row_audit_->keep_up();
   // A merge starts no load here, and the times of its events are not this clock's.
   if (complete >= judged_ + kJudgeEvery && judges_calls_ && board_.loading()) pass_batch_on(complete);
   if (settings_.progress) show_progress();
+}
+
+// A truncation drops only the rows that have been audited, so that should be nearly all.
+void Collector::audit_before_truncations() {
+  const Duration horizon = now() - board_.signals().start.load() + kAuditAhead;
+  std::set<std::uint32_t> due;
+  for (; !truncations_.empty() && truncations_.front().at <= horizon;
+       truncations_ = truncations_.subspan(1)) {
+    for (const std::uint32_t domain : board_.plan.domains(truncations_.front())) due.insert(domain);
+  }
+  if (row_audit_) row_audit_->read_all(std::vector(due.begin(), due.end()));
+  for (const std::uint32_t domain : due) {
+    if (auditor_ && !audit(domain)) filling_.push_back(domain);
+  }
 }
 
 Results Collector::finish() {
@@ -91,11 +108,12 @@ Results Collector::finish() {
   Verdict verdict = checker_.finish();
   if (row_audit_) verdict.add_audit(row_audit_->finish(board_.plan.all_domains()));
   if (settings_.api == Api::submit) count_submits();
-  return {std::move(verdict), std::move(figures_), board_.totals()};
+  return {.verdict = std::move(verdict), .figures = std::move(figures_), .totals = board_.totals()};
 }
 
 void Collector::count_submits() {
-  for (const Tally& tally : board_.tallies()) tally.add_to(figures_, board_.signals().start);
+  for (const Tally& tally : board_.tallies())
+    tally.add_to(figures_, board_.signals().start.load() + board_.plan.warm_up());
   figures_.crashed_calls = 0;
   for (std::uint32_t stream = 0; stream < board_.accounts().streams(); ++stream) {
     figures_.crashed_calls += board_.accounts().unanswered(stream);
@@ -164,7 +182,7 @@ void Collector::show_progress() {
     return;
   seconds_shown_ = seconds;
   Totals totals = board_.totals();
-  std::uint64_t appends = figures_.appends;
+  std::uint64_t appends = figures_.warm_up_appends + figures_.appends;
   for (Tally& tally : board_.tallies()) {
     appends += tally.committed();
     longest_wait_ = std::max(longest_wait_, tally.take_longest_lately());

@@ -31,6 +31,7 @@ class Collector {
     Position next = 0;
   };
 
+  void audit_before_truncations();
   void count_submits();
   void audit_all();
   Result<> audit(std::uint32_t domain) { return take_in(domain, read_column(domain)); }
@@ -51,6 +52,7 @@ class Collector {
   std::optional<HistoryWriter> history_;
   std::vector<std::uint64_t> unaudited_bytes_;
   std::vector<std::uint32_t> filling_;
+  std::span<const Request> truncations_;  // Those of the trace that are still to be prepared for.
 
   // The checker works through one batch on a thread of its own, while the next is gathered.
   std::vector<Event> gathering_;

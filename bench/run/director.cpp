@@ -33,19 +33,27 @@ Director::Director(Board& board, Cluster& cluster, Mirrors* mirrors)
 
 void Director::run_alone(Job job) {
   const std::uint32_t peer = peers_.front();
-  for (Log& log : board_.logs_of(peer)) log.complete_before(now());
+  const Duration began = now();
+  for (Log& log : board_.logs_of(peer)) log.complete_before(began);
+  charges_[peer] = {};
   cluster_.start(peer, kLastStart, job);
   while (cluster_.state(peer) != State::gone) tick();
   for (Log& log : board_.logs_of(peer)) log.complete_before(Duration::max());
+  board_.signals().counters.add_time(job == Job::create ? "create_ns" : "close_ns", now() - began);
 }
 
 void Director::run_load() {
   Board::Signals& signals = board_.signals();
+  const Duration began = now();
   for (const std::uint32_t peer : peers_) start(peer, Job::load);
-  while (!all([&](std::uint32_t peer) { return board_.status(peer).ready == settings_.workers; })) tick();
-
-  // Joiners that collided on a seat left a life there to be revoked and swept. That is not part of the load.
-  for (const Duration calm = now() + kSettling; now() < calm;) tick();
+  const auto ready = [&](std::uint32_t peer) { return board_.status(peer).ready == settings_.workers; };
+  do {
+    while (!all(ready)) tick();
+    // Joiners that collided on a seat left a life there to be revoked and swept. That is not part of the
+    // load.
+    for (const Duration calm = now() + kSettling; now() < calm;) tick();
+  } while (!all(ready));
+  signals.counters.add_time("start_ns", now() - began);
 
   const Duration begin = now() + milliseconds(settings_.simulated() ? 4 : 100);
   const Duration end = begin + board_.plan.length();
@@ -71,6 +79,8 @@ void Director::run_load() {
   const auto idle = [&](std::uint32_t peer) {
     return gone(peer) || (board_.status(peer).finished == settings_.workers && !charges_[peer].restart_at);
   };
+  while (!all(idle)) tick();
+  signals.answered = true;
   while (now() < calm_at_ || !all(idle)) tick();
   await_whole_stripes();
   signals.dismissed = true;
@@ -101,6 +111,7 @@ void Director::start(std::uint32_t peer, Job job) {
 
 void Director::tend(std::uint32_t peer) {
   const Charge& charge = charges_[peer];
+  if (cluster_.state(peer) == State::fenced) replace_fenced(peer);
   if (cluster_.state(peer) == State::stopped) {
     const Aim aim = board_.status(peer).caught.exchange(Aim::anyone);
     if (aim != Aim::anyone && aiming_) strike_by_turn(peer, aim);
@@ -152,31 +163,57 @@ void Director::strike(std::span<const std::uint32_t> peers, Fault fault, Duratio
   const Duration dead_after = milliseconds(settings_.dead_after_ms);
   if (fault != Fault::pause) cluster_.kill(peers);
   for (const std::uint32_t peer : peers) {
-    const std::uint32_t mate = peer ^ 1;
-    const Event event{.op = fault == Fault::pause ? Op::pause : Op::kill,
-                      .host_lost = mate >= settings_.peers || cluster_.state(mate) != State::running ||
-                                   board_.status(mate).life == 0,
-                      .peer = static_cast<std::uint16_t>(peer),
-                      .seat = static_cast<std::uint16_t>(board_.status(peer).seat),
-                      .life = board_.status(peer).life,
-                      .called = time};
-    while (!board_.director_log().has_room()) cluster_.wait_until(cluster_.now() + kTick);
-    board_.director_log().write({&event, 1});
+    record(peer, fault == Fault::pause ? Op::pause : Op::kill, time);
     if (fault == Fault::pause) {
       cluster_.stop(peer);
       charges_[peer].resume_at = std::max(charges_[peer].resume_at, time + pause);
-      continue;
+    } else {
+      // After a kill the survivors recover by themselves. A restart comes in the middle of that.
+      bury(peer, time + (fault == Fault::kill ? 4 * dead_after : Duration{}));
     }
-    for (Log& log : board_.logs_of(peer)) {
-      log.salvage();
-      log.complete_before(Duration::max());
-    }
-    // After a kill the survivors recover by themselves. A restart comes in the middle of that.
-    charges_[peer].resume_at = {};
-    charges_[peer].restart_at = time + (fault == Fault::kill ? 4 * dead_after : Duration{});
   }
   board_.director_log().complete_before(Duration::max());
   calm_at_ = std::max(calm_at_, time + pause + 2 * dead_after + kReclaimLimit);
+}
+
+void Director::record(std::uint32_t peer, Op op, Duration time) {
+  const std::uint32_t mate = peer ^ 1;
+  const Event event{.op = op,
+                    .host_lost = mate >= settings_.peers || cluster_.state(mate) != State::running ||
+                                 board_.status(mate).life == 0,
+                    .peer = static_cast<std::uint16_t>(peer),
+                    .seat = static_cast<std::uint16_t>(board_.status(peer).seat),
+                    .life = board_.status(peer).life,
+                    .called = time};
+  while (!board_.director_log().has_room()) cluster_.wait_until(cluster_.now() + kTick);
+  board_.director_log().write({&event, 1});
+}
+
+void Director::bury(std::uint32_t peer, Duration restart_at) {
+  for (Log& log : board_.logs_of(peer)) {
+    log.salvage();
+    log.complete_before(Duration::max());
+  }
+  charges_[peer].resume_at = {};
+  charges_[peer].restart_at = restart_at;
+}
+
+// It is started again at once, as a supervisor would.
+void Director::replace_fenced(std::uint32_t peer) {
+  Charge& charge = charges_[peer];
+  cluster_.kill({&peer, 1});
+  if (charge.starts == 0) detail::fail(Errc::system, "the peer that works alone was killed");
+  const bool paused = charge.resume_at > now();
+  if (!paused && ++charge.fencings > kMostFencingsOfAPeer) {
+    detail::fail(Errc::timeout, "peer ", peer,
+                 " was killed again and again for its silence: raise --dead-after-ms");
+  }
+  const bool begun = board_.signals().start.load() != Duration{};
+  board_.signals().counters.add(begun ? "fenced_peers" : "fenced_in_set_up");
+  if (!paused) record(peer, Op::kill, now());
+  board_.status(peer).ready = 0;
+  bury(peer, now());
+  if (board_.signals().dismissed) charge.restart_at.reset();
 }
 
 bool Director::server_has_turn() {

@@ -9,7 +9,8 @@ namespace fablock::bench {
 // The peers' processes, simulated or real.
 class Cluster {
  public:
-  enum class State : std::uint8_t { gone, running, stopped };
+  // A peer is fenced if the direct back end has killed it. It stays so until kill().
+  enum class State : std::uint8_t { gone, running, stopped, fenced };
 
   virtual ~Cluster() = default;
 
@@ -40,6 +41,7 @@ class Director {
  private:
   struct Charge {
     std::uint32_t starts = 0;
+    std::uint32_t fencings = 0;
     Duration resume_at{};
     std::optional<Duration> restart_at{};
   };
@@ -52,6 +54,9 @@ class Director {
   void aim_a_fault();
   void strike_by_turn(std::uint32_t peer, Aim aim);
   void strike(std::span<const std::uint32_t> peers, Fault fault, Duration pause);
+  void record(std::uint32_t peer, Op op, Duration time);
+  void bury(std::uint32_t peer, Duration restart_at);
+  void replace_fenced(std::uint32_t peer);
   bool server_has_turn();
   void strike_a_server();
   void await_whole_stripes();

@@ -12,7 +12,7 @@ Feeder::Feeder(Peer& peer, std::uint32_t worker)
       tally_(board_.tally(peer.number, worker)),
       stream_(board_.accounts().open_stream(peer.number)),
       timeout_(std::chrono::milliseconds(board_.settings.timeout_ms)),
-      receipts_(peer.table) {}
+      sink_(make_sink(peer)) {}
 
 Duration Feeder::wait_until(Duration time) {
   if (outstanding() != 0) collect(Duration{});
@@ -32,16 +32,8 @@ void Feeder::submit(const Request& request) {
   free_.pop_back();
   pending_[tag] = {request, stream_.next_id(request.domain_count, /*alone=*/false).packed()};
   make_row(pending_[tag].id, request.bytes, row_);
-  const Result<Submission> taken = hand_over(board_.plan.domains(request), tag);
+  const Result<> taken = sink_->submit(board_.plan.domains(request), row_, tag);
   if (!taken) conclude(tag, {.error = taken.error()}, now());
-}
-
-Result<Submission> Feeder::hand_over(std::span<const std::uint32_t> domains, std::uint64_t tag) {
-  const SubmitOptions options{.room = timeout_, .receipts = &receipts_, .tag = tag};
-  if (domains.size() == 1) return peer_.columns[domains.front()]->submit(row_, options);
-  std::vector<Column> columns;
-  for (const std::uint32_t domain : domains) columns.push_back(*peer_.columns[domain]);
-  return submit_all(columns, std::vector<Bytes>(domains.size(), row_), options);
 }
 
 void Feeder::finish(Duration give_up) {
@@ -53,10 +45,9 @@ void Feeder::finish(Duration give_up) {
 
 void Feeder::collect(Deadline deadline) {
   taken_.clear();
-  const Result<std::size_t> count = receipts_.take(taken_, deadline);
-  if (count && *count == 0) return;
+  sink_->take(taken_, deadline);
+  if (taken_.empty()) return;
   const Duration time = now();
-  count.value();
   for (const auto& [tag, receipt] : taken_) conclude(tag, receipt, time);
   if (!turned_away_.empty()) resubmit_to_full_columns();
 }
@@ -78,7 +69,7 @@ void Feeder::conclude(std::uint64_t tag, const Receipt& receipt, Duration time) 
 
   const bool room_comes = board_.settings.parts == 0 && time < row.request.at + 10 * timeout_;
   if (receipt.is(Errc::column_full) && room_comes) return turned_away_.push_back(row.request);
-  tally_.add(row.request.at, time, static_cast<bool>(receipt));
+  tally_.add(row.request.at, time, static_cast<bool>(receipt), board_.period_of(row.request.at));
   // It is the audit that has fallen behind, unless the column had room for every row of the run.
   if (receipt.is(Errc::column_full) &&
       !std::ranges::all_of(domains, [&](auto each) { return board_.plan.lasts(each); })) {

@@ -1,8 +1,8 @@
 // Submits one worker's rows at their times, and collects the receipts in between.
 #pragma once
 
-#include "fablock/submit.hpp"
 #include "run/client.hpp"
+#include "run/sink.hpp"
 
 namespace fablock::bench {
 
@@ -14,7 +14,9 @@ class Feeder {
   Duration wait_until(Duration time);
   void submit(const Request& request);
   // Counts a request that the run had no time left for.
-  void miss(const Request& request) { tally_.add(request.at, now(), /*committed=*/false); }
+  void miss(const Request& request) {
+    tally_.add(request.at, now(), /*committed=*/false, board_.period_of(request.at));
+  }
   // Waits for the last receipts.
   void finish(Duration give_up);
 
@@ -25,7 +27,6 @@ class Feeder {
   };
 
   Duration now() const { return host_.now() - board_.origin; }
-  Result<Submission> hand_over(std::span<const std::uint32_t> domains, std::uint64_t tag);
   void collect(Deadline deadline);
   void conclude(std::uint64_t tag, const Receipt& receipt, Duration time);
   void log(const Pending& row, const Receipt& receipt, Duration time);
@@ -39,7 +40,7 @@ class Feeder {
   Tally& tally_;
   Accounts::Stream stream_;
   const Duration timeout_;
-  const Receipts receipts_;
+  const std::unique_ptr<Sink> sink_;
 
   // They keep their capacity, so that a row allocates nothing here.
   std::vector<Pending> pending_;  // By tag.

@@ -61,7 +61,9 @@ void Witness::note(Op op, std::uint32_t seat, std::uint32_t life, Time time) {
 void Peer::run(Board& board, Host& host, Witness& witness, std::uint32_t number, std::uint32_t start,
                Job job) {
   const Settings& settings = board.settings;
+  const Time began = host.now();
   const auto peer = std::make_shared<Peer>(board, host, witness, number, start, job);
+  peer->note_set_up("join_ns", began);
   // The catalogue takes one change at a time.
   const std::uint32_t workers = job == Job::create ? 1 : settings.workers;
   for (std::uint32_t index = 0; index < workers; ++index) {
@@ -69,7 +71,7 @@ void Peer::run(Board& board, Host& host, Witness& witness, std::uint32_t number,
   }
   if (job != Job::load || settings.api != Api::submit) return;
   host.spawn([peer] { run_truncator(*peer); });
-  if (!board.plan.has_reads()) return;
+  if (!board.plan.has_reads() && board.plan.truncations().empty()) return;
   board.status(number).reading = true;
   host.spawn([peer] {
     run_reader(*peer);
@@ -94,14 +96,23 @@ void Peer::open_columns() {
     const std::span batch = std::span(used).subspan(first, std::min(kOpenedAtOnce, used.size() - first));
     std::vector<std::string> names;
     for (const std::uint32_t number : batch) names.push_back(board.plan.names()[number]);
+    const Time began = host.now();
     const std::vector<Domain> domains = persist(host, [&] { return table.domains(names); });
+    const Time opened = note_set_up("open_ns", began);
     for (std::size_t place = 0; place < batch.size(); ++place) {
       host.warm(domains[place]);
       columns[batch[place]].emplace(domains[place]);
     }
+    note_set_up("map_ns", opened);
     opened_ += batch.size();
   }
   await([&] { return opened_ == used.size(); });
+}
+
+Time Peer::note_set_up(std::string_view phase, Time began) const {
+  const Time now = host.now();
+  if (start == 0) board.status(number).counters.add_time(phase, now - began);
+  return now;
 }
 
 void Peer::await(const std::function<bool()>& condition) const {

@@ -63,6 +63,9 @@ class Peer {
   Meter meter;
 
  private:
+  // Counts the time since `began`, unless this is a restart. It gives the time.
+  Time note_set_up(std::string_view phase, Time began) const;
+
   std::atomic<std::size_t> next_to_open_ = 0;
   std::atomic<std::size_t> opened_ = 0;
   std::vector<std::atomic<Position>> past_newest_;  // One more than the position, or 0.

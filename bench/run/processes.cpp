@@ -1,5 +1,5 @@
-// This process collects and checks. One child directs, and forks the peers from an address space that stays
-// small. For a loopback run, this process is the word server too.
+// This process collects and checks. One child directs, and forks the peers and any servers from an
+// address space that stays small.
 #include <sys/wait.h>
 #include <unistd.h>
 
@@ -13,9 +13,11 @@
 #include "platform/system.hpp"
 #include "run/collector.hpp"
 #include "run/gather.hpp"
+#include "run/machine.hpp"
 #include "run/neighbours.hpp"
 #include "run/real_cluster.hpp"
 #include "run/run.hpp"
+#include "run/server_meter.hpp"
 #include "server/server.hpp"
 #include "table/assemble.hpp"
 
@@ -49,16 +51,27 @@ std::size_t log_capacity(const Settings& settings) {
   return std::clamp<std::size_t>((1U << 19) / settings.peers / settings.workers, 512, 1U << 15);
 }
 
+// One process serves every stripe, and gives the board its URL.
+void start_lone_servers(Board& board, const Cores& cores) {
+  start_child(board, [&] {
+    become_server(board, cores);
+    const detail::word::LocalServers servers(
+        {.region = std::string(board.signals().made.get()), .memory = !board.settings.durable});
+    board.signals().region.set(servers.url());
+    for (;;) pause();
+  });
+}
+
 class Session {
  public:
   explicit Session(const Plan& plan)
       : board(plan, Clock::now(), log_capacity(plan.settings())), locks_(plan) {
+    board.signals().counters.add_time("plan_ns", Clock::now() - board.origin);
     for (const int number : {SIGINT, SIGTERM}) std::signal(number, [](int) { interrupted = 1; });
   }
   Session(const Session&) = delete;
   ~Session() {
     if (director_ != 0) kill_and_reap(director_);
-    server_.reset();
     std::error_code ignored;
     if (!folder_.empty()) std::filesystem::remove_all(folder_, ignored);
   }
@@ -72,15 +85,22 @@ class Session {
       std::optional<RealMirrors> own;
       RealMirrors* const mirrors =
           board.settings.mirrors > 1 ? &own.emplace(board, cores_, std::string(signals.made.get())) : nullptr;
-      signals.region.set(own ? own->url() : signals.made.get());
       RealCluster cluster(board, locks_, cores_, mirrors);
+      if (own || !board.settings.starts_servers()) {
+        signals.region.set(own ? own->url() : signals.made.get());
+      } else {
+        start_lone_servers(board, cores_);
+        while (signals.region.get().empty()) cluster.wait_until(Clock::now() + kCollectEvery);
+      }
       Director director(board, cluster, mirrors);
       direct(director);
       signals.directed = true;
-      for (;;) pause();  // The audit still needs the mirrors.
+      for (;;) pause();  // The audit still needs the servers.
     });
     cores_.join_peers();
+    const Time began = Clock::now();
     board.signals().made.set(provide_region());
+    board.signals().counters.add_time("region_ns", Clock::now() - began);
     cores_.join_harness();
     while (board.signals().region.get().empty() && !directed()) std::this_thread::sleep_for(kCollectEvery);
   }
@@ -120,7 +140,7 @@ class Session {
  private:
   std::string provide_region() {
     const Settings& settings = board.settings;
-    if (settings.fabric.starts_with("tcp://") || settings.fabric.starts_with('/')) return settings.fabric;
+    if (!settings.makes_region()) return settings.fabric;
 
     std::string folder = settings.directory + "/fablock-bench-XXXXXX";
     if (mkdtemp(folder.data()) == nullptr)
@@ -129,16 +149,16 @@ class Session {
     std::string path = folder + "/region";
     const FormatOptions options = board.plan.format_options();
     const detail::Layout layout = detail::plan_layout(detail::system_platform(), options, locks_.for_peer(0));
-    detail::create_pool(path, detail::pool_spec(layout, options), false,
-                        [&](detail::Pool& pool) { detail::format_table(pool, layout, locks_.for_peer(0)); });
+    detail::create_pool(
+        path, detail::pool_spec(layout, options), false,
+        [&](detail::Pool& pool) { detail::format_table(pool, layout, locks_.for_peer(0)); }, options.hosts);
     if (settings.mirrors > 1) {
       const detail::Medium file(path);
       detail::Label label = detail::read_label(file);
       label.mirrored = true;
       detail::write_label(file, label);
     }
-    if (!settings.networked() || settings.mirrors > 1) return path;
-    return server_.emplace(detail::word::ServerOptions{.region = path, .memory = !settings.durable}).url();
+    return path;
   }
 
   bool directed() {
@@ -155,7 +175,6 @@ class Session {
   std::string folder_;
   pid_t director_ = 0;
   Neighbours neighbours_{board, cores_};
-  std::optional<detail::word::LocalServers> server_;
 };
 
 }  // namespace
@@ -169,8 +188,11 @@ Results run_processes(const Plan& plan) {
                       session.audit_threads());
   session.collect_until_done(collector);
 
+  const Time began = Clock::now();
   Results results = collector.finish();
   if (!whole && plan.settings().accounted()) results = gather(session.board, *pool, std::move(results));
+  results.totals["audit_ns"] = (Clock::now() - began).count();
+  if (plan.settings().makes_region()) results.file_system = file_system_of(plan.settings().directory);
   const auto* mapped = dynamic_cast<const detail::MappedPool*>(pool.get());
   results.add_pool(pool->spec(), mapped != nullptr ? mapped->hazard_counts() : detail::HazardCounts{});
   return results;

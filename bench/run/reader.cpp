@@ -1,5 +1,7 @@
 #include "run/reader.hpp"
 
+#include "run/client.hpp"
+
 namespace fablock::bench {
 namespace {
 
@@ -35,14 +37,22 @@ void run_reader(Peer& peer) {
   peer.await([&] { return peer.loading(); });
   const Duration start = board.signals().start;
   const Duration from = peer.start == 0 ? Duration{} : host.now() - board.origin - start;
-  for (const Request& request : board.plan.requests()) {
-    if (!request.read || request.peer != peer.number || request.at < from) continue;
+  Client truncator(peer, board.settings.workers);
+  for (Request request : board.plan.requests()) {
+    if (request.appends() || request.peer != peer.number || request.at < from) continue;
+    request.at += start;
+    host.sleep_until(board.origin + request.at);
+    if (request.action == Action::truncate) {
+      truncator.serve(request, board.plan.domains(request), /*counted=*/true);
+      truncator.retire();
+      continue;
+    }
     Event event{.op = Op::peek,
                 .answer = Answer::done,
                 .peer = static_cast<std::uint16_t>(peer.number),
                 .bytes = request.bytes,
-                .intended = start + request.at};
-    host.sleep_until(board.origin + event.intended);
+                .intended = request.at};
+    board.period_of(request.at).stamp(event);
     for (const std::uint32_t domain : board.plan.domains(request)) {
       const Result<bool> right = read_rightly(peer, domain, request.bytes);
       event.domain = domain;

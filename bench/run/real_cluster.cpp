@@ -16,6 +16,8 @@ void RealCluster::wait_until(Time time) {
     if (child == children_.end()) return require_clean_exit(board_, "a word server", status);
     if (WIFSTOPPED(status)) {
       child->state = State::stopped;
+    } else if (board_.settings.direct && WIFSIGNALED(status) && WTERMSIG(status) == SIGKILL) {
+      *child = {.state = State::fenced};
     } else {
       *child = {};
       require_clean_exit(board_, detail::text("peer ", child - children_.begin()), status);
@@ -32,7 +34,7 @@ void RealCluster::start(std::uint32_t peer, std::uint32_t start, Job job) {
 void RealCluster::kill(std::span<const std::uint32_t> peers) {
   for (const std::uint32_t peer : peers) signal(peer, SIGKILL);
   for (const std::uint32_t peer : peers) {
-    if (state(peer) != State::gone) kill_and_reap(std::exchange(children_[peer], {}).id);
+    if (const pid_t id = std::exchange(children_[peer], {}).id) kill_and_reap(id);
   }
 }
 
@@ -45,7 +47,7 @@ void RealCluster::resume(std::uint32_t peer) {
 
 // A child that has not been reaped still has its number, so no other process can get the signal.
 void RealCluster::signal(std::uint32_t peer, int number) const {
-  if (children_[peer].state != State::gone) ::kill(children_[peer].id, number);
+  if (children_[peer].id != 0) ::kill(children_[peer].id, number);
 }
 
 }  // namespace fablock::bench

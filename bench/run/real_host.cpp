@@ -7,11 +7,12 @@
 #include <fstream>
 #include <thread>
 
+#include "fabric/file/file_pool.hpp"
 #include "fabric/locate.hpp"
-#include "fabric/mapped/mapped_pool.hpp"
 #include "fabric/word/client.hpp"
 #include "platform/system.hpp"
 #include "region/header.hpp"
+#include "run/machine.hpp"
 #include "run/probe.hpp"
 #include "table/assemble.hpp"
 #include "table/open_domain.hpp"
@@ -88,12 +89,12 @@ class RealHost final : public Host {
         platform_(witness) {}
 
   Result<Table> open() override {
-    const OpenOptions options{.host = "host-" + std::to_string(peer_ / 2)};
+    const OpenOptions options{.host = host_of(settings_, peer_)};
     return detail::attempt([&] {
       const auto pool = detail::open_pool(std::string(board_.signals().region.get()), options);
       layout_ = detail::read_layout(*pool->observe(), pool->spec());
       pool_ = std::make_shared<ProbedPool>(pool, witness);
-      mapped_ = dynamic_cast<const detail::MappedPool*>(pool.get());
+      mapped_ = dynamic_cast<const detail::FilePool*>(pool.get());
       return detail::open_table(platform_, pool_, protocol_, options);
     });
   }
@@ -109,20 +110,16 @@ class RealHost final : public Host {
     while (now() < time) std::this_thread::yield();
   }
   Time wake_for(Time due) override { return !spins_ && is_busy(settings_) ? next_tick(due) : due; }
-  Duration processor_time() override {
-    timespec time{};
-    clock_gettime(CLOCK_PROCESS_CPUTIME_ID, &time);
-    return std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec);
-  }
+  Duration processor_time() override { return own_processor_time(); }
 
   void warm(const Domain& domain) override {
-    if (mapped_ == nullptr) return;
+    if (mapped_ == nullptr || settings_.atomic()) return;
     const detail::DomainEntry& entry = detail::Access::open(domain)->entry();
     const detail::DomainLines lines = layout_->domain(entry.index);
-    mapped_->populate(lines.base, lines.spare(layout_->geometry().spare_lines) - lines.base);
+    populate(lines.base, lines.spare(layout_->geometry().spare_lines) - lines.base);
     // A restarted peer does this beside the others' load, and must not keep a core from them for long.
     for (std::uint64_t at = 0; at < entry.extent.size; at += kWarmAtOnce) {
-      mapped_->populate(entry.extent.address + at, std::min(kWarmAtOnce, entry.extent.size - at));
+      populate(entry.extent.address + at, std::min(kWarmAtOnce, entry.extent.size - at));
       if (board_.loading()) std::this_thread::yield();
     }
   }
@@ -162,6 +159,10 @@ class RealHost final : public Host {
   Witness witness;
 
  private:
+  void populate(detail::Address address, std::size_t size) const {
+    mapped_->file().region(address, size, detail::Intent::write);
+  }
+
   Board& board_;
   const Settings& settings_;
   const detail::Protocol& protocol_;
@@ -170,7 +171,7 @@ class RealHost final : public Host {
   const bool spins_;
   MarkedPlatform platform_;
   std::shared_ptr<ProbedPool> pool_;
-  const detail::MappedPool* mapped_ = nullptr;
+  const detail::FilePool* mapped_ = nullptr;
   std::optional<detail::Layout> layout_;
   std::pair<Time, std::uint64_t> before_load_;
   std::vector<std::jthread> threads_;

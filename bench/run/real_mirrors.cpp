@@ -1,7 +1,6 @@
 #include "run/real_mirrors.hpp"
 
 #include <fcntl.h>
-#include <sys/prctl.h>
 #include <sys/wait.h>
 
 #include <csignal>
@@ -9,6 +8,7 @@
 #include <thread>
 
 #include "fabric/word/url.hpp"
+#include "run/server_meter.hpp"
 #include "server/mirror/status.hpp"
 
 namespace fablock::bench {
@@ -79,8 +79,7 @@ void RealMirrors::strike(std::uint32_t stripe, std::uint32_t mirror, const Serve
 
 void RealMirrors::start(std::uint32_t number, const ServerFault* after) {
   servers_[number].id = start_child(board_, [&] {
-    prctl(PR_SET_NAME, "bench-server");
-    cores_.join_peers();
+    become_server(board_, cores_);
     const std::string file = detail::text(region_, ".", number);
     prepare_file(file, after);
     serve(number, file);

@@ -24,6 +24,10 @@ void RowAudit::keep_up() {
   });
 }
 
+void RowAudit::read_all(std::span<const std::uint32_t> domains) {
+  in_parallel(domains, [&](std::uint32_t domain) { static_cast<void>(read(domain)); });
+}
+
 Verdict RowAudit::finish(std::span<const std::uint32_t> domains) {
   in_parallel(domains, [&](std::uint32_t domain) {
     const Time give_up = std::chrono::steady_clock::now() + std::chrono::minutes(1);
@@ -50,14 +54,19 @@ void RowAudit::in_parallel(std::span<const std::uint32_t> domains,
 
 Result<> RowAudit::read(std::uint32_t domain) {
   std::atomic<Position>& audited = board_.column(domain).audited;
+  const auto take = [&](const Rows& rows) {
+    reconciler_.add(domain, rows);
+    audited = rows.next;
+    return !rows.rows.empty();
+  };
   return detail::attempt([&] {
-    audited = auditor_.scan(
-        board_.plan.names()[domain], audited,
-        [&](const Rows& rows) {
-          reconciler_.add(domain, rows);
-          audited = rows.next;
-        },
-        [&](Position position, Errc error) { reconciler_.add_unreadable(domain, position, error); });
+    if (const AtomicColumns* columns = board_.atomic_columns()) {
+      while (take(columns->read(domain, audited, Auditor::kBytesAtOnce))) continue;
+      return;
+    }
+    audited = auditor_.scan(board_.plan.names()[domain], audited, take, [&](Position position, Errc error) {
+      reconciler_.add_unreadable(domain, position, error);
+    });
   });
 }
 

@@ -13,6 +13,8 @@ class RowAudit {
 
   // Reads the columns that are filling up, and asks for their truncation.
   void keep_up();
+  // Reads what these columns have so far, or as much of it as can be reached.
+  void read_all(std::span<const std::uint32_t> domains);
   // Reads these columns to their ends.
   Verdict finish(std::span<const std::uint32_t> domains);
 

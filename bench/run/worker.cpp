@@ -19,10 +19,12 @@ void Worker::run(Job job) {
   if (job == Job::close) return visit_columns();
 
   if (index_ == 0 && peer_.start == 0 && board_.settings.parts != 0) meet_other_parts();
+  if (const AtomicColumns* columns = board_.atomic_columns()) columns->warm();
   ++status_.ready;
   peer_.await([&] { return peer_.loading(); });
   peer_.host.begin_load(index_);
-  peer_.meter.start();
+  meter_from_ = board_.plan.warm_up();
+  if (meter_from_ == Duration{}) peer_.meter.start();
   board_.settings.api == Api::submit ? submit_arrivals() : serve_arrivals();
   peer_.meter.publish();
   peer_.host.end_load(index_);
@@ -83,15 +85,25 @@ Arrivals Worker::arrivals() const {
   return {board_.plan, peer_.number, index_, from};
 }
 
+// With its time in the run. The meter starts once the requests of the warm-up have been made.
+std::optional<Request> Worker::next(Arrivals& coming) {
+  std::optional<Request> request = coming.next();
+  if (!request) return request;
+  if (request->at >= meter_from_) {
+    peer_.meter.start();
+    meter_from_ = Duration::max();
+  }
+  request->at += board_.signals().start.load(std::memory_order_relaxed);
+  return request;
+}
+
 Duration Worker::give_up() const {
   return board_.signals().start.load() + board_.plan.length() + board_.plan.grace();
 }
 
 void Worker::serve_arrivals() {
-  const Duration start = board_.signals().start;
   const Duration last_call = give_up();
-  for (Arrivals coming = arrivals(); std::optional<Request> request = coming.next();) {
-    request->at += start;
+  for (Arrivals coming = arrivals(); const std::optional<Request> request = next(coming);) {
     if (client_.now() < last_call) {
       client_.serve(*request, board_.plan.domains(*request), /*counted=*/true);
     } else {
@@ -102,14 +114,12 @@ void Worker::serve_arrivals() {
 }
 
 void Worker::submit_arrivals() {
-  const Duration start = board_.signals().start;
   const Duration last_call = give_up();
   Feeder feeder(peer_, index_);
   client_.retire();
   bool in_time = true;
-  for (Arrivals coming = arrivals(); std::optional<Request> request = coming.next();) {
-    if (request->read) continue;
-    request->at += start;
+  for (Arrivals coming = arrivals(); const std::optional<Request> request = next(coming);) {
+    if (!request->appends()) continue;
     in_time = in_time && feeder.wait_until(request->at) < last_call;
     if (!in_time) {
       feeder.miss(*request);
@@ -127,7 +137,8 @@ void Worker::submit_arrivals() {
 void Worker::visit_columns() {
   for (std::size_t place = index_; place < peer_.used.size(); place += board_.settings.workers) {
     // A table that every peer has left may take a few tries, but not many.
-    for (int tries = 1; !client_.serve({.read = true}, {&peer_.used[place], 1}, /*counted=*/false); ++tries) {
+    for (int tries = 1; !client_.serve({.action = Action::read}, {&peer_.used[place], 1}, /*counted=*/false);
+         ++tries) {
       const std::string& name = board_.plan.names()[peer_.used[place]];
       if (tries == 5) detail::fail(Errc::timeout, "after the run, nobody can lock ", name);
     }

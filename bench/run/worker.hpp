@@ -17,6 +17,7 @@ class Worker {
   void serve_arrivals();
   void submit_arrivals();
   Arrivals arrivals() const;
+  std::optional<Request> next(Arrivals& coming);
   Duration give_up() const;
   void visit_columns();
 
@@ -25,6 +26,7 @@ class Worker {
   Board& board_;
   PeerStatus& status_;
   Client client_;
+  Duration meter_from_{};  // The time in the load from which on it has yet to start the meter.
 };
 
 }  // namespace fablock::bench

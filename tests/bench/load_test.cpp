@@ -30,8 +30,8 @@ TEST(Trace, IsReadFieldByField) {
   EXPECT_THAT(trace.names, testing::ElementsAre("a", "b/c"));
   EXPECT_THAT(trace.domain_lists, testing::ElementsAre(0, 1, 0, 0));
   ASSERT_EQ(trace.requests.size(), 3);
-  EXPECT_EQ(trace.requests[1], (Request{1500ns, 3, false, 1, 2, 8, 100us}));
-  EXPECT_TRUE(trace.requests[2].read);
+  EXPECT_EQ(trace.requests[1], (Request{1500ns, 3, Action::append, 1, 2, 8, 100us}));
+  EXPECT_EQ(trace.requests[2].action, Action::read);
   EXPECT_THAT(trace.faults, testing::ElementsAre(TimedFault{7us, 3, Fault::pause, 80ms},
                                                  TimedFault{9us, 1, Fault::kill, 0ms}));
   EXPECT_EQ(trace.peers, 4);

@@ -1,0 +1,43 @@
+#include "run/server_meter.hpp"
+
+#include <sys/prctl.h>
+
+#include <thread>
+
+#include "run/machine.hpp"
+
+namespace fablock::bench {
+namespace {
+
+using Clock = std::chrono::steady_clock;
+
+constexpr Duration kPublishEvery = std::chrono::milliseconds(10);
+
+Board* served_board = nullptr;
+
+void keep_longest(std::atomic<Duration>& longest, Duration took) {
+  for (Duration seen = longest; took > seen && !longest.compare_exchange_weak(seen, took);) continue;
+}
+
+}  // namespace
+
+void become_server(Board& board, const Cores& cores) {
+  prctl(PR_SET_NAME, "bench-server");
+  cores.join_peers();
+  served_board = &board;
+  std::thread([&board] {
+    for (Duration before = own_processor_time();; std::this_thread::sleep_for(kPublishEvery)) {
+      const Duration now = own_processor_time();
+      if (board.timing(Clock::now())) board.signals().counters.add_time("server_processor_ns", now - before);
+      before = now;
+    }
+  }).detach();
+}
+
+void note_sync(Sync kind, Duration took) {
+  if (served_board == nullptr || !served_board->timing(Clock::now())) return;
+  keep_longest(served_board->signals().longest_sync, took);
+  if (kind == Sync::of_log) keep_longest(served_board->signals().longest_log_sync, took);
+}
+
+}  // namespace fablock::bench
