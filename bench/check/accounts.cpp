@@ -8,6 +8,13 @@ namespace {
 constexpr std::size_t kMostStreams = 1 << 16;
 constexpr std::uint32_t kMostRows = (1U << 30) - 1;
 
+// An account on its way to another machine. There are millions, so they travel as bytes.
+struct SentAccount {
+  std::uint32_t domain;
+  std::uint32_t of_short_rows;
+  Account account;
+};
+
 }  // namespace
 
 // A receipt places a row in the first of its columns only, and a row does not say which that was.
@@ -74,14 +81,16 @@ nlohmann::json Accounts::to_json() const {
     nlohmann::json json{{"peer", totals.peer.load()},
                         {"issued", totals.issued.load()},
                         {"answered", totals.answered.load()},
-                        {"words", nlohmann::json::array()},
                         {"exceptions", nlohmann::json::array()}};
+    std::vector<SentAccount> sent;
     for (std::uint32_t domain = 0; domain < domains_; ++domain) {
       for (const bool of_short_rows : {false, true}) {
-        const auto bits = std::bit_cast<std::uint64_t>(account(stream, domain, of_short_rows));
-        if (bits != 0) json["words"].push_back({domain, of_short_rows, bits});
+        const Account each = account(stream, domain, of_short_rows);
+        if (std::bit_cast<std::uint64_t>(each) != 0) sent.push_back({domain, of_short_rows ? 1U : 0U, each});
       }
     }
+    const auto* bytes = reinterpret_cast<const std::uint8_t*>(sent.data());
+    json["words"] = nlohmann::json::binary({bytes, bytes + std::span(sent).size_bytes()});
     for (const Exception& each : exceptions(stream)) {
       json["exceptions"].push_back({each.number, each.domain, each.committed});
     }
@@ -96,10 +105,12 @@ Accounts Accounts::from_json(const nlohmann::json& json, const std::function<boo
     Stream stream = accounts.open_stream(each.at("peer"));
     accounts.totals_[stream.number_].issued = each.at("issued").get<std::uint32_t>();
     accounts.totals_[stream.number_].answered = each.at("answered").get<std::uint32_t>();
-    for (const nlohmann::json& word : each.at("words")) {
-      if (!wanted(word.at(0))) continue;
-      accounts.word(stream.number_, word[0], word.at(1)) =
-          std::bit_cast<Account>(word.at(2).get<std::uint64_t>());
+    const std::vector<std::uint8_t>& bytes = each.at("words").get_binary();
+    for (std::size_t at = 0; at + sizeof(SentAccount) <= bytes.size(); at += sizeof(SentAccount)) {
+      SentAccount sent{};
+      std::memcpy(&sent, &bytes[at], sizeof sent);
+      if (sent.domain >= accounts.domains_ || !wanted(sent.domain)) continue;
+      accounts.word(stream.number_, sent.domain, sent.of_short_rows != 0) = sent.account;
     }
     for (const nlohmann::json& exception : each.at("exceptions")) {
       const RowId id{.number = exception.at(0)};

@@ -109,6 +109,7 @@ Verdict Reconciler::finish(std::span<const std::uint32_t> domains) {
 
 void Reconciler::close(std::uint32_t domain) {
   Audit& audit = audits_[domain];
+  if (audit.closed) return;
   for (const Placement& row : audit.waiting) {
     if (!enter(audit, row)) judge_unacknowledged(row);
   }
@@ -118,15 +119,19 @@ void Reconciler::close(std::uint32_t domain) {
     }
   }
   close_short_rows(domain);
+  const std::scoped_lock lock(mutex_);
+  verdict_.appends_verified += audit.verified;
   for (const Promise promise : {Promise::exclusion, Promise::order, Promise::appends}) {
     verdict_.tallies[static_cast<std::size_t>(promise)].checked += audit.rows;
   }
   verdict_.rows_of_lost_peers += audit.of_lost_parts;
   audit = {};
+  audit.closed = true;
 }
 
 // Only a writer that died can have left such a row.
 void Reconciler::judge_unacknowledged(const Placement& row) {
+  const std::scoped_lock lock(mutex_);
   const RowId id = RowId::of(row.id);
   const Accounts& accounts = *parts_[id.part];
   std::set<std::uint32_t>& numbers = unanswered_[RowId{.stream = id.stream, .part = id.part}.packed()];
@@ -150,7 +155,7 @@ void Reconciler::close_stream(std::uint32_t domain, const Accounts& accounts, st
   const Placement last{RowId{.number = told.last, .stream = stream, .part = accounts.part()}.packed(),
                        domain};
   if (told.digest == mine.account.digest) {
-    verdict_.appends_verified += mine.rows;
+    audit.verified += mine.rows;
   } else if (const auto missing = static_cast<std::int8_t>(told.rows_beyond(mine.account)); missing > 0) {
     accuse(Promise::appends, last, +missing, " acknowledged rows are not in their column, which has ",
            mine.rows);
@@ -162,6 +167,7 @@ void Reconciler::close_stream(std::uint32_t domain, const Accounts& accounts, st
 
   for (const Accounts::Exception& exception : accounts.exceptions(stream)) {
     if (exception.domain != domain) continue;
+    const std::scoped_lock lock(mutex_);
     const auto present = std::ranges::find_if(audit.excepted, [&](CallId packed) {
       const RowId id = RowId::of(packed);
       return id.number == exception.number && id.stream == stream && id.part == accounts.part();
@@ -195,6 +201,7 @@ void Reconciler::close_short_rows(std::uint32_t domain) {
     return accuse(Promise::appends, {.domain = domain}, "the column's ", there.last,
                   " rows of under 8 bytes are not the ", told.last, " that were acknowledged");
   }
+  const std::scoped_lock lock(mutex_);
   verdict_.appends_verified += told.last;
   verdict_.doubtful_present += there.last - told.last;
 }

@@ -17,7 +17,9 @@ class Reconciler {
   // A column's rows come in their order. Different columns may be added at once.
   void add(std::uint32_t domain, const Rows& rows);
   void add_unreadable(std::uint32_t domain, Position position, Errc error);
-  // The writers have stopped, and these columns have been added to their ends.
+  // The writers have stopped, and the column has been added to its end. Several may be closed at once.
+  void close(std::uint32_t domain);
+  // The same for those of these columns that are still open.
   Verdict finish(std::span<const std::uint32_t> domains);
 
  private:
@@ -35,6 +37,8 @@ class Reconciler {
     Placement previous;
     std::uint64_t rows = 0;
     std::uint64_t of_lost_parts = 0;
+    std::uint64_t verified = 0;
+    bool closed = false;
   };
 
   void check_epoch(Audit& audit, const Placement& row);
@@ -43,7 +47,6 @@ class Reconciler {
   bool enter(Audit& audit, const Placement& row) const;
   static Found& found(Audit& audit, std::uint32_t part, std::uint32_t stream);
 
-  void close(std::uint32_t domain);
   void close_stream(std::uint32_t domain, const Accounts& accounts, std::uint32_t stream);
   void close_short_rows(std::uint32_t domain);
   void judge_unacknowledged(const Placement& row);
@@ -53,7 +56,7 @@ class Reconciler {
 
   std::vector<const Accounts*> parts_;
   std::vector<Audit> audits_;
-  std::mutex mutex_;
+  std::recursive_mutex mutex_;  // For all that follows.
   Verdict verdict_;
   std::map<CallId, std::set<std::uint32_t>> unanswered_;  // Found, by stream.
   std::map<CallId, std::uint32_t> spanning_;              // In how many columns a row in doubt was found.

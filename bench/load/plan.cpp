@@ -128,6 +128,9 @@ void Plan::size_column(double enough_bytes, double wanted_bytes, std::uint64_t w
       settings_.column_bytes != 0 ? settings_.column_bytes : static_cast<std::uint64_t>(wanted_bytes);
   column_bytes_.push_back((std::max(wanted, kFewestRows * widest_row) / kPageBytes + 1) * kPageBytes);
   lasts_.push_back(static_cast<double>(column_bytes_.back()) >= enough_bytes);
+  // Columns of one size are made together, and room that nobody maps costs nothing.
+  const bool unmapped = settings_.parts != 0 || settings_.starts_servers();
+  if (unmapped && lasts_.back()) column_bytes_.back() = std::bit_ceil(column_bytes_.back());
   all_last_ = all_last_ && lasts_.back();
 }
 

@@ -1,5 +1,9 @@
 #include "run/board.hpp"
 
+#include <thread>
+
+#include "run/parallel.hpp"
+
 namespace fablock::bench {
 namespace {
 
@@ -11,6 +15,13 @@ std::size_t most_streams(const Plan& plan) {
       static_cast<std::size_t>(settings.faults.empty() ? 0 : 2 * (settings.fault_rate * seconds + 1));
   const std::size_t fenced = settings.direct ? aimed + kMostFencingsOfAPeer * settings.peers : 0;
   return (settings.peers + plan.faults().size() + aimed + fenced) * settings.workers * 2;
+}
+
+// Over a network they mostly wait.
+std::size_t closing_threads(const Settings& settings) {
+  constexpr std::size_t kColumnsOfAThread = 32;
+  const std::size_t most = settings.simulated() ? 1 : settings.networked() ? 128 : 4;
+  return std::min(most, settings.domains / kColumnsOfAThread + 1);
 }
 
 }  // namespace
@@ -45,14 +56,20 @@ Board::Board(const Plan& plan, Time origin, std::size_t log_capacity)
       peer_logs_(settings.peers) {
   const std::size_t each = settings.workers + 2;
   const std::size_t longest_call = plan.most_domains_in_a_call();
-  logs_.reserve(settings.peers * each + 1);
+  const std::size_t closers = closing_threads(settings);
+  logs_.reserve(settings.peers * each + closers + 1);
+  std::vector<std::uint32_t> here;
   for (std::uint32_t peer = 0; peer < settings.peers; ++peer) {
     if (!settings.runs_here(peer)) continue;
     for (std::size_t log = 0; log < each; ++log)
       logs_.emplace_back(log_capacity + longest_call, longest_call);
-    used_[peer] = plan.domains_used_by(peer);
+    here.push_back(peer);
     peer_logs_[peer] = std::span(logs_).last(each);
   }
+  in_parallel(std::thread::hardware_concurrency(), here,
+              [&](std::uint32_t peer) { used_[peer] = plan.domains_used_by(peer); });
+  for (std::size_t log = 0; log < closers; ++log) logs_.emplace_back(log_capacity, 1);
+  closing_logs_ = std::span(logs_).last(closers);
   logs_.emplace_back(log_capacity, 1);
   for (Log& log : logs_) log.complete_before(Duration::max());
 }

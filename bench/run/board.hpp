@@ -117,6 +117,8 @@ class Board {
   // A peer has a log for each worker, one for its reader, and then one for the library's own threads.
   std::span<Log> logs_of(std::uint32_t peer);
   Log& reader_log(std::uint32_t peer) { return logs_of(peer)[settings.workers]; }
+  // One for each thread of the peer that closes the run.
+  std::span<Log> closing_logs() { return closing_logs_; }
   Log& director_log() { return logs_.back(); }
   std::span<Log> logs() { return logs_; }
   Totals totals() const;
@@ -136,6 +138,7 @@ class Board {
   std::vector<std::vector<std::uint32_t>> used_;
   std::vector<Log> logs_;
   std::vector<std::span<Log>> peer_logs_;
+  std::span<Log> closing_logs_;
 };
 
 }  // namespace fablock::bench

@@ -15,6 +15,13 @@ constexpr std::size_t kCoresToSpareOne = 8;
 constexpr double kCallsCheckedByOneCore = 500'000;
 constexpr double kRowsReconciledByOneCore = 3'000'000;
 
+// While the load runs. Rows that are checked by their accounts can wait until it ends, if their columns last.
+std::size_t checking_cores(const Plan& plan) {
+  const Settings& settings = plan.settings();
+  if (!settings.accounted()) return settings.rate > kCallsCheckedByOneCore ? 2 : 1;
+  return plan.all_last() ? 1 : static_cast<std::size_t>(std::ceil(settings.rate / kRowsReconciledByOneCore));
+}
+
 }  // namespace
 
 pid_t start_child(Board& board, const std::function<void()>& body) {
@@ -49,16 +56,15 @@ void require_clean_exit(const Board& board, std::string_view who, int status) {
   detail::fail(Errc::system, failure);
 }
 
-Cores::Cores(const Settings& settings) {
+Cores::Cores(const Plan& plan) {
   cpu_set_t allowed;
   if (sched_getaffinity(0, sizeof allowed, &allowed) != 0) detail::fail_errno("sched_getaffinity");
   for (int core = 0; core < CPU_SETSIZE; ++core) {
-    if (CPU_ISSET(core, &allowed)) peers_.push_back(core);
+    if (CPU_ISSET(core, &allowed)) all_.push_back(core);
   }
-  harness_ = peers_;
+  harness_ = peers_ = all_;
   if (peers_.size() < kCoresToSpareOne) return;
-  const double each = settings.accounted() ? kRowsReconciledByOneCore : kCallsCheckedByOneCore;
-  const std::size_t spared = settings.rate > each ? 2 : 1;
+  const std::size_t spared = std::clamp<std::size_t>(checking_cores(plan), 1, all_.size() / 4);
   harness_.erase(harness_.begin(), harness_.end() - spared);
   peers_.resize(peers_.size() - spared);
 }

@@ -18,11 +18,13 @@ void require_clean_exit(const Board& board, std::string_view who, int status);
 // The cores that this process may use, split between the harness and the peers if there are enough.
 class Cores {
  public:
-  explicit Cores(const Settings& settings);
+  explicit Cores(const Plan& plan);
 
   std::size_t for_peers() const { return peers_.size(); }
   std::size_t for_harness() const { return harness_.size(); }
+  std::size_t count() const { return all_.size(); }
   // Each of these moves the calling thread.
+  void join_all() const { pin(all_); }
   void join_harness() const { pin(harness_); }
   void join_peers() const { pin(peers_); }
   void pin_worker(std::size_t number) const { pin({&peers_[number % peers_.size()], 1}); }
@@ -30,6 +32,7 @@ class Cores {
  private:
   static void pin(std::span<const int> cores);
 
+  std::vector<int> all_;
   std::vector<int> harness_;
   std::vector<int> peers_;
 };

@@ -7,11 +7,11 @@ namespace fablock::bench {
 using std::chrono::microseconds;
 using std::chrono::milliseconds;
 
-Client::Client(Peer& peer, std::uint32_t worker)
+Client::Client(Peer& peer, std::uint32_t worker, Log& log)
     : peer_(peer),
       host_(peer.host),
       board_(peer.board),
-      log_(board_.logs_of(peer.number)[worker]),
+      log_(log),
       timeout_(milliseconds(board_.settings.timeout_ms)),
       next_id_(first_call_id(peer.number, worker, peer.start)) {}
 

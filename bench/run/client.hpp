@@ -20,7 +20,7 @@ auto persist(Host& host, Call&& call) {
 class Client {
  public:
   // It serves the thread that makes it.
-  Client(Peer& peer, std::uint32_t worker);
+  Client(Peer& peer, std::uint32_t worker, Log& log);
   Client(const Client&) = delete;
   ~Client() { host_.keep_announcements_in(nullptr); }
 

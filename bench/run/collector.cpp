@@ -99,14 +99,14 @@ void Collector::audit_before_truncations() {
   }
 }
 
-Results Collector::finish() {
+Results Collector::finish(std::size_t threads) {
   for (Log& log : board_.logs()) drain(log);
   if (auditor_) audit_all();
   if (history_) history_->close(board_.totals());
   pass_batch_on(Duration::min());
   judge_.get();
   Verdict verdict = checker_.finish();
-  if (row_audit_) verdict.add_audit(row_audit_->finish(board_.plan.all_domains()));
+  if (row_audit_) verdict.add_audit(row_audit_->finish(board_.plan.all_domains(), threads));
   if (settings_.api == Api::submit) count_submits();
   return {.verdict = std::move(verdict), .figures = std::move(figures_), .totals = board_.totals()};
 }

@@ -22,7 +22,7 @@ class Collector {
   // Empties every log, audits the columns that are filling up, and judges what it can.
   void collect();
   // Audits every column to its end.
-  Results finish();
+  Results finish(std::size_t threads = 1);
 
  private:
   Duration now() const { return clock_() - board_.origin; }

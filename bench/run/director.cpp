@@ -34,11 +34,11 @@ Director::Director(Board& board, Cluster& cluster, Mirrors* mirrors)
 void Director::run_alone(Job job) {
   const std::uint32_t peer = peers_.front();
   const Duration began = now();
-  for (Log& log : board_.logs_of(peer)) log.complete_before(began);
+  for (Log& log : board_.closing_logs()) log.complete_before(began);
   charges_[peer] = {};
   cluster_.start(peer, kLastStart, job);
   while (cluster_.state(peer) != State::gone) tick();
-  for (Log& log : board_.logs_of(peer)) log.complete_before(Duration::max());
+  for (Log& log : board_.closing_logs()) log.complete_before(Duration::max());
   board_.signals().counters.add_time(job == Job::create ? "create_ns" : "close_ns", now() - began);
 }
 

@@ -14,7 +14,7 @@ namespace {
 using nlohmann::json;
 using Clock = std::chrono::steady_clock;
 
-constexpr std::size_t kColumnsAtOnce = 8;
+constexpr std::size_t kColumnsAtOnce = 32;
 constexpr Duration kLookEvery = std::chrono::milliseconds(100);
 
 class Exchange {
@@ -41,7 +41,8 @@ class Exchange {
   std::set<std::uint32_t> receive(std::string_view kind, const std::function<void(const json&)>& take) {
     std::set<std::uint32_t> missing;
     for (std::uint32_t part = 0; part < board_.settings.parts; ++part) missing.insert(part);
-    Position from = 0;
+    // The messages of the kind that was last awaited are large, and need not be read again.
+    Position from = std::exchange(first_passed_over_, std::nullopt).value_or(read_to_);
     Time give_up = Clock::now() + patience();
     const auto take_rows = [&](const Rows& rows) {
       for (std::size_t row = 0; row < rows.rows.size(); ++row) {
@@ -51,12 +52,13 @@ class Exchange {
           detail::fail(Errc::invalid_argument, "part ", message.at("part").dump(), " is of the run ",
                        message.at("run").dump(), "; give every part the same flags");
         }
+        if (message.at("kind") != kind && !first_passed_over_) first_passed_over_ = rows.rows[row].position;
         if (message.at("kind") != kind || missing.erase(message.at("part").get<std::uint32_t>()) == 0)
           continue;
         take(message.at("body"));
         give_up = Clock::now() + patience();
       }
-      from = rows.next;
+      from = read_to_ = rows.next;
     };
     const auto unreadable = [](Position, Errc error) {
       detail::fail(error, "cannot read ", kExchangeColumn);
@@ -75,6 +77,8 @@ class Exchange {
 
   const Board& board_;
   Auditor auditor_;
+  Position read_to_ = 0;
+  std::optional<Position> first_passed_over_;
 };
 
 Verdict audit_share(Board& board, detail::Pool& memory, Exchange& exchange) {
@@ -90,7 +94,7 @@ Verdict audit_share(Board& board, detail::Pool& memory, Exchange& exchange) {
   for (std::uint32_t domain = settings.part; domain < settings.domains; domain += settings.parts) {
     share.push_back(domain);
   }
-  Verdict verdict = RowAudit(board, memory, parts, kColumnsAtOnce).finish(share);
+  Verdict verdict = RowAudit(board, memory, parts, 1).finish(share, kColumnsAtOnce);
   for (const std::uint32_t part : missing) {
     verdict.expect(false, Promise::appends, {}, "part ", settings.part, " got no accounts from part ", part);
   }

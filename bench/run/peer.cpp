@@ -65,9 +65,11 @@ void Peer::run(Board& board, Host& host, Witness& witness, std::uint32_t number,
   const auto peer = std::make_shared<Peer>(board, host, witness, number, start, job);
   peer->note_set_up("join_ns", began);
   // The catalogue takes one change at a time.
-  const std::uint32_t workers = job == Job::create ? 1 : settings.workers;
-  for (std::uint32_t index = 0; index < workers; ++index) {
-    host.spawn([peer, index, job] { Worker(*peer, index).run(job); });
+  const std::span<Log> logs = job == Job::close
+                                  ? board.closing_logs()
+                                  : board.logs_of(number).first(job == Job::create ? 1 : settings.workers);
+  for (std::uint32_t index = 0; index < logs.size(); ++index) {
+    host.spawn([peer, index, job, logs] { Worker(*peer, index, logs[index]).run(job); });
   }
   if (job != Job::load || settings.api != Api::submit) return;
   host.spawn([peer] { run_truncator(*peer); });
@@ -100,7 +102,7 @@ void Peer::open_columns() {
     const std::vector<Domain> domains = persist(host, [&] { return table.domains(names); });
     const Time opened = note_set_up("open_ns", began);
     for (std::size_t place = 0; place < batch.size(); ++place) {
-      host.warm(domains[place]);
+      if (start != kLastStart) host.warm(domains[place]);
       columns[batch[place]].emplace(domains[place]);
     }
     note_set_up("map_ns", opened);

@@ -27,8 +27,8 @@ namespace {
 using Clock = std::chrono::steady_clock;
 
 constexpr Duration kCollectEvery = std::chrono::milliseconds(1);
-constexpr std::size_t kMostAuditThreads = 4;
 constexpr std::size_t kAuditThreadsOverANetwork = 16;
+constexpr std::size_t kLastAuditThreadsOverANetwork = 128;
 
 volatile std::sig_atomic_t interrupted = 0;
 
@@ -118,8 +118,12 @@ class Session {
 
   // Over a network they mostly wait.
   std::size_t audit_threads() const {
-    return board.settings.networked() ? kAuditThreadsOverANetwork
-                                      : std::min(cores_.for_harness(), kMostAuditThreads);
+    return board.settings.networked() ? kAuditThreadsOverANetwork : cores_.for_harness();
+  }
+  // The peers have gone, so their cores are free.
+  std::size_t free_all_audit_threads() const {
+    cores_.join_all();
+    return board.settings.networked() ? kLastAuditThreadsOverANetwork : cores_.count();
   }
 
   void collect_until_done(Collector& collector) {
@@ -171,7 +175,7 @@ class Session {
   }
 
   Locks locks_;
-  Cores cores_{board.settings};
+  Cores cores_{board.plan};
   std::string folder_;
   pid_t director_ = 0;
   Neighbours neighbours_{board, cores_};
@@ -189,7 +193,7 @@ Results run_processes(const Plan& plan) {
   session.collect_until_done(collector);
 
   const Time began = Clock::now();
-  Results results = collector.finish();
+  Results results = collector.finish(session.free_all_audit_threads());
   if (!whole && plan.settings().accounted()) results = gather(session.board, *pool, std::move(results));
   results.totals["audit_ns"] = (Clock::now() - began).count();
   if (plan.settings().makes_region()) results.file_system = file_system_of(plan.settings().directory);

@@ -37,7 +37,7 @@ void run_reader(Peer& peer) {
   peer.await([&] { return peer.loading(); });
   const Duration start = board.signals().start;
   const Duration from = peer.start == 0 ? Duration{} : host.now() - board.origin - start;
-  Client truncator(peer, board.settings.workers);
+  Client truncator(peer, board.settings.workers, log);
   for (Request request : board.plan.requests()) {
     if (request.appends() || request.peer != peer.number || request.at < from) continue;
     request.at += start;

@@ -1,6 +1,6 @@
 #include "run/row_audit.hpp"
 
-#include <future>
+#include "run/parallel.hpp"
 
 namespace fablock::bench {
 
@@ -12,11 +12,12 @@ RowAudit::RowAudit(Board& board, detail::Pool& memory, std::vector<const Account
       threads_(threads) {}
 
 void RowAudit::keep_up() {
+  if (board_.plan.all_last()) return;
   std::vector<std::uint32_t> filling;
   for (std::uint32_t domain = 0; domain < board_.settings.domains; ++domain) {
     if (board_.column(domain).wants_audit) filling.push_back(domain);
   }
-  in_parallel(filling, [&](std::uint32_t domain) {
+  in_parallel(threads_, filling, [&](std::uint32_t domain) {
     if (!read(domain)) return;
     board_.column(domain).wants_audit = false;
     board_.column(domain).wants_truncation = true;
@@ -25,31 +26,18 @@ void RowAudit::keep_up() {
 }
 
 void RowAudit::read_all(std::span<const std::uint32_t> domains) {
-  in_parallel(domains, [&](std::uint32_t domain) { static_cast<void>(read(domain)); });
+  in_parallel(threads_, domains, [&](std::uint32_t domain) { static_cast<void>(read(domain)); });
 }
 
-Verdict RowAudit::finish(std::span<const std::uint32_t> domains) {
-  in_parallel(domains, [&](std::uint32_t domain) {
+Verdict RowAudit::finish(std::span<const std::uint32_t> domains, std::size_t threads) {
+  in_parallel(threads, domains, [&](std::uint32_t domain) {
     const Time give_up = std::chrono::steady_clock::now() + std::chrono::minutes(1);
     for (Result<> done = read(domain); !done; done = read(domain)) {
       if (!done.is(Errc::unavailable) || std::chrono::steady_clock::now() > give_up) done.value();
     }
+    reconciler_.close(domain);
   });
   return reconciler_.finish(domains);
-}
-
-void RowAudit::in_parallel(std::span<const std::uint32_t> domains,
-                           const std::function<void(std::uint32_t)>& visit) const {
-  std::atomic<std::size_t> next = 0;
-  const auto work = [&] {
-    for (std::size_t place = next++; place < domains.size(); place = next++) visit(domains[place]);
-  };
-  std::vector<std::future<void>> helpers;
-  while (helpers.size() + 1 < std::min(threads_, domains.size())) {
-    helpers.push_back(std::async(std::launch::async, work));
-  }
-  work();
-  for (std::future<void>& helper : helpers) helper.get();
 }
 
 Result<> RowAudit::read(std::uint32_t domain) {

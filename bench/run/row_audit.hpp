@@ -15,12 +15,10 @@ class RowAudit {
   void keep_up();
   // Reads what these columns have so far, or as much of it as can be reached.
   void read_all(std::span<const std::uint32_t> domains);
-  // Reads these columns to their ends.
-  Verdict finish(std::span<const std::uint32_t> domains);
+  // Reads these columns to their ends. The load is over, so it may have more threads.
+  Verdict finish(std::span<const std::uint32_t> domains, std::size_t threads);
 
  private:
-  void in_parallel(std::span<const std::uint32_t> domains,
-                   const std::function<void(std::uint32_t)>& visit) const;
   Result<> read(std::uint32_t domain);
 
   Board& board_;

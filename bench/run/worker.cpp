@@ -6,12 +6,12 @@
 
 namespace fablock::bench {
 
-Worker::Worker(Peer& peer, std::uint32_t index)
+Worker::Worker(Peer& peer, std::uint32_t index, Log& log)
     : peer_(peer),
       index_(index),
       board_(peer.board),
       status_(board_.status(peer.number)),
-      client_(peer, index) {}
+      client_(peer, index, log) {}
 
 void Worker::run(Job job) {
   if (job == Job::create) return create_columns();
@@ -38,7 +38,7 @@ void Worker::create_columns() {
   const Table& table = peer_.table;
   const Plan& plan = board_.plan;
   const std::span<const std::string> names = plan.names();
-  persist(peer_.host, [&] { return table.remove_all(names); });
+  if (!board_.settings.makes_region()) persist(peer_.host, [&] { return table.remove_all(names); });
   for (std::size_t first = 0, end = 0; first < names.size(); first = end) {
     while (end < names.size() && plan.column_bytes(end) == plan.column_bytes(first)) ++end;
     persist(peer_.host,
@@ -135,7 +135,7 @@ void Worker::submit_arrivals() {
 }
 
 void Worker::visit_columns() {
-  for (std::size_t place = index_; place < peer_.used.size(); place += board_.settings.workers) {
+  for (std::size_t place = index_; place < peer_.used.size(); place += board_.closing_logs().size()) {
     // A table that every peer has left may take a few tries, but not many.
     for (int tries = 1; !client_.serve({.action = Action::read}, {&peer_.used[place], 1}, /*counted=*/false);
          ++tries) {

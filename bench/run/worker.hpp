@@ -7,7 +7,7 @@ namespace fablock::bench {
 
 class Worker {
  public:
-  Worker(Peer& peer, std::uint32_t index);
+  Worker(Peer& peer, std::uint32_t index, Log& log);
 
   void run(Job job);
 
