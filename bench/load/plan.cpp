@@ -19,7 +19,8 @@ constexpr std::uint64_t kFewestRows = 8;  // The audit of a half-full column the
 constexpr double kSecondsInAColumn = 1;
 // A cold column would otherwise be truncated after every few rows, and each truncation takes the lock.
 constexpr double kSpareRowsForSubmits = 512;
-constexpr double kDeviations = 8;  // By which chance never exceeds the mean.
+constexpr std::size_t kGuideStepsOfADomain = 8;  // With fewer, the search in a step costs a wrong branch.
+constexpr double kDeviations = 8;                // By which chance never exceeds the mean.
 constexpr double kLargestReplayedColumn = 64 << 20;
 
 std::uint32_t peers_of_a_host(const Settings& settings) {
@@ -50,7 +51,7 @@ void Plan::generate() {
     weights.push_back(std::pow(domain + 1, -settings_.zipf));
   }
   std::partial_sum(weights.begin(), weights.end(), std::back_inserter(popularity_));
-  guide_.resize(std::bit_ceil(settings_.domains));  // So that the steps are exact.
+  guide_.resize(kGuideStepsOfADomain * std::bit_ceil(settings_.domains));  // So that the steps are exact.
   for (std::size_t step = 0; step < guide_.size(); ++step) {
     const double reached =
         static_cast<double>(step) / static_cast<double>(guide_.size()) * popularity_.back();
@@ -186,33 +187,40 @@ Arrivals::Arrivals(const Plan& plan, std::uint32_t peer, std::uint32_t worker, D
 }
 
 std::optional<Request> Arrivals::next() {
-  for (;;) {
-    std::optional<Request> request = plan_.assigned_.empty() ? next_generated() : next_replayed();
-    if (!request || request->at >= from_) return request;
-  }
+  if (!plan_.assigned_.empty()) return next_replayed();
+  if (taken_ == drawn_) draw();
+  if (taken_ == drawn_) return std::nullopt;
+  const Arrival& arrival = block_[taken_++];
+  return Request{
+      .at = arrival.at, .peer = peer_, .first_domain = arrival.domain, .bytes = plan_.settings_.bytes};
 }
 
-std::optional<Request> Arrivals::next_generated() {
+// Several at a time, since the processor can then work on the next while it waits for one's logarithm.
+void Arrivals::draw() {
   const Settings& settings = plan_.settings_;
   const double rate = settings.rate / settings.peers / settings.workers;
-  for (;;) {
+  for (taken_ = drawn_ = 0; drawn_ < block_.size();) {
     within_second_ -= std::log1p(-random_.fraction()) / rate;
     const double at = static_cast<double>(second_) + std::min(within_second_, 1.0);
-    if (at >= settings.warm_up + settings.seconds) return std::nullopt;
-    if (within_second_ < 1) {
-      return Request{.at = from_seconds(at),
-                     .peer = peer_,
-                     .first_domain = plan_.domain_at(random_.fraction()),
-                     .bytes = settings.bytes};
+    if (at >= settings.warm_up + settings.seconds) break;
+    if (within_second_ >= 1) {
+      begin_second(second_ + 1);
+      continue;
     }
-    begin_second(second_ + 1);
+    block_[drawn_] = {.at = from_seconds(at), .popularity = random_.fraction()};
+    if (block_[drawn_].at >= from_) ++drawn_;
   }
+  for (Arrival& arrival : std::span(block_).first(drawn_))
+    arrival.domain = plan_.domain_at(arrival.popularity);
 }
 
 std::optional<Request> Arrivals::next_replayed() {
   const std::vector<std::uint32_t>& mine = plan_.assigned_[writer_];
-  if (replayed_ == mine.size()) return std::nullopt;
-  return plan_.trace_.requests[mine[replayed_++]];
+  while (replayed_ < mine.size()) {
+    const Request& request = plan_.trace_.requests[mine[replayed_++]];
+    if (request.at >= from_) return request;
+  }
+  return std::nullopt;
 }
 
 void Arrivals::begin_second(std::int64_t second) {

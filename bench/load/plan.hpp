@@ -72,7 +72,13 @@ class Arrivals {
   std::optional<Request> next();
 
  private:
-  std::optional<Request> next_generated();
+  struct Arrival {
+    Duration at{};
+    double popularity = 0;  // The fraction of the traffic that goes to busier domains.
+    std::uint32_t domain = 0;
+  };
+
+  void draw();
   std::optional<Request> next_replayed();
   void begin_second(std::int64_t second);
 
@@ -85,6 +91,9 @@ class Arrivals {
   std::int64_t second_ = 0;
   double within_second_ = 0;
   Random random_{0};
+  std::array<Arrival, 32> block_{};
+  std::size_t drawn_ = 0;
+  std::size_t taken_ = 0;
 };
 
 }  // namespace fablock::bench

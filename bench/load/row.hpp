@@ -26,15 +26,21 @@ inline void make_row(CallId id, std::size_t size, std::vector<std::byte>& row) {
   row.resize(size);
   Random noise{id};
   std::uint64_t word = id;
-  for (std::size_t at = 0; at < size; at += sizeof word, word = noise.next()) {
-    std::memcpy(&row[at], &word, std::min(sizeof word, size - at));
+  std::byte* at = row.data();
+  for (; size >= sizeof word; at += sizeof word, size -= sizeof word, word = noise.next()) {
+    std::memcpy(at, &word, sizeof word);
   }
+  std::copy_n(reinterpret_cast<const std::byte*>(&word), size, at);
 }
 
 // Only part of the id if the row is shorter than one.
 inline CallId id_in(std::span<const std::byte> row) {
   CallId id = 0;
-  std::ranges::copy(row.first(std::min(sizeof id, row.size())), reinterpret_cast<std::byte*>(&id));
+  if (row.size() < sizeof id) {
+    std::ranges::copy(row, reinterpret_cast<std::byte*>(&id));
+  } else {
+    std::memcpy(&id, row.data(), sizeof id);
+  }
   return id;
 }
 

@@ -1,5 +1,7 @@
 #include "run/director.hpp"
 
+#include <fmt/core.h>
+
 #include "check/verdict.hpp"
 
 namespace fablock::bench {
@@ -39,7 +41,7 @@ void Director::run_alone(Job job) {
   cluster_.start(peer, kLastStart, job);
   while (cluster_.state(peer) != State::gone) tick();
   for (Log& log : board_.closing_logs()) log.complete_before(Duration::max());
-  board_.signals().counters.add_time(job == Job::create ? "create_ns" : "close_ns", now() - began);
+  end_phase(job == Job::create ? "create" : "close", began);
 }
 
 void Director::run_load() {
@@ -53,7 +55,7 @@ void Director::run_load() {
     // load.
     for (const Duration calm = now() + kSettling; now() < calm;) tick();
   } while (!all(ready));
-  signals.counters.add_time("start_ns", now() - began);
+  end_phase("start", began);
 
   const Duration begin = now() + milliseconds(settings_.simulated() ? 4 : 100);
   const Duration end = begin + board_.plan.length();
@@ -92,6 +94,13 @@ void Director::run_all() {
   run_alone(Job::create);
   run_load();
   if (settings_.checked()) run_alone(Job::close);
+}
+
+void Director::end_phase(std::string_view name, Duration began) {
+  const Duration took = now() - began;
+  board_.signals().counters.add_time(detail::text(name, "_ns"), took);
+  if (settings_.progress)
+    fmt::print(stderr, "{:5.1f} s to {}\n", std::chrono::duration<double>(took).count(), name);
 }
 
 void Director::tick(Duration latest) {

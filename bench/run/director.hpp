@@ -47,6 +47,7 @@ class Director {
   };
 
   Duration now() const { return cluster_.now() - board_.origin; }
+  void end_phase(std::string_view name, Duration began);
   void tick(Duration latest = Duration::max());
   void start(std::uint32_t peer, Job job);
   void tend(std::uint32_t peer);

@@ -3,6 +3,11 @@
 #include "run/truncator.hpp"
 
 namespace fablock::bench {
+namespace {
+
+constexpr Duration kLookEvery = std::chrono::microseconds(2);  // The most that this adds to a wait.
+
+}  // namespace
 
 Feeder::Feeder(Peer& peer, std::uint32_t worker)
     : peer_(peer),
@@ -15,7 +20,13 @@ Feeder::Feeder(Peer& peer, std::uint32_t worker)
       sink_(make_sink(peer)) {}
 
 Duration Feeder::wait_until(Duration time) {
-  if (outstanding() != 0) collect(Duration{});
+  // A worker that is behind submits a few rows between two looks for receipts.
+  if (const Duration now = this->now(); now < time || now >= looked_ + kLookEvery) {
+    looked_ = now;
+    if (outstanding() != 0) collect(Duration{});
+  } else {
+    return now;
+  }
   for (;;) {
     if (const Duration now = this->now(); now >= time) return now;
     const Time wake = host_.wake_for(board_.origin + time);

@@ -41,6 +41,7 @@ class Feeder {
   Accounts::Stream stream_;
   const Duration timeout_;
   const std::unique_ptr<Sink> sink_;
+  Duration looked_{};  // For receipts.
 
   // They keep their capacity, so that a row allocates nothing here.
   std::vector<Pending> pending_;  // By tag.
