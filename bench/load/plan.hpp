@@ -21,7 +21,7 @@ class Plan {
   const std::vector<Request>& truncations() const { return truncations_; }
   // Of the whole load, and of its first part, which is not timed.
   Duration length() const { return trace_.length; }
-  Duration warm_up() const { return from_seconds(settings_.warm_up); }
+  Duration warm_up() const { return warm_up_; }
   std::uint64_t column_bytes(std::uint32_t domain) const { return column_bytes_[domain]; }
   // Whether the column holds all of the run's rows, so that it needs no truncation.
   bool lasts(std::uint32_t domain) const { return lasts_[domain]; }
@@ -48,6 +48,7 @@ class Plan {
   void size_column(double enough_bytes, double wanted_bytes, std::uint64_t widest_row);
 
   Settings settings_;
+  Duration warm_up_ = from_seconds(settings_.warm_up);
   Trace trace_;                       // A generated run has one too, with no requests.
   std::vector<double> popularity_;    // Cumulative.
   std::vector<std::uint32_t> guide_;  // Where to start looking in that, for each equal step of the fraction.

@@ -48,7 +48,6 @@ Board::Board(const Plan& plan, Time origin, std::size_t log_capacity)
     : plan(plan),
       settings(plan.settings()),
       origin(origin),
-      warm_up_(plan.warm_up()),
       peers_(settings.peers),
       columns_(settings.domains),
       accounts_(settings.part, settings.accounted() ? most_streams(plan) : 0, settings.domains),

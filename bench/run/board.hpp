@@ -93,12 +93,13 @@ class Board {
   bool loading() const { return signals().start.load() != Duration{} && !signals().dismissed; }
   // Whether the timed part is under way at that moment.
   bool timing(Time now) const {
-    return loading() && !signals().answered && now >= origin + signals().start.load() + warm_up_;
+    return loading() && !signals().answered && now >= origin + signals().start.load() + plan.warm_up();
   }
   Period period_of(Duration intended) const {
     const Duration at = intended - signals().start.load(std::memory_order_relaxed);
     const bool of_load = at >= Duration{};
-    return {.first_second = of_load && at < std::chrono::seconds(1), .warm_up = of_load && at < warm_up_};
+    return {.first_second = of_load && at < std::chrono::seconds(1),
+            .warm_up = of_load && at < plan.warm_up()};
   }
   PeerStatus& status(std::uint32_t peer) const { return peers_[peer]; }
   ColumnStatus& column(std::uint32_t domain) const { return columns_[domain]; }
@@ -128,7 +129,6 @@ class Board {
   const Time origin;  // Events' times count from here.
 
  private:
-  const Duration warm_up_;
   SharedArray<Signals> signals_{1};
   SharedArray<PeerStatus> peers_;
   SharedArray<ColumnStatus> columns_;

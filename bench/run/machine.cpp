@@ -10,11 +10,11 @@ namespace {
 
 constexpr double kShareOfTheRoom = 0.4;
 
-double available_memory() {
-  std::ifstream file("/proc/meminfo");
-  double kilobytes = 0;
+std::uint64_t bytes_listed(const char* path, std::string_view title) {
+  std::ifstream file(path);
+  std::uint64_t kilobytes = 0;
   for (std::string word; file >> word;) {
-    if (word == "MemAvailable:") file >> kilobytes;
+    if (word == title) file >> kilobytes;
   }
   return kilobytes * 1024;
 }
@@ -26,6 +26,8 @@ Duration own_processor_time() {
   clock_gettime(CLOCK_PROCESS_CPUTIME_ID, &time);
   return std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec);
 }
+
+std::uint64_t own_private_bytes() { return bytes_listed("/proc/self/status", "RssAnon:"); }
 
 // A later mount hides an earlier one.
 std::string file_system_of(const std::string& folder) {
@@ -49,7 +51,7 @@ bool is_in_memory(const std::string& folder) {
 double spare_bytes_in(const std::string& folder) {
   std::error_code missing;
   const auto free = static_cast<double>(std::filesystem::space(folder, missing).available);
-  return kShareOfTheRoom * std::min(free, available_memory());
+  return kShareOfTheRoom * std::min<double>(free, bytes_listed("/proc/meminfo", "MemAvailable:"));
 }
 
 }  // namespace fablock::bench

@@ -7,8 +7,9 @@
 
 namespace fablock::bench {
 
-// Of the whole process.
+// Both of the whole process.
 Duration own_processor_time();
+std::uint64_t own_private_bytes();
 
 // The type of the file system under a folder, as /proc/mounts names it. Empty if there is no such folder.
 std::string file_system_of(const std::string& folder);

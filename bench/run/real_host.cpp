@@ -56,15 +56,6 @@ std::uint64_t background_nanoseconds() {
   return total;
 }
 
-std::uint64_t private_bytes() {
-  std::ifstream status("/proc/self/status");
-  std::uint64_t kilobytes = 0;
-  for (std::string word; status >> word;) {
-    if (word == "RssAnon:") status >> kilobytes;
-  }
-  return kilobytes * 1024;
-}
-
 class MarkedPlatform final : public detail::SystemPlatform {
  public:
   explicit MarkedPlatform(Witness& witness) : witness_(witness) {}
@@ -135,7 +126,7 @@ class RealHost final : public Host {
     // Reading /proc takes long enough to delay the last calls of a peer on the same core.
     cores_.join_harness();
     PeerStatus& status = board_.status(peer_);
-    status.private_bytes = private_bytes();
+    status.private_bytes = own_private_bytes();
     // A life that ended took its threads' times with it.
     if (const std::uint64_t background = background_nanoseconds(); background > before_load_.second) {
       status.counters.add("loaded_ns", loaded.count());

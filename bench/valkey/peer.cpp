@@ -6,7 +6,6 @@
 namespace fablock::bench::valkey {
 namespace {
 
-constexpr Duration kTick = std::chrono::microseconds(250);
 constexpr Duration kLongestBackOff = std::chrono::milliseconds(1);
 constexpr std::size_t kMostOutstanding = 100'000;  // As many small rows as fablock queues.
 constexpr std::size_t kMostRowsInAGrant = 1000;
@@ -44,15 +43,15 @@ Peer::Peer(const Plan& plan, const Target& target, std::uint32_t number)
   outcome_.rows.resize(settings.domains);
 }
 
-Outcome Peer::run(Time start) {
+void Peer::run(Time start) {
   start_ = start;
   const Duration last_call = plan_.length() + plan_.grace();
   const std::size_t most = target_.way == Way::lock ? target_.in_flight : kMostOutstanding;
   Arrivals arrivals(plan_, number_, 0);
   for (std::optional<Request> request = arrivals.next(); request || outstanding_ != 0;) {
     const Duration time = now();
-    for (; request && time > last_call; request = arrivals.next(), ++outcome_.missed) {
-      outcome_.commit.add(time - request->at);
+    for (; request && time > last_call; request = arrivals.next()) {
+      outcome_.add_row(plan_, request->at, time, /*committed=*/false);
     }
     for (; request && request->at <= time && outstanding_ < most; request = arrivals.next()) admit(*request);
     for (; !retries_.empty() && retries_.top().first <= time; retries_.pop()) {
@@ -63,13 +62,10 @@ Outcome Peer::run(Time start) {
       detail::fail(Errc::timeout, outstanding_, " rows of peer ", number_, " got no answer");
     }
 
-    // Like fablock's workers, a busy one wakes once for several rows.
-    const bool busy = plan_.settings().rate / plan_.settings().peers > 2000;
     Duration wake = request && outstanding_ < most ? request->at : time + kLongestBackOff;
     if (!retries_.empty()) wake = std::min(wake, retries_.top().first);
-    wait_until(busy ? std::max(wake, time + kTick) : wake);
+    wait_until(service::is_busy(plan_.settings()) ? std::max(wake, time + service::kTick) : wake);
   }
-  return outcome_;
 }
 
 void Peer::admit(const Request& request) {
@@ -158,11 +154,10 @@ void Peer::conclude(const Command& command, std::int64_t answer, Duration time) 
     return next.push_back({command.column, answer, rows});
   }
   for (std::size_t row = 0; row < command.rows; ++row, column.waiting.pop_front()) {
-    outcome_.commit.add(time - column.waiting.front());
+    outcome_.add_row(plan_, column.waiting.front(), time, /*committed=*/true);
   }
   outstanding_ -= command.rows;
   outcome_.rows[command.column] += command.rows;
-  outcome_.last = time;
   column.busy = target_.way != Way::xadd && !column.waiting.empty();
   if (column.busy) next.push_back({command.column});
 }

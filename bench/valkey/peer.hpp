@@ -5,8 +5,7 @@
 #include <deque>
 #include <queue>
 
-#include "check/histogram.hpp"
-#include "load/plan.hpp"
+#include "service/service.hpp"
 #include "valkey/connection.hpp"
 
 namespace fablock::bench::valkey {
@@ -26,21 +25,14 @@ struct Target {
   std::uint32_t in_flight = 4;  // Rows of a peer, with Way::lock.
 };
 
-struct Outcome {
-  Histogram commit;
-  std::vector<std::uint64_t> rows;  // Acknowledged, by column.
-  std::uint64_t grants = 0;
-  std::uint64_t missed = 0;  // Never sent.
-  Duration last{};
-};
-
 std::string key_of(const Settings& settings, std::string_view name);
 
-class Peer {
+class Peer final : public service::Sender {
  public:
   Peer(const Plan& plan, const Target& target, std::uint32_t number);
 
-  Outcome run(Time start);
+  void run(Time start) override;
+  service::Outcome check() override { return outcome_; }
 
  private:
   struct Column {
@@ -84,7 +76,7 @@ class Peer {
   std::priority_queue<Retry, std::vector<Retry>, std::greater<>> retries_;
   std::size_t outstanding_ = 0;
   Time start_{};
-  Outcome outcome_;
+  service::Outcome outcome_;
 };
 
 }  // namespace fablock::bench::valkey

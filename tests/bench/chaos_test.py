@@ -40,6 +40,35 @@ def test_lost_paused_old_and_empty_mirrors_lose_no_row(bench, tmp_path):
     assert not list(tmp_path.iterdir())
 
 
+@pytest.mark.parametrize("api", ["lock", "submit"])
+def test_a_peer_that_the_direct_back_end_kills_is_started_again(bench, tmp_path, api):
+    trace = tmp_path / "trace.csv"
+    trace.write_text("at_us,peer,op,domains,bytes,hold_us\n0,0,append,a,8,0\n0,1,append,a,8,0\n"
+                     "100000,0,pause,,,2000000\n200000,1,append,a,8,0\n2100000,0,append,a,8,0\n")
+    report = bench.report(f"--fabric shm --direct --api {api} --dead-after-ms 300 {POOL} --trace", trace)
+    assert report["direct"] and report["fenced_peers"] >= 1
+    assert report["appends_verified"] == report["appends"] > 0
+
+
+@pytest.mark.parametrize("mirrors", [1, 3])
+def test_a_durable_run_reports_its_disk_and_its_servers_time(bench, mirrors):
+    done = bench.run(f"--fabric tcp --mirrors {mirrors} --durable --api submit --peers 2 --domains 4 --json "
+                     f"--rate 500 --seconds 0.5 --dead-after-ms 5000 {POOL}")
+    if "/var/tmp is in memory" in done.stderr:
+        pytest.skip("this machine has no disk there")
+    assert done.returncode == 0, done.stderr
+    report = json.loads(done.stdout)
+    assert report["file_system"] not in (None, "tmpfs")
+    assert report["longest_sync_ms"] >= report["longest_log_sync_ms"] > 0
+    assert report["total_cpu_us_per_append"] > report["cpu_us_per_append"] > 0
+
+
+def test_rows_in_atomic_columns_are_all_verified(bench):
+    report = bench.report(f"--fabric shm --api submit --lock atomic --peers 4 --domains 16 --seconds 0.2 {POOL}")
+    assert report["appends_verified"] == report["appends"] > 0
+    assert (report["file_system"], report["acquires"]) == ("tmpfs", 0)
+
+
 def test_an_interrupted_run_leaves_nothing_behind(bench, tmp_path):
     flags = f"--fabric shm --peers 2 --domains 2 --rate 100 --seconds 600 {POOL} --progress".split()
     with subprocess.Popen([bench.program, *flags, "--directory", tmp_path], stderr=subprocess.PIPE,

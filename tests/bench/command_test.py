@@ -116,6 +116,40 @@ def test_the_wait_runs_from_the_intended_start(bench, tmp_path):
     assert report["appends_verified"] == 2
 
 
+@pytest.mark.parametrize("api", ["lock", "append", "submit"])
+def test_a_warm_up_is_checked_and_not_timed(bench, tmp_path, api):
+    trace = tmp_path / "trace.csv"
+    trace.write_text("at_us,peer,op,domains,bytes,hold_us\n0,0,append,a,8,9000\n100,1,append,a,8,0\n"
+                     "1500000,1,append,a,8,0\n")
+    report = bench.report(f"--api {api} --warm-up 1 --trace", trace)
+    assert (report["warm_up_appends"], report["appends"], report["appends_verified"]) == (2, 1, 3)
+    assert report["first_second_p99_us"] > 8000 > report["commit_max_us"] >= report["wait_max_us"] > 0
+    assert (report["seconds"], report["requests"]) == (0.5, 1)
+
+
+@pytest.mark.parametrize("api", ["lock", "submit"])
+def test_a_warm_up_comes_on_top_of_the_seconds_and_not_into_the_rate(bench, api):
+    whole = bench.report(f"{SMALL} --api {api} --seconds 0.125")
+    report = bench.report(f"{SMALL} --api {api} --seconds 0.0625 --warm-up 0.0625")
+    assert report["warm_up_appends"] + report["appends"] == report["appends_verified"] == whole["appends"]
+    assert 38000 < report["appends_per_s"] < 42000
+    assert report["grants_per_s"] < 42000
+
+
+@pytest.mark.parametrize("api", ["lock", "append", "submit"])
+@pytest.mark.parametrize("domains", ["a", "a+b"])
+def test_a_truncation_in_a_trace_drops_the_rows_that_have_been_checked(bench, tmp_path, api, domains):
+    lines = [f"{100 * row},{row % 2},append,{domains},64,0" for row in range(600)]
+    for row in 500, 250:
+        lines.insert(row, f"{100 * row},2,truncate,{domains},,")
+    trace = tmp_path / "trace.csv"
+    trace.write_text("\n".join(["at_us,peer,op,domains,bytes,hold_us", *lines, "60000,0,read,a,64,0"]))
+    report = bench.report(f"--api {api} --trace", trace)
+    columns = len(domains.split("+"))
+    assert (report["truncations"], report["appends"], report["appends_verified"]) == (2, 600, 600 * columns)
+    assert report["truncated_mb"] >= 450 * 128 * columns / 1e6
+
+
 def test_a_timeout_is_a_miss(bench, tmp_path):
     trace = tmp_path / "trace.csv"
     trace.write_text("at_us,peer,op,domains,bytes,hold_us\n0,0,append,a,8,9000\n100,1,append,a,8,0\n")
@@ -183,6 +217,11 @@ def test_a_lock_with_no_recovery_refuses_a_trace_with_a_fault(bench, tmp_path, l
     ("--busy 2", "need real processes"),
     ("--fabric shm --servers 2", "need --fabric tcp or sim"),
     ("--fabric tcp --faults server", "needs --mirrors 3"),
+    ("--direct", "--direct needs --fabric shm"),
+    ("--fabric shm --direct --profile free", "excludes"),
+    ("--warm-up -1", "from 0 to"),
+    ("--lock atomic", "--lock atomic needs"),
+    ("--fabric shm --api submit --lock atomic --rate 1e9 --seconds 1e4", "hold the whole run"),
     ("--prepare", "need --fabric tcp://"),
 ])
 def test_bad_input_is_refused_by_name(bench, flags, cause):

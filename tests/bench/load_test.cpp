@@ -88,7 +88,7 @@ TEST(Trace, ThatIsWrongIsRefusedByLineAndCause) {
     EXPECT_THAT(refusal(kClean + row), testing::AllOf(HasSubstr("line 7: "), HasSubstr(cause)));
   }
   EXPECT_THAT(refusal(""), HasSubstr("empty"));
-  EXPECT_THAT(refusal(kHeader), HasSubstr("no append or read"));
+  EXPECT_THAT(refusal(kHeader), HasSubstr("no append, read or truncate"));
   EXPECT_THAT(refusal(kClean.substr(kHeader.size())), HasSubstr("line 1: the header lacks at_us"));
   EXPECT_THAT(refusal(std::string("a\0t\0", 4)), HasSubstr("not UTF-8"));
 }

@@ -27,7 +27,7 @@ def free_ports(count):
 
 def run_on_loopback(tmp_path, options, flags):
     common = ["--kit", tmp_path / "kit", "--data", tmp_path / "data", "--servers", "127.0.0.1",
-              "--port", str(free_ports(6)), "--peers", "4", "--domains", "16", "--hosts", str(HOSTS),
+              "--port", str(free_ports(12)), "--peers", "4", "--domains", "16", "--hosts", str(HOSTS),
               "--stripes", "2", *options.split()]
     try:
         for command in ("pack", "fresh", "serve"):
@@ -51,7 +51,26 @@ def test_the_hosts_rows_are_all_verified(tmp_path, mirrors):
     assert report["lost_peers"] == 0
 
 
-@pytest.mark.skipif(not shutil.which(os.environ.get("VALKEY_SERVER", "valkey-server")), reason="no Valkey")
+def test_the_kit_holds_no_columns_and_a_warm_up_is_verified(tmp_path):
+    report = run_on_loopback(tmp_path, "--mirrors 1 --domains 2048", "--rate 500 --seconds 0.5 --warm-up 0.5")
+    assert report["appends_verified"] == report["appends"] + report["warm_up_appends"] > report["appends"] > 0
+    (region,) = (tmp_path / "kit").glob("region-*")
+    assert region.stat().st_size < 2048 * 64
+
+
+def needs(system):
+    server = shutil.which(os.environ.get(f"{system.upper()}_SERVER", f"{system}-server"))
+    return pytest.mark.skipif(not server, reason=f"no {system}-server")
+
+
+@needs("nats")
+@pytest.mark.parametrize("options, flags", [("", ""), ("--unsynced --mirrors 1", "--stream-per-host")])
+def test_nats_gets_the_same_load_and_gives_it_back(tmp_path, options, flags):
+    report = run_on_loopback(tmp_path, f"--nats {options}", f"--rate 500 --seconds 0.5 --warm-up 0.5 {flags}")
+    assert report["appends_verified"] == report["acknowledged"] > 0
+
+
+@needs("valkey")
 @pytest.mark.parametrize("api", ["xadd", "lock", "submit"])
 def test_valkey_gets_the_same_load(tmp_path, api):
     report = run_on_loopback(tmp_path, "--valkey", f"--rate 500 --seconds 1 --api {api}")

@@ -1,0 +1,6 @@
+find_package(PkgConfig REQUIRED)
+pkg_check_modules(nats IMPORTED_TARGET libnats)
+if(nats_FOUND)
+  add_executable(fablock-nats connection.cpp main.cpp peer.cpp)
+  target_link_libraries(fablock-nats PRIVATE fablock_service PkgConfig::nats)
+endif()
