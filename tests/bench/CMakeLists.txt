@@ -3,7 +3,7 @@ fablock_tests(bench_tests fablock_harness)
 set(suites command chaos)
 # Its region of 2 TB is more than the sanitizers can map.
 if(TARGET fablock-valkey AND NOT FABLOCK_SANITIZE)
-  list(APPEND suites machines)
+  list(APPEND suites machines targets)
 endif()
 foreach(suite ${suites})
   add_test(NAME bench_${suite} COMMAND /usr/bin/python3 -m pytest -q -p no:cacheprovider
