@@ -137,7 +137,9 @@ service::Outcome Peer::check() {
 }
 
 void Peer::read_back(const Lane& lane) {
-  if (std::ranges::none_of(lane.messages, &Message::sequence)) return;
+  std::size_t end = lane.messages.size();
+  while (end != 0 && lane.messages[end - 1].sequence == 0) --end;
+  if (end == 0) return;
   jsSubOptions options;
   jsSubOptions_Init(&options);
   options.Stream = lane.stream.c_str();
@@ -149,7 +151,8 @@ void Peer::read_back(const Lane& lane) {
   const Owned<natsSubscription> reader =
       make(js_SubscribeSync, lane.connection.streams(), lane.subject.c_str(), &patient, &options, nullptr);
   nats::check(natsSubscription_SetPendingLimits(reader.get(), -1, -1));
-  for (std::uint64_t next = 0, pending = 1; pending != 0;) {
+  // It may be served by a replica that is behind, and that says too early that nothing is pending.
+  for (std::uint64_t next = 0, pending = 0; next < end || pending != 0;) {
     const Owned<natsMsg> stored = make(natsSubscription_NextMsg, reader.get(), patience_ms);
     const Owned<jsMsgMetaData> where = make(natsMsg_GetMetaData, stored.get());
     pending = where->NumPending;

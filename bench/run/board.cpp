@@ -28,9 +28,7 @@ std::size_t closing_threads(const Settings& settings) {
 
 // Two threads may each start a counter of one name. The totals add them up.
 void Counters::add(std::string_view name, std::uint64_t amount) {
-  const std::size_t first = detail::hash(std::span(name));
-  for (std::size_t step = 0; step < counters_.size(); ++step) {
-    Counter& counter = counters_[(first + step) % counters_.size()];
+  for (Counter& counter : counters_) {
     if (counter.name.get().empty()) counter.name.set(name);
     if (counter.name.get() != name) continue;
     counter.count.fetch_add(amount, std::memory_order_relaxed);

@@ -101,7 +101,8 @@ void Peer::open_columns() {
     const Time began = host.now();
     const std::vector<Domain> domains = persist(host, [&] { return table.domains(names); });
     const Time opened = note_set_up("open_ns", began);
-    for (std::size_t place = 0; place < batch.size(); ++place) {
+    for (std::size_t done = 0; done < batch.size(); ++done) {
+      const std::size_t place = (done + number) % batch.size();  // So that peers do not go in step.
       if (start != kLastStart) host.warm(domains[place]);
       columns[batch[place]].emplace(domains[place]);
     }

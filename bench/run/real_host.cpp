@@ -20,7 +20,8 @@
 namespace fablock::bench {
 namespace {
 
-constexpr std::uint64_t kWarmAtOnce = 32 << 10;
+constexpr std::uint64_t kWarmAtOnce = 256 << 10;
+constexpr std::uint64_t kWarmBesideLoad = 32 << 10;
 constexpr std::size_t kMostSpinnersOnACore = 8;
 // A sleeper may wake this late, so the end of a long wait is spun too.
 constexpr Duration kLongestSpin = std::chrono::milliseconds(3);
@@ -109,8 +110,12 @@ class RealHost final : public Host {
     const detail::DomainLines lines = layout_->domain(entry.index);
     populate(lines.base, lines.spare(layout_->geometry().spare_lines) - lines.base);
     // A restarted peer does this beside the others' load, and must not keep a core from them for long.
-    for (std::uint64_t at = 0; at < entry.extent.size; at += kWarmAtOnce) {
-      populate(entry.extent.address + at, std::min(kWarmAtOnce, entry.extent.size - at));
+    const std::uint64_t step = board_.loading() ? kWarmBesideLoad : kWarmAtOnce;
+    const std::uint64_t steps = (entry.extent.size + step - 1) / step;
+    // Peers that fault on the same page wait for each other, so each starts at a place of its own.
+    for (std::uint64_t done = 0; done < steps; ++done) {
+      const std::uint64_t at = (done + steps * peer_ / settings_.peers) % steps * step;
+      populate(entry.extent.address + at, std::min(step, entry.extent.size - at));
       if (board_.loading()) std::this_thread::yield();
     }
   }

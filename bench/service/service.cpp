@@ -90,9 +90,11 @@ class Run {
  private:
   std::vector<Outcome> with_each_sender(const std::function<Outcome(Sender&)>& work) {
     std::vector<std::future<Outcome>> running;
+    running.reserve(senders_.size());
     for (const auto& sender : senders_)
       running.push_back(std::async(std::launch::async, work, std::ref(*sender)));
     std::vector<Outcome> outcomes;
+    outcomes.reserve(running.size());
     for (std::future<Outcome>& each : running) outcomes.push_back(each.get());
     return outcomes;
   }

@@ -29,7 +29,8 @@ def parse() -> tuple[argparse.Namespace, list[Row]]:
     options = parser.parse_args()
     if not options.disk.is_dir():
         parser.error(f"--disk {options.disk} is not a folder")
-    named = {name: [row for row in ROWS if name in (row.name, row.name.split("/")[0])] for name in options.rows}
+    named = {name: [row for row in ROWS if name in (row.name, row.name.split("/")[0])]
+             for name in options.rows}
     for name in (name for name, rows in named.items() if not rows):
         parser.error(f"there is no row or group {name}; --help lists them")
     return options, [row for rows in named.values() for row in rows] or list(ROWS)
@@ -52,7 +53,8 @@ def main() -> int:
     # The rows take turns, so that a noisy minute hits them alike.
     for seed in sorted({seed for each in seeds.values() for seed in each}):
         for row in (row for row in cells if seed in seeds[row]):
-            trial = Trial(seed, options.limit or row.limit_s, 0.1 if options.quick else 1, options.disk, options.log)
+            share = 0.1 if options.quick else 1
+            trial = Trial(seed, options.limit or row.limit_s, share, options.disk, options.log)
             try:
                 cell = row.measure(trial)
             except NoFigure as cause:

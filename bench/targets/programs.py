@@ -48,8 +48,8 @@ class Trial:
 
     def output(self, command: list[str], cores: int | None = None) -> str:
         began = time.monotonic()
-        with subprocess.Popen([*self.pinning(cores), *command], stdout=subprocess.PIPE, stderr=subprocess.PIPE,
-                              text=True, start_new_session=True) as process:
+        with subprocess.Popen([*self.pinning(cores), *command], stdout=subprocess.PIPE,
+                              stderr=subprocess.PIPE, text=True, start_new_session=True) as process:
             try:
                 output, errors = process.communicate(timeout=self.limit_s)
             except BaseException as stop:
@@ -74,7 +74,8 @@ class Trial:
         return ["taskset", "-c", ",".join(map(str, allowed[:cores]))] if cores else []
 
     def load(self, seconds: float, warm_up: float = 1) -> list[str]:
-        return f"--seed {self.seed} --seconds {seconds * self.share:g} --warm-up {warm_up * self.share:g}".split()
+        return [f"--seed={self.seed}", f"--seconds={seconds * self.share}",
+                f"--warm-up={warm_up * self.share}"]
 
     def in_folder(self, parent: Path, command: list[str], cores: int | None = None) -> str:
         """The command's last word is the flag that takes the folder."""
@@ -84,7 +85,8 @@ class Trial:
     def bench(self, flags: str, seconds: float, cores: int | None = None, warm_up: float = 1) -> Report:
         command = [str(BIN / "fablock-bench"), "--json", "--progress", *flags.split(),
                    *self.load(seconds, warm_up), "--directory"]
-        report: Report = json.loads(self.in_folder(self.disk if "--durable" in flags else MEMORY, command, cores))
+        parent = self.disk if "--durable" in flags else MEMORY
+        report: Report = json.loads(self.in_folder(parent, command, cores))
         return report
 
     def scale(self, flags: str) -> Report:

@@ -64,7 +64,7 @@ def test_a_durable_run_reports_its_disk_and_its_servers_time(bench, mirrors):
 
 
 def test_rows_in_atomic_columns_are_all_verified(bench):
-    report = bench.report(f"--fabric shm --api submit --lock atomic --peers 4 --domains 16 --seconds 0.2 {POOL}")
+    report = bench.report(f"--fabric shm --api submit --lock atomic --peers 4 --seconds 0.2 {POOL}")
     assert report["appends_verified"] == report["appends"] > 0
     assert (report["file_system"], report["acquires"]) == ("tmpfs", 0)
 
