@@ -1,5 +1,7 @@
 # What the fixes of format 3 cost
 
+Every "mirrored `submit`" here synced to tmpfs, since that was the benchmark's default folder. [baseline.md](baseline.md#a-published-figure-that-was-wrong) has it on a disk.
+
 ## At the end
 
 [The manual](../docs/performance.md#format-3) has the ranges, with their method. These are the runs, in order. `lock`, the highest rate and the first three of `append` are of a3e95add, and the rest of d4e0a38c.

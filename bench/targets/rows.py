@@ -34,7 +34,7 @@ def number(value: float) -> str:
 
 
 def rate_text(rate: float) -> str:
-    return f"{number(rate / 1e6)}M" if rate >= 1e6 else f"{number(rate / 1e3)}k"
+    return f"{number(rate / 1e6)}M" if rate >= 999_500 else f"{number(rate / 1e3)}k"
 
 
 def on_memory(flags: str) -> Load:
@@ -155,7 +155,7 @@ ROWS = (
         simulated("--peers 1 --domains 1 --rate 1000", 1), accesses_per_reacquire=2)),
     Row("floors/sim", "p99 10 us", at_most(simulated("", 1), wait_p99_us=10 * SLACK)),
     Row("floors/sim-256", "p99 12 us", limit_s=300, measure=at_most(
-        simulated("--peers 256 --rate 4e6", 0.2), wait_p99_us=12 * SLACK)),
+        simulated(f"{LARGE} --zipf 0.8 --rate 4e6", 0.1), wait_p99_us=12 * SLACK)),
     Row("floors/submit", "p99 0.4", beside_no_lock("--api submit", 0.4 * SLACK)),
     Row("floors/submit-faults", "p99 0.5", beside_no_lock(f"--api submit {FAULTS}", 0.5 * SLACK)),
     Row("floors/submit-busy", "p99 8", beside_no_lock("--api submit --busy 32", 8 * SLACK)),
@@ -168,6 +168,5 @@ ROWS = (
         lambda trial: trial.bench("--fabric tcp --zipf 0 --rate 1000", 1),
         round_trips_per_acquire=1, round_trips_per_append=2)),
     Row("harness/20M", "p99 2", at_rate(on_memory("--api submit --lock atomic"), 20e6, 2)),
-    # The busiest column's tail cannot take a tenth of this rate from 31 cores.
-    Row("harness/60M", "p99 2", at_rate(on_memory("--api submit --lock atomic --zipf 0"), 60e6, 2), 180),
+    Row("harness/60M", "p99 2", at_rate(on_memory("--api submit --lock atomic"), 60e6, 2), 180),
 )
