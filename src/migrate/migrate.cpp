@@ -138,7 +138,7 @@ class Migration {
     if (!member) return;
     const Result<> led = attempt([&] {
       const Pulse pulse(*member);
-      if (outlast_rivals(*member)) lead(*member);
+      if (outlast_rivals(*member)) lead(*member, revocations);
     });
     pool_.revoke(member->seat, {member->life, member->seat, Cause::left});
     led.value();
@@ -175,7 +175,8 @@ class Migration {
     }
   }
 
-  void lead(Member& member) {
+  // `found` are the revocations from before this attempt.
+  void lead(Member& member, std::span<const Revocation> found) {
     const Format format = read_header(member.fabric, pool_.spec()).format;
     if (format == Format::current) return;  // This one has stalled, and another has done the work.
     change_header(pool_, member.fabric, layout_, leaving(version_of(format)));
@@ -187,7 +188,20 @@ class Migration {
     }
     member.fabric.complete();  // Had this life been fenced before that reading, those could be peers' lives.
     revoke(others);
+    count_revocations(member.fabric, found);
     convert(pool_, member.fabric, layout_, format, Space::arranged);
+  }
+
+  // A seat's next joiner would have counted its latest revocation, which the migration's own has replaced.
+  void count_revocations(Fabric& fabric, std::span<const Revocation> found) const {
+    const std::vector<Door> doors = read_doors(fabric, layout_, every_seat(layout_));
+    for (Seat seat = 0; seat < layout_.seats(); ++seat) {
+      const Door& door = doors[seat];
+      if (std::ranges::count(kCountedCauses, found[seat].cause) == 0) continue;
+      post_door(fabric, layout_, seat, door.life.value_or(door.unchecked),
+                counted(door.revocations, found[seat]));
+    }
+    fabric.complete();
   }
 
   // Returns once every revocation is complete.

@@ -1,6 +1,8 @@
 """Prometheus takes a counter that falls for one that has started again from zero."""
 import json
 import os
+import pathlib
+import subprocess
 
 import pytest
 
@@ -29,3 +31,13 @@ def test_crash_loop_lowers_counter(scene, served):
         peer.wait()
         counted = revocations(scene, region)["operator"]
         promised(counted == deaths, f"{deaths} revocations were counted as {counted}")
+
+
+def test_revocations_fall_at_upgrade(scene):
+    archive = pathlib.Path(__file__).parents[1] / "cli/regions/v3.tar.gz"
+    subprocess.run(["tar", "-xf", archive, "--no-same-owner", "-C", scene.folder], check=True)
+    scene.fablock("revoke", "--grace", 0, "--of-host", "old", region := scene.folder / "region")
+    before = revocations(scene, region)
+    assert before["operator"] > 0
+    scene.fablock("append", region, "clean", stdin="third\n")
+    promised(revocations(scene, region) == before, (before, revocations(scene, region)))
