@@ -21,3 +21,6 @@ seventh sync, a second finished, a row was confirmed, and the first erased it wh
 | Restoring into a new file, and renaming that | It needs the space twice, and still cannot tell whether it pulls the file from under a peer |
 
 **Test.** `test_read_lock_blocks_restore` and the rest of `tests/bugs/test_readers_locks.py`. `test_a_paused_restore_keeps_everybody_out_until_it_is_killed` is the scene that lost the row.
+
+A reader still held off a restore if the last writer had not been able to open the lock's file, as when only the region and its mark were shared with a group. A wider default mode would let strangers lock that file.
+Such a writer now takes an exclusive lock on a byte of the region, which no reader can feign. A reader that has locked the whole file beforehand can deny it that.

@@ -140,3 +140,20 @@ def test_only_writers_can_open_the_lock(scene):
     scene.grant(region, "job")
     assert os.stat(region + ".fablock-lock").st_mode & 0o777 == 0o660
     assert scene.start("cat", region + ".fablock-lock", **READER).finish()[0] != 0
+
+
+@needs_root
+def test_reader_blocks_restore_after_a_writer_that_cannot_open_the_lock(scene):
+    """While that writer lives, it still keeps the restore out."""
+    region, member = with_a_row(scene), dict(user=61202, group=61202, extra_groups=[])
+    os.chmod(scene.folder, 0o755)
+    for file in region, region + ".fablock-mark":
+        os.chown(file, 0, member["group"])
+        os.chmod(file, 0o664)
+    writer = scene.start(scene.shared_build() / "bin/fablock", "run", region, "job", "--", "sh", "-c",
+                         "echo holding; cat", **member)
+    writer.expect("holding")
+    Peer(scene).run(f"rows = fablock.ColumnReader({region!r}, 'rows')")
+    refused_as_busy(scene, region)
+    assert writer.finish()[0] == 0
+    succeeds(scene, "restore", region)

@@ -6,12 +6,19 @@
 
 #include "fabric/file/label.hpp"
 #include "platform/fail.hpp"
+#include "platform/system.hpp"
 
 namespace fablock::detail {
 namespace {
 
 constexpr unsigned kFileBits = 20;
 constexpr unsigned kNameBits = 26;
+// In the record, for a name: no writer holds any lock's file. It is two bits from 0 and from each real name.
+constexpr std::uint32_t kNoneHeld = 0b1100;
+
+constexpr std::int64_t kFirstOwnByte = kFirstPresenceLockByte + std::int64_t{2} * kMaxPeers;
+constexpr std::int64_t kOwnBytes = 1 << 16;
+static_assert(kFirstOwnByte + kOwnBytes <= std::int64_t{kRegionOffset});
 
 std::uint32_t low_part(std::uint64_t identity, unsigned bits) {
   return static_cast<std::uint32_t>(identity % (1U << bits)) | 3;  // No flipped bit makes it 0.
@@ -23,6 +30,19 @@ Descriptor open_lock(const Medium& medium) {
   Descriptor file = access.open_companion(WritersLock::path_for(medium.absolute_path()), flags);
   access.for_writers().give_to(file.get());
   return file;
+}
+
+// No reader can take an exclusive lock, though one can be in its way.
+bool lock_own_byte(std::optional<LockDescriptor>& descriptor, const Medium& medium) {
+  const Result<bool> locked = attempt([&] {
+    const int region = descriptor.emplace(medium.reopen()).get();
+    for (int tries = 0; tries < 8; ++tries) {
+      const auto byte = static_cast<std::int64_t>(system_platform().random() % kOwnBytes);
+      if (try_lock_byte(region, kFirstOwnByte + byte, F_WRLCK)) return true;
+    }
+    return false;
+  });
+  return locked && *locked;
 }
 
 }  // namespace
@@ -74,9 +94,12 @@ void WritersLock::share() {
     if (!taken) return false;
     const std::uint32_t name = *taken;
     const auto seen = std::bit_cast<Record>(words_.record.load());
-    if ((name != 0 && seen.name == name) || !is_of_this_file(seen) || use_.is_alone())
-      return replace(seen, name, /*alone=*/false);
-    return seen.alone == 0 && replace(seen, 0, /*alone=*/false);
+    if (name != 0 && seen.name == name) return replace(seen, name, /*alone=*/false);
+    const bool none_held = seen.name == kNoneHeld || !is_of_this_file(seen) || use_.is_alone();
+    if (name != 0 && none_held) return replace(seen, name, /*alone=*/false);
+    if (seen.alone != 0 && !none_held) return false;
+    const std::uint32_t of_others = none_held ? kNoneHeld : seen.name;
+    return replace(seen, lock_own_byte(descriptor_, medium_) ? of_others : 0, /*alone=*/false);
   };
   if (held_) return;
   if (!try_for(kLocksLinger, recorded)) fail_being_restored(medium_);
@@ -87,7 +110,9 @@ void WritersLock::share() {
 bool WritersLock::try_alone() {
   const std::uint32_t name = take(F_WRLCK).value_or(0);
   const auto seen = std::bit_cast<Record>(words_.record.load());
-  if (name == 0 || (seen.name != name && is_of_this_file(seen)) || !replace(seen, name, /*alone=*/true)) {
+  const bool covers_all = seen.name == name || seen.name == kNoneHeld || !is_of_this_file(seen);
+  if (name == 0 || !covers_all || locked_from(medium_, kFirstOwnByte, kOwnBytes) ||
+      !replace(seen, name, /*alone=*/true)) {
     descriptor_.reset();
     return false;
   }

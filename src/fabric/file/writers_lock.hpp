@@ -5,10 +5,10 @@
 // Two names of one region have two such files, so a word of the region records which one is in use.
 // Invariants:
 //   1. Whoever may write holds the UseLock, and has changed the record since it took that.
-//   2. If the record names a lock, every such writer holds that lock. One that cannot reach it makes the
-//      record name none, and then only the UseLock can tell.
-//   3. So the record takes another name only from one who sees that nobody else holds the UseLock, or that
-//      the record is another file's, as in a copy.
+//   2. Every such writer holds the lock that the record names, or else an exclusive lock on a byte of the
+//      region. One that can have neither makes the record's name 0, and then only the UseLock can tell.
+//   3. So the record takes another name only from one who sees that nobody else holds the UseLock, that the
+//      record is another file's, as in a copy, or that it says that every writer has such a byte.
 //   4. Whoever has the lock alone says so in the record, which keeps out those who cannot reach the lock.
 //      It also counts a turn as it comes and as it goes, by which those who only look know to stop.
 //
