@@ -54,6 +54,14 @@ A row past the tail used to be named always. A killed writer or an abandoned dra
 A wrong guess was to allow the epoch after a free record on a server, since a peer may hold that by its slot alone. A test that put an old table under a server then lost a confirmed row with status 0.
 Without that epoch, 3 of 60 restores after writers were killed asked for nothing, and 2 of 60 under load did so after they had shut the servers. Reading the slots tells the two apart. Such rows are still saved, so a mistake in these rules loses nothing for good.
 
-An older copy of a whole region is no loss. It is what the operator asked for, and nothing in it shows what it lacks.
+By path the same holds for the original file on the same boot, or a closed one, if no mark accuses it. Before that was used, 14 of 429 restores after a killed writer asked for nothing.
 
-Four cases ask although nothing was lost, because they look like a loss: a row or a block that a killed writer left in a file, which happened in 1 of 60 restores after three busy writers were killed, pages that format 1 left when it deleted a domain, a deletion whose erasure a power loss undid, and the second run of a killed restore that had found a growth cut short.
+An older copy of a whole region was at first no loss, since nothing in it shows what it lacks. That was wrong wherever something outside it does: a server said that it had an old disk, and the restore dropped 5 of 6 confirmed rows with status 0.
+Comparing the stripes' revocations had caught only one of four such cases. Now whatever knows is asked: a lone server for its fault, a mirror for the loss of two, and by path the marks. The operator then chooses between this copy and a better one.
+
+- A file that is only a copy, or has lost its mark, is not known to lack anything, and asks nothing.
+- A file that `fablock backup` made asks nothing. It has no rank, so every mark outranks it whether or not anything was written since, and it exists only for going back.
+- A file that was open by path at a restart asks only if a mark is ahead of it, or the table shows a loss. Otherwise the option would end up in boot scripts.
+- Mirrors that a client has shown to be old shut themselves with the command that begins a restore. A new command would have broken an upgrade of one mirror at a time, and a flag in the leader would not outlast an election. So their restore number is odd, and an operator's is even.
+
+Four cases ask although nothing was lost, because they look like a loss: a row or a block that a killed writer left in a file that was then copied or met a restart, pages that format 1 left when it deleted a domain, a deletion whose erasure a power loss undid, and the second run of a killed restore that had found a growth cut short.

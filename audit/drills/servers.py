@@ -16,7 +16,7 @@ from audit.faults.server import Server, copy_disk, url
 from audit.workload import PATIENCE, run_command
 
 DEAD_AFTER_MS = 500
-REFUSED = 77
+BAD_REGION, REFUSED = 65, 77
 
 
 def epoch_of(table: fablock.Table) -> int:
@@ -176,7 +176,8 @@ def restore_goes_past_every_epoch(drill: Drill) -> None:
                 "a write to the old disk", outcome(lambda: guard.write(0, b"x")), "revoked", "refused"
             )
             eventually(lambda: visit(survivor), 1)
-            drill.expect("restore", run_command("restore", region).returncode, 0)
+            drill.expect("without --accept-loss", run_command("restore", region).returncode, BAD_REGION)
+            drill.expect("restore", run_command("restore", "--accept-loss", region).returncode, 0)
             epoch, dirty = visit_as_newcomer(region).stdout.split()
             drill.expect("the next grant is higher, and dirty", [int(epoch) > highest, dirty], [True, "1"])
             drill.expect("a guard from before", outcome(lambda: guard.write(0, b"x")), "revoked", "refused")
@@ -184,5 +185,5 @@ def restore_goes_past_every_epoch(drill: Drill) -> None:
         with fablock.Table(region) as reopened:
             drill.expect("the same process opens it again", epoch_of(reopened) > int(epoch), True)
         turn_back(server, backup)
-        run_command("restore", "--above", 1 << 45, region, check=True)
+        run_command("restore", "--accept-loss", "--above", 1 << 45, region, check=True)
         drill.expect("--above", int(visit_as_newcomer(region).stdout.split()[0]) > 1 << 45, True)

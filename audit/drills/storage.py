@@ -7,7 +7,7 @@ from pathlib import Path
 import fablock
 
 from audit.drills.drill import NEVER_DEAD_MS, Drill, eventually, outcome, visit_as_newcomer
-from audit.drills.servers import REFUSED, server_with_backup, turn_back
+from audit.drills.servers import BAD_REGION, REFUSED, server_with_backup, turn_back
 from audit.faults.cluster import Cluster
 from audit.faults.fleet import await_condition
 from audit.faults.server import Server, url
@@ -70,7 +70,7 @@ def restore_repeats_no_position(drill: Drill) -> None:
                     drill.expect("a saved position", read, "truncated")
                 lost.append(receipts[-1])
             turn_back(server, backup)
-            run_command("restore", region, check=True)
+            run_command("restore", "--accept-loss", region, check=True)
 
 
 def two_lost_mirrors_need_a_restore(drill: Drill) -> None:
@@ -87,7 +87,9 @@ def two_lost_mirrors_need_a_restore(drill: Drill) -> None:
             mirror.launch()
         status = eventually(lambda: str(visit_as_newcomer(cluster.url).returncode), passing=("69",))
         drill.expect("a newcomer", status, str(REFUSED))
-        run_command("restore", "--above", before, cluster.url, check=True)
+        restore = "restore", "--above", before, cluster.url
+        drill.expect("a restore that may lose nothing", run_command(*restore).returncode, BAD_REGION)
+        run_command(*restore, "--accept-loss", check=True)
         epoch, dirty = visit_as_newcomer(cluster.url).stdout.split()
         drill.expect("once restored", [int(epoch) > before, dirty], [True, "1"])
         drill.expect("the rows", run_command("cat", cluster.url, "rows").stdout, "kept")

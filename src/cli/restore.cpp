@@ -102,8 +102,14 @@ class RestoreCommand {
     if (const auto pool = attempt([&] { return open_pool(path_, open_); }); pool && !is_copy_)
       refuse_if_in_own_job(**pool);
     const auto look = [&](Pool& pool) {
+      const auto [has_all_writes, mark] = writes_kept_by(pool);
+      options_.ordered_writes = has_all_writes;
+      if (mark)
+        pool_losses_ = {
+            {{}, text("the file lacks writes, or may: the mark ", *mark, " remembers later state")}};
       refuse_losses_in(pool);
       refuse_early(pool, here_, options_);
+      files_.note(pool_id_, pool_losses_);
     };
     const auto rewrite = [&](Pool& pool) {
       if (!is_copy_) end_old_jobs(system_platform(), pool);
@@ -125,7 +131,7 @@ class RestoreCommand {
     const bool original =
         remote ? in_service : !is_copy_;  // Servers that are out of service may have a copy.
     if (original && in_service) refuse_if_in_own_job(*open_pool(url, open_));
-    files_.note(pool_id_, stripe_losses_);
+    files_.note(pool_id_, pool_losses_);
     word::restore_pool(url, open_, [&](Pool& pool, auto...) {
       refuse_losses_in(pool, "Its data is unchanged, but its servers take no clients until a restore ends");
       if (original || remote)
@@ -138,9 +144,9 @@ class RestoreCommand {
   bool look_at_servers(const std::string& url) {
     const word::StripeSurvey survey = word::survey_stripes(url, open_);
     pool_id_ = survey.pool_id;
-    for (const std::string& sentence : survey.losses) stripe_losses_.push_back({{}, sentence});
-    files_.recall(pool_id_, stripe_losses_);
-    options_.ordered_writes = stripe_losses_.empty();
+    for (const std::string& sentence : survey.losses) pool_losses_.push_back({{}, sentence});
+    files_.recall(pool_id_, pool_losses_);
+    options_.ordered_writes = pool_losses_.empty();
     const auto pool = attempt([&] { return open_pool(url, open_); });
     if (!arguments_.accept_loss) {
       // What fails here is tried again once nobody else can write.
@@ -148,7 +154,7 @@ class RestoreCommand {
         RegionNotes notes(here_, *pool.value());
         return rehearse_restore_in_service(system_platform(), **pool, notes, options_);
       });
-      refuse(foreseen ? all_losses(*foreseen) : stripe_losses_, kUnchanged);
+      refuse(foreseen ? all_losses(*foreseen) : pool_losses_, kUnchanged);
     }
     const bool in_service = pool && refuse_early(**pool, here_, options_);
     if (word::is_remote(path_) && !in_service) require_above_for_mirrors(url, options_);
@@ -180,7 +186,7 @@ class RestoreCommand {
 
   // With those of any restore that was cut short.
   std::vector<Loss> all_losses(const Restored& restored) {
-    std::vector<Loss> losses = stripe_losses_;
+    std::vector<Loss> losses = pool_losses_;
     losses.insert(losses.end(), restored.losses.begin(), restored.losses.end());
     files_.recall(restored.table_id, losses);
     return losses;
@@ -214,8 +220,8 @@ class RestoreCommand {
   NoteFiles here_;
   RestoreOptions options_;
   bool is_copy_ = false;
-  std::uint64_t pool_id_ = 0;  // Of servers. Their table cannot be read while they are out of service.
-  std::vector<Loss> stripe_losses_;
+  std::uint64_t pool_id_ = 0;      // Of servers. Their table cannot be read while they are out of service.
+  std::vector<Loss> pool_losses_;  // Those that servers and marks know of, and the table does not show.
   Restored restored_;
 };
 

@@ -6,8 +6,9 @@
 #include <fstream>
 #include <set>
 
-#include "fabric/file/medium.hpp"
+#include "fabric/file/boot_stamp.hpp"
 #include "platform/state_folder.hpp"
+#include "platform/system.hpp"
 #include "wire/url.hpp"
 
 namespace fablock::cli {
@@ -27,12 +28,21 @@ std::string rows_file_for(const std::string& region, const std::string& save_to)
 }  // namespace
 
 RestoreFiles::RestoreFiles(const std::string& region, const std::string& save_to)
-    : writers_(region),
+    : region_(region),
+      writers_(region),
       rows_file_(rows_file_for(region, save_to)),
       in_state_folder_(save_to.empty() && word::is_remote(region)) {}
 
 std::string RestoreFiles::losses_file(std::uint64_t id) const {
-  return fmt::format("{}.losses-{:x}", rows_file_, id);
+  const std::uint64_t name = word::is_remote(region_) ? 0 : stamped_losses_name(Medium(region_));
+  return fmt::format("{}.losses-{:x}", rows_file_, name != 0 ? name : id);
+}
+
+// The file names its own list, so no other copy of the region that takes its place inherits the losses.
+void RestoreFiles::name_new_list() const {
+  const Medium file(region_);
+  stamp_losses_name(file, system_platform().random() | 1);
+  file.sync();
 }
 
 // It is added to, since an earlier restore may have written there. A line that one left unfinished stays
@@ -74,7 +84,9 @@ void RestoreFiles::save(std::span<const TakenRow> rows) {
 void RestoreFiles::note(std::uint64_t id, std::span<const Loss> losses) const {
   std::vector<Json> objects;
   for (const Loss& loss : losses) objects.push_back(Json::array({loss.domain, loss.what}));
-  if (!objects.empty()) add_durably(losses_file(id), objects);
+  if (objects.empty()) return;
+  if (!word::is_remote(region_) && access(losses_file(id).c_str(), F_OK) != 0) name_new_list();
+  add_durably(losses_file(id), objects);
 }
 
 void RestoreFiles::recall(std::uint64_t id, std::vector<Loss>& losses) {

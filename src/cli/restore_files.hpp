@@ -26,8 +26,10 @@ class RestoreFiles {
 
  private:
   std::string losses_file(std::uint64_t id) const;
+  void name_new_list() const;
   void add_durably(const std::string& path, const std::vector<Json>& objects) const;
 
+  const std::string region_;
   const detail::FileAccess writers_;
   const std::string rows_file_;
   const bool in_state_folder_;

@@ -320,6 +320,18 @@ void restore_file(const std::string& path, const OpenOptions& options,
   pool->file().closing()->close([&] { return pool->file().save(); });
 }
 
+WritesKept writes_kept_by(Pool& pool) {
+  const PoolFile& file = dynamic_cast<FilePool&>(pool).file();
+  const Medium& medium = file.medium();
+  if (is_backup(medium) || is_half_restored(medium)) return {};
+  const Result<> vouched = attempt([&] {
+    require_every_write(medium, file.closing()->closed());
+    file.visits()->require_latest();
+  });
+  const std::optional<std::string> mark = file.visits()->mark_of_later_state();
+  return {vouched && !mark && !is_copy(medium) && !file.may_hide_refused_write(), mark};
+}
+
 Takeover::Takeover(const Medium& medium, const Label& label, bool moved)
     : old_programs_(medium, label.version) {
   const auto open = [&](Use use) { pool_ = std::make_unique<MappedPool>(Medium(medium.path()), label, use); };

@@ -85,6 +85,15 @@ void restore_file(
     const std::string& path, const OpenOptions& options, const std::function<void(Pool&)>& rewrite,
     const std::function<void(Pool&)>& look = [](Pool&) {});
 
+// What a file's stamp and marks say of its writes. Ask in restore_file()'s `look`.
+struct WritesKept {
+  bool all = false;  // It is the original, and has each write that landed in it.
+  // A mark that remembers later state. None counts against a backup, which is restored in order to go back,
+  // or against a file whose restore has begun.
+  std::optional<std::string> accusing_mark{};
+};
+WritesKept writes_kept_by(Pool& pool);
+
 // Keeps everybody out of a file that opens by path, while a word server makes it its own. It fails, having
 // lost nothing, if the file is open, or may lack writes. `moved` says that a copy has the latest state.
 //

@@ -69,6 +69,11 @@ Manifest relink(const Store& store, std::span<Block> blocks) {
   return manifest;
 }
 
+bool has_header_of(const Store& store, const Block& block) {
+  const std::optional<Block> stored = find_block(store, block.position);
+  return stored && stored->checksum == seal_of(store, block);
+}
+
 void rewrite_header(const Store& store, const Block& block) {
   std::vector<std::byte> line = read_lines(store, block.position, 1);
   const std::uint64_t checksum = seal_of(store, block);

@@ -18,6 +18,8 @@ bool has_intact_chunks(const Store& store, const Block& block);
 // Makes each block's length cover whatever was lost after it, and its links pass over that. It writes
 // nothing.
 Manifest relink(const Store& store, std::span<Block> blocks);
+// Whether a reader would take the stored header, and find it as `block` has it.
+bool has_header_of(const Store& store, const Block& block);
 // Its checksum goes first. If the rest is cut short, relink() makes it a header that matches again.
 void rewrite_header(const Store& store, const Block& block);
 

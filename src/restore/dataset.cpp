@@ -42,7 +42,7 @@ class Mender {
     begin();
     spoil(rest);
     for (const Block& block : kept_) {
-      if (block.checksum != seal_of(store_, block)) rewrite_header(store_, block);
+      if (!has_header_of(store_, block)) rewrite_header(store_, block);
     }
     store_.erase(pool_, manifest.tail, first + store_.capacity());
     const std::optional<Position> packed = pack_loose_rows(heads, manifest);

@@ -29,8 +29,8 @@ struct RestoreOptions {
   std::function<void(std::span<const TakenRow>)> save{};
   // The same for losses, since a second run cannot see what the first has put right.
   std::function<void(std::uint64_t table_id, std::span<const Loss>)> note{};
-  // Each stripe is as it was at one moment, as a server keeps it. A power loss under a mapping can leave a
-  // row without the record that committed it.
+  // Each stripe is as it was at one moment, as a server keeps it, and a file that has all its writes. A
+  // power loss under a mapping can leave a row without the record that committed it.
   bool ordered_writes = false;
   bool rehearsal = false;  // It leaves out the locks' slots, which are most of a table and tell of no loss.
 };

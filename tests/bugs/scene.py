@@ -116,6 +116,12 @@ class Scene(contextlib.ExitStack):
         assert child.returncode == 0, errors
         return output.decode(errors="replace")
 
+    def restore_with_loss(self, *arguments, **options):
+        """Restores a region that is known to lack writes, which takes --accept-loss."""
+        status, said = self.attempt("restore", *arguments, **options)
+        assert status == 65 and "Nothing has been changed" in said, said
+        return self.fablock("restore", "--accept-loss", *arguments, **options)
+
     def region(self, *options, name="region", peers=8, domains=64, size="256M", dead_after_ms=120_000):
         """Makes one, and gives its path. Nobody is revoked for silence unless a test asks for it."""
         path = str(self.folder / name)

@@ -3,12 +3,15 @@ import hashlib
 import json
 import os
 import signal
+import subprocess
 
 import fablock
 import pytest
 
 from files import copy, find_all, flip, overwrite, peek
 from known import promised
+from peers import Peer
+from scene import FABLOCK
 from servers import Server, url_of
 
 REGION_AT = 2 << 20
@@ -191,3 +194,80 @@ def test_a_loss_is_seen_beside_busy_writers(scene):
     scene.python(BUSY, url).expect("ready")
     status, said = scene.attempt("restore", url)
     promised(status == 65 and loss in said and "Nothing has been changed" in said, said)
+
+
+def stops_for(scene, loss, *arguments):
+    for _ in range(2):
+        status, said = scene.attempt("restore", *arguments)
+        promised(status == 65 and loss in said and "Nothing has been changed" in said, said)
+    assert loss in scene.fablock("restore", "--accept-loss", *arguments)
+    scene.fablock("restore", *arguments)
+
+
+@pytest.mark.parametrize("served", ["never", "later"])
+def test_a_file_that_is_older_than_its_mark_stops_a_restore(scene, served):
+    scene.fablock("append", region := scene.region(**SMALL), "events", stdin="kept")
+    copy(region, old := scene.folder / "old")
+    if served == "later":
+        server = Server(scene, region).start()
+        scene.fablock("append", server.url, "events", stdin="lost")
+        server.process.end(signal.SIGTERM)
+    else:
+        scene.fablock("append", region, "events", stdin="lost")
+    copy(old, region)
+    before = fingerprint(scene)
+    promised(scene.attempt("restore", region)[0] == 65, "it did not ask")
+    assert fingerprint(scene) == before
+    stops_for(scene, "remembers later state", region)
+    scene.fablock("restore", old)  # No mark knows of it under that name.
+
+
+@pytest.mark.parametrize("by", ["URL", "path"])
+def test_restore_drops_known_missing_writes(scene, by):
+    server = Server(scene, scene.region(**SMALL)).start()
+    server.process.end(signal.SIGTERM)
+    copy(server.path, old := scene.folder / "old")
+    scene.fablock("append", server.start().url, "events", stdin="lost")
+    server.process.end(signal.SIGTERM)
+    copy(old, server.path)
+    stops_for(scene, "stripe 0: it has an old disk", server.start().url if by == "URL" else server.path)
+
+
+def test_dataset_damage_restore_silent(scene):
+    value = b"\7" * 100_000  # Too large for the log, so it is a block.
+    with fablock.Table(region := scene.region(**SMALL)) as table:
+        table.dataset("samples", {"v": f"fixed_size_binary[{len(value)}] not null"}, 1 << 20).append((value,))
+    del table
+    before = scene.fablock("cat", region, "samples")
+    flip(region, find_all(region, value[:64])[0] - 8, 0)  # In the padding after the block's directory.
+    assert scene.attempt("check", region)[0] != 0
+    scene.fablock("restore", region)
+    promised(scene.attempt("check", region)[0] == 0, "it is still damaged")
+    assert scene.fablock("cat", region, "samples") == before
+
+
+def test_stale_losses_of_a_discarded_file(scene):
+    scene.fablock("append", region := scene.region(**SMALL), "events", stdin="first row")
+    scene.fablock("backup", region, sound := scene.folder / "sound")
+    loss = lose_a_record(scene, region)
+    with open("/dev/full", "w") as full:
+        assert subprocess.run([FABLOCK, "restore", "--accept-loss", region], stdout=full).returncode != 0
+    assert loss in scene.attempt("restore", region)[1]
+    copy(sound, region)
+    status, said = scene.attempt("restore", region)
+    promised(status == 0 and loss not in said, said)
+
+
+def test_killed_writer_makes_restore_ask(scene):
+    """The table is put back to just before the commit, as such a kill leaves it."""
+    region = scene.region(**SMALL)
+    scene.fablock("append", region, "events", stdin="first row")
+    writer = Peer(scene, region).holding("events")
+    held = table_of(region)
+    writer.run("guard.append(b'never committed')")
+    writer.process.end()
+    overwrite(region, REGION_AT, held)
+    copy(region, other := scene.folder / "other")
+    assert "took out 1 row" in scene.attempt("restore", other)[1]
+    status, said = scene.attempt("restore", region)
+    promised(status == 0 and "never committed" in said, said)

@@ -79,7 +79,7 @@ def test_run_ignores_signals_while_releasing(scene):
     assert job.returncode == 75
 
 
-@pytest.mark.parametrize("cure", [("restore",),
+@pytest.mark.parametrize("cure", [("restore", "--accept-loss"),
                                   ("init", "--force", "--peers", 8, "--size", "64M", "--domains", 64)])
 def test_needed_restore_leaves_command_running(scene, cure):
     """Mirrors that lost two disks are cured. That ends a command whose guardians were both killed."""

@@ -59,7 +59,7 @@ def assert_needs_a_restore(scene, region, highest):
     if highest and status == 0 and int(said.split()[-1]) > highest:
         return  # The kernel happened to write everything back in time.
     promised(status != 0 and "fablock restore" in said, f"it goes on: {said}")
-    scene.fablock("restore", region)
+    scene.fablock("restore", "--accept-loss", region)
     epoch, dirty = scene.grant(region, "events")
     assert epoch > highest and dirty
 
@@ -244,7 +244,7 @@ def test_second_serve_forgets_failed_sync(scene):
     volume.mend()
     if not server.try_start():
         assert "fablock restore" in server.said()
-        scene.fablock("restore", region)
+        scene.fablock("restore", "--accept-loss", region)
         server.start()
     server.process.end(signal.SIGTERM)
     volume.remount()

@@ -44,7 +44,7 @@ def used_region(scene):
 def assert_refused_until_a_restore(scene, region, highest):
     status, said = scene.attempt("run", region, "nightly", "--", "printenv", "FABLOCK_EPOCH")
     promised(status != 0 and "fablock restore" in said, f"epoch {said} follows {highest}")
-    scene.fablock("restore", "--above", 1, region)  # It must know better.
+    scene.restore_with_loss("--above", 1, region)  # It must know better.
     epoch = scene.grant(region, "nightly")[0]
     promised(epoch > highest, f"epoch {epoch} follows {highest}")
 

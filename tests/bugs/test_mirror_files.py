@@ -74,7 +74,7 @@ def test_a_restore_goes_on_from_a_mirror_that_never_saw_a_row(scene):
         mirrors.files[number].unlink()
     mirrors.start()
     eventually(lambda: all("fablock restore" in mirrors.said(number) for number in range(3)))
-    scene.fablock("restore", "--above", 100, mirrors.url)
+    scene.restore_with_loss("--above", 100, mirrors.url)
     assert scene.grant(mirrors.url, "c")[0] > 100
 
 

@@ -48,11 +48,14 @@ class Place:
         assert self.server or not has_twin or epoch == last + 1
         return epoch
 
-    def refused_until_a_restore(self, highest, *how):
+    def refused_until_a_restore(self, highest, *how, is_old=True):
         with self.open() as region:
             status, said = self.scene.attempt("run", region, "nightly", "--", "true")
             promised(status != 0 and "fablock restore" in said, "an older copy was used")
-            self.scene.fablock("restore", *how, region)
+            if is_old:
+                self.scene.restore_with_loss(*how, region)
+            else:
+                self.scene.fablock("restore", *how, region)
         epoch, dirty = self.grant()
         promised(epoch > highest and dirty, f"epoch {epoch} follows {highest}")
         return said
@@ -75,7 +78,7 @@ def test_old_copy_passes_without_mark(scene, place, monkeypatch):
     copy(scene.folder / "old", place.path)
     for mark in place.marks():
         os.unlink(mark)
-    assert "is missing" in place.refused_until_a_restore(highest)
+    assert "is missing" in place.refused_until_a_restore(highest, is_old=False)
 
 
 def test_moved_vouches_for_a_served_file_whose_mark_was_deleted(scene):

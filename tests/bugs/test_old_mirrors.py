@@ -14,7 +14,7 @@ def assert_closed_until_a_restore(scene, mirrors, highest):
         return (status == 0 or "fablock restore" in said) and [status]
 
     promised(eventually(outcome) != [0], "the old files are served")
-    scene.fablock("restore", "--above", highest, mirrors.url)
+    scene.restore_with_loss("--above", highest, mirrors.url)
     epoch, dirty = scene.grant(mirrors.url, "c")
     assert epoch > highest and dirty
 

@@ -120,7 +120,7 @@ def test_machine_snapshot_is_refused_by_a_new_client(scene):
     lone.while_stopped(lone.go_back)
     expect_stopped(scene, lone.url)
 
-    scene.fablock("restore", "--above", highest, lone.url, **stranger(scene))
+    scene.restore_with_loss("--above", highest, lone.url, **stranger(scene))
     assert scene.grant(lone.url, "nightly")[0] > highest
     assert scene.fablock("cat", lone.url, "events") == "kept\n"
 
@@ -209,7 +209,7 @@ def test_two_mirrors_that_go_back_together_are_refused_by_a_new_client(scene):
     eventually(lambda: scene.attempt("cat", mirrors.url, "events", **stranger(scene)) == (0, "kept\n"))
     expect_stopped(scene, mirrors.url)
 
-    scene.fablock("restore", "--above", highest, mirrors.url)
+    scene.restore_with_loss("--above", highest, mirrors.url)
     assert scene.grant(mirrors.url, "nightly")[0] > highest
 
 

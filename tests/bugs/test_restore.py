@@ -82,10 +82,10 @@ def test_failed_restore_closes_healthy_stripe(scene):
         file.rename(f"{file}.aside")
     mirrors.start()
     eventually(lambda: any("lost their data" in mirror["note"] for mirror in mirrors.look()))
-    status, said = scene.attempt("restore", mirrors.url)
+    status, said = scene.attempt("restore", "--accept-loss", mirrors.url)
     assert status != 0 and "--above" in said, said
     promised(all(mirror["role"] != "leader" for mirror in mirrors.look()), "the restore has begun")
-    scene.fablock("restore", "--above", 1, mirrors.url)
+    scene.restore_with_loss("--above", 1, mirrors.url)
     assert scene.fablock("cat", mirrors.url, "events") == "a row"
 
 

@@ -78,7 +78,7 @@ def test_copy_restored_a_little_higher_repeats_epochs(scene, served, knows):
         else:
             status, said = scene.attempt("run", region, "events", "--", "true")
             promised(status != 0 and "fablock restore" in said, "epochs are granted again")
-        scene.fablock("restore", region)
+        scene.fablock("restore", "--accept-loss", region)
     assert scene.grant(server.start().url if served else region, "events")[0] > highest
 
 
@@ -113,7 +113,7 @@ def test_a_mirror_remembers_a_restore_that_another_led(scene, knows):
         eventually(lambda: all("fablock restore" in mirrors.said(number) for number in range(3))
                    or mirrors.settled())
         promised("restored elsewhere" in mirrors.said(2), "epochs are granted again")
-        scene.fablock("restore", "--above", 20, mirrors.url)
+        scene.restore_with_loss("--above", 20, mirrors.url)
     assert scene.grant(mirrors.settle().url, "job")[0] > highest
 
 
@@ -134,7 +134,7 @@ def test_upgraded_place_forgets_its_restore(scene, knows):
     server.start()
     if not knows:
         promised("restored elsewhere" in scene.attempt("ls", server.url)[1], "it is served")
-        scene.fablock("restore", "--above", 10, server.url)
+        scene.restore_with_loss("--above", 10, server.url)
     assert scene.grant(server.url, "a")[0] > highest
 
 

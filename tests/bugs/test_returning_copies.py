@@ -35,7 +35,7 @@ def go_back_to(scene, backup, region):
     aside = region.parent.rename(region.parent.with_suffix(".aside"))
     region.parent.mkdir()
     backup.rename(region)
-    scene.fablock("restore", "--above", 1 << 36, region)
+    scene.fablock("restore", "--accept-loss", "--above", 1 << 36, region)
     return aside
 
 
@@ -254,7 +254,7 @@ def test_twin_outcounts_live_file(scene):
         overwrite(twin, VISITS_AT + 64 * line, (1 << 20).to_bytes(8, "little"))
     twin.rename(region)
     assert_refused(scene, region)
-    scene.fablock("restore", region)
+    scene.restore_with_loss(region)
     assert scene.grant(region, "a")[0] > highest
 
 

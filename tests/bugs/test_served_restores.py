@@ -31,7 +31,7 @@ def test_mirrors_accept_outdated_restored_backup(scene):
     eventually(lambda: any(one["role"] == "leader" or "lost" in one["note"] for one in mirrors.look()))
     status, said = try_epoch(scene, mirrors.url)
     promised(status != 0 and "fablock restore" in said, f"epoch {said} follows {highest}")
-    scene.fablock("restore", "--above", highest, mirrors.url)
+    scene.restore_with_loss("--above", highest, mirrors.url)
     assert scene.grant(mirrors.url, "job")[0] > highest
 
 
@@ -55,5 +55,5 @@ def test_served_place_forgets_its_epochs(scene, restored, served):
     region = server.start().url if served else server.path
     status, said = try_epoch(scene, region)
     promised(status != 0 and "fablock restore" in said, f"epoch {said} follows {highest}")
-    scene.fablock("restore", region)
+    scene.restore_with_loss(region)
     assert scene.grant(region, "job")[0] > highest

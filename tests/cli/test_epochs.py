@@ -53,7 +53,8 @@ def assert_asks(*arguments):
     assert b"--above" in fablock(*arguments, status=EX_USAGE).stderr
 
 
-@pytest.mark.parametrize("command", [["restore"], ["init", "--force", *SHAPE]], ids=["restore", "init"])
+@pytest.mark.parametrize("command", [["restore", "--accept-loss"], ["init", "--force", *SHAPE]],
+                         ids=["restore", "init"])
 @pytest.mark.parametrize("loss", ["deleted", "damaged", "came back with the backup"])
 def test_without_its_note_a_backup_needs_the_highest_epoch(pool, command, loss, tmp_path):
     for _ in range(2):

@@ -35,6 +35,11 @@ def refusal(*arguments):
     return fablock(*arguments, status=EX_DATAERR).stderr
 
 
+def restore_older_file(region):
+    assert b"remembers later state" in refusal("restore", region)
+    fablock("restore", "--accept-loss", region)
+
+
 def test_it_can_be_looked_at_but_neither_used_nor_served(disk):
     restart(disk.path)
     assert b"restarted" in refusal("run", disk, "events", "--", "true")
@@ -54,7 +59,7 @@ def test_a_restore_goes_past_the_lost_epochs_and_lives(disk, lost):
     assert not dirty
     overwrite(disk.path, CONTROL_AT, old)
     restart(disk.path)
-    fablock("restore", disk)
+    restore_older_file(disk)
     epoch, dirty = disk.grant("events")
     assert epoch > highest and dirty
     assert disk.grant("new")[0] > highest
@@ -81,7 +86,9 @@ def test_any_mix_of_old_and_new_pages_is_restored_or_stays_refused(disk, created
         mixed = pathlib.Path(disk.path).read_bytes()
         ending = fablock("restore", disk, status=None)
         if b"--accept-loss" in ending.stderr:
-            assert created and pathlib.Path(disk.path).read_bytes() == mixed
+            losses = ending.stderr.splitlines()[1:-1]
+            assert created or all(b"remembers later state" in loss for loss in losses)
+            assert pathlib.Path(disk.path).read_bytes() == mixed
             ending = fablock("restore", "--accept-loss", disk, status=None)
         if ending.returncode != 0:
             assert created and b"half restored" in refusal("append", disk, "events")
@@ -101,9 +108,10 @@ def test_a_restore_frees_what_was_held_and_may_be_repeated(disk):
     holder.communicate()
     overwrite(disk.path, 0, held)
     restart(disk.path)
-    for _ in range(2):
-        fablock("restore", disk)
-        assert disk.grant("events", "-n")[1]
+    restore_older_file(disk)
+    assert disk.grant("events", "-n")[1]
+    fablock("restore", disk)
+    assert disk.grant("events", "-n")[1]
 
 
 def test_a_restore_that_cannot_succeed_changes_nothing(disk):
@@ -119,7 +127,7 @@ def test_a_backup_that_is_put_back_grants_no_epoch_again(disk):
     shutil.move(backup, disk.path)
     assert b"is a copy" in refusal("run", disk, "events", "--", "true")
     assert fablock("cat", disk, "events").stdout == b"row"
-    fablock("restore", disk)
+    restore_older_file(disk)
     epoch, dirty = disk.grant("events")
     assert epoch > highest and dirty
 

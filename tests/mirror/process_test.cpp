@@ -182,8 +182,10 @@ TEST_F(Mirrors, NeedARestoreOnceTwoHaveLostTheirFiles) {
   ASSERT_FALSE(refused);
   EXPECT_THAT(refused.error().what(), HasSubstr("fablock restore"));
 
-  EXPECT_THAT(cluster_.run({"restore", cluster_.url()}).output, HasSubstr("--above"));
-  const Finished restored = cluster_.run({"restore", "--above", "1000000", cluster_.url()});
+  EXPECT_THAT(cluster_.run({"restore", "--above", "1000000", cluster_.url()}).output,
+              HasSubstr("acknowledged writes may be gone\nNothing has been changed"));
+  EXPECT_THAT(cluster_.run({"restore", "--accept-loss", cluster_.url()}).output, HasSubstr("--above"));
+  const Finished restored = cluster_.run({"restore", "--accept-loss", "--above", "1000000", cluster_.url()});
   ASSERT_EQ(restored.status, 0) << restored.output;
   cluster_.settle();
   const Table table = Table::open(cluster_.url()).value();

@@ -37,7 +37,7 @@ TEST(Restore, RevokesEveryLifeRaisesEveryEpochAndMarksEveryDomainDirty) {
   served.start(0, backup);
   EXPECT_THAT(failure_of([&] { held.check().value(); }), testing::Not("no failure"));
   EXPECT_TRUE(eventually([&] { return Table::open(served.url()).is(Errc::refused); }));
-  restore(served.url());
+  restore(served.url(), "--accept-loss");
 
   const Table table = served.table();
   const Guard guard = table.find("kept")->lock().value();

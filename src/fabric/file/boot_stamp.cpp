@@ -31,7 +31,9 @@ enum Word : std::uint8_t {
   kWarnings,
   kBackupSource,
 
-  kStart,  // It is 0 in a stamp of format 3.
+  // These are 0 in a stamp of format 3.
+  kStart,
+  kLossesName,
 };
 
 constexpr std::uint64_t kNoBoot = 0;
@@ -91,8 +93,15 @@ void fail_unsaved(const Medium& medium, Errc code) {
   fail(code, medium.path(), " may have lost writes that its disk refused: run `fablock restore` on it");
 }
 
+// Only a backup says that it was joined, and names no file that was.
+bool is_backup(const Medium& medium) { return get(medium, kJoined) != 0 && get(medium, kFile) == 0; }
+
+bool is_half_restored(const Medium& medium) {
+  return get(medium, kFile) != 0 && get(medium, kBoot) == kNoBoot;
+}
+
 void refuse_half_restored(const Medium& medium) {
-  if (get(medium, kFile) != 0 && get(medium, kBoot) == kNoBoot)
+  if (is_half_restored(medium))
     fail(Errc::bad_region, medium.path(), " is half restored: run `fablock restore` on it");
 }
 
@@ -102,10 +111,7 @@ void require_every_write(const Medium& medium, bool closed) {
     fail(Errc::bad_region, medium.path(), why, ": run `fablock restore` on it");
   };
   if (has_unsaved_pages(medium)) fail_unsaved(medium);
-  // Only a backup says that it was joined, and names no file that was.
-  const bool joined = get(medium, kJoined) != 0;
-  const bool stamped = get(medium, kFile) != 0;
-  if (joined && !stamped) refuse(" is a copy that a backup made, and lacks later writes");
+  if (is_backup(medium)) refuse(" is a copy that a backup made, and lacks later writes");
   const bool original = !is_copy(medium);
   const std::uint64_t boot = get(medium, kBoot);
   refuse_half_restored(medium);
@@ -185,6 +191,10 @@ void stamp_restored_to(const Medium& medium, const RestoredTo& floors) {
 std::uint64_t stamped_table_id(const Medium& medium) { return get(medium, kTableId); }
 
 void stamp_table_id(const Medium& medium, std::uint64_t id) { put(medium, kTableId, id); }
+
+std::uint64_t stamped_losses_name(const Medium& medium) { return get(medium, kLossesName); }
+
+void stamp_losses_name(const Medium& medium, std::uint64_t name) { put(medium, kLossesName, name); }
 
 bool has_taken_writes(const Medium& medium) { return get(medium, kTakenWrites) != 0; }
 

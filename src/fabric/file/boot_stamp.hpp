@@ -21,7 +21,11 @@ bool may_be_backup(const Medium& medium);
 bool is_surely_a_copy(const Medium& medium);
 [[noreturn]] void fail_copied(const Medium& medium, std::string_view other_remedy = "");
 [[noreturn]] void fail_unsaved(const Medium& medium, Errc code = Errc::bad_region);
-// Fails with Errc::bad_region if a restore of the file was cut short.
+// True for a file that a backup made, until its first restore.
+bool is_backup(const Medium& medium);
+// Whether a restore of the file was cut short.
+bool is_half_restored(const Medium& medium);
+// Fails with Errc::bad_region if so.
 void refuse_half_restored(const Medium& medium);
 
 // Fails with Errc::bad_region if it is a backup, a restore of it was cut short, its disk has refused a write,
@@ -72,6 +76,9 @@ void stamp_table_id(const Medium& medium, std::uint64_t id);
 enum class BackupSource : std::uint64_t { path, mirrors, lone_servers };
 BackupSource backup_source(const Medium& medium);
 void stamp_backup_source(const Medium& medium, BackupSource source);
+// Names the list that the last restore with losses made of them. 0 if there has been none.
+std::uint64_t stamped_losses_name(const Medium& medium);
+void stamp_losses_name(const Medium& medium, std::uint64_t name);
 // Whether a client has written to any stripe that is served from this file.
 bool has_taken_writes(const Medium& medium);
 // Where a server writes a word that is not 0 to say so.

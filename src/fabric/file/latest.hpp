@@ -65,6 +65,9 @@ struct Doubt {
 
   Kind kind;
   std::string mark;
+
+  // If not, the mark is only missing or unreadable.
+  bool shows_later_state() const { return kind != Kind::damaged && kind != Kind::unmarked; }
 };
 
 // What the marks said at one moment.

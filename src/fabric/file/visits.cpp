@@ -27,17 +27,32 @@ void Visits::require_latest(Vouched vouched) const { testimony_for_latest(vouche
 Testimony Visits::testimony_for_latest(Vouched vouched, Marks::Reach reach) const {
   const std::uint64_t marked_at = vouched == Vouched::yes ? 0 : mark_place(medium_);
   Testimony said = marks_.read(reach);
+  if (const std::optional<Doubt> doubt = doubt_by(said, marked_at)) refuse(*doubt);
+  return said;
+}
+
+std::optional<Doubt> Visits::doubt_by(const Testimony& said, std::uint64_t marked_at) const {
   const Rank rank{restore_number(medium_), true_count()};
   const RestoredTo floors = restored_to(medium_);
   const std::array stints{Stint{stamped_identity(medium_)}};
-  if (const std::optional<Doubt> doubt = said.doubt({rank, marked_at, 0, stints, floors})) refuse(*doubt);
-  if (lacks_writes(said.beside, said.path)) refuse({Doubt::Kind::outranked, said.path});
+  std::optional<Doubt> doubt = said.doubt({rank, marked_at, 0, stints, floors});
+  if (doubt && doubt->shows_later_state()) return doubt;
+  if (lacks_writes(said.beside, said.path)) return Doubt{Doubt::Kind::outranked, said.path};
   const Result<bool> lacks = attempt([&] { return lacks_writes(said.twin, said.twin_path); });
-  if (lacks && *lacks) refuse({Doubt::Kind::outranked, said.twin_path});
+  if (lacks && *lacks) return Doubt{Doubt::Kind::outranked, said.twin_path};
   // The restores of format 2 took no number.
   if (rank.restore == 0 && floors.epoch < said.floors.epoch)
-    refuse({Doubt::Kind::outranked, said.floors_mark});
-  return said;
+    return Doubt{Doubt::Kind::outranked, said.floors_mark};
+  return doubt;
+}
+
+std::optional<std::string> Visits::mark_of_later_state() const {
+  const Testimony said = marks_.read();
+  // Another pool's marks know nothing of this one's writes, and nor does a place that has never been used.
+  const bool has_witness = !said.of_this_pool.empty() && !(said.beside && said.beside->staged);
+  std::optional<Doubt> doubt = has_witness ? doubt_by(said, 0) : std::nullopt;
+  if (!doubt || !doubt->shows_later_state()) doubt = doubt_by_servers();
+  return doubt ? std::optional(doubt->mark) : std::nullopt;
 }
 
 bool Visits::lacks_writes(const std::optional<Mark>& mark, const std::string& path) const {
@@ -46,13 +61,18 @@ bool Visits::lacks_writes(const std::optional<Mark>& mark, const std::string& pa
 }
 
 void Visits::require_never_served() const {
+  if (const std::optional<Doubt> doubt = doubt_by_servers()) refuse(*doubt);
+}
+
+std::optional<Doubt> Visits::doubt_by_servers() const {
   const Claim file{.rank = {restore_number(medium_)}, .floors = restored_to(medium_)};
   for (std::uint32_t stripe = 0; stripe < label_.spec.stripes; ++stripe) {
     const Result<Testimony> said = attempt([&] { return Marks(medium_, label_.id, stripe).read(); });
     const std::optional<Doubt> doubt = said ? said->doubt(file) : std::nullopt;
-    if (!doubt || doubt->kind == Doubt::Kind::damaged) continue;
-    refuse(doubt->kind == Doubt::Kind::repeating ? *doubt : Doubt{Doubt::Kind::outranked, doubt->mark});
+    if (!doubt || !doubt->shows_later_state()) continue;
+    return doubt->kind == Doubt::Kind::repeating ? *doubt : Doubt{Doubt::Kind::outranked, doubt->mark};
   }
+  return std::nullopt;
 }
 
 void Visits::refuse(const Doubt& doubt) const {

@@ -27,6 +27,8 @@ class Visits {
   void require_latest(Vouched vouched = Vouched::no) const;
   // The same by the marks of servers, which the file has not heard of if it is a copy from before them.
   void require_never_served() const;
+  // The path of a mark, a server's too, by which the file is known to lack writes.
+  std::optional<std::string> mark_of_later_state() const;
   // Counts a visit.
   void add(Vouched vouched, Marks::Reach reach) const;
   // Tells the state folder of the count as it is. It may wait for that disk.
@@ -50,6 +52,8 @@ class Visits {
 
  private:
   Testimony testimony_for_latest(Vouched vouched, Marks::Reach reach) const;
+  std::optional<Doubt> doubt_by(const Testimony& said, std::uint64_t marked_at) const;
+  std::optional<Doubt> doubt_by_servers() const;
   bool lacks_writes(const std::optional<Mark>& mark, const std::string& path) const;
   // Fails, where count() would give one from a lost mapping.
   std::uint64_t true_count() const;

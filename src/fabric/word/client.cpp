@@ -39,7 +39,8 @@ StripeSurvey survey_stripes(const std::string& region, const OpenOptions& option
                 /*restoring=*/true);
   StripeSurvey survey{pool.id(), {}};
   const auto name = [&](std::uint32_t stripe, std::string_view what) {
-    survey.losses.push_back(text("stripe ", stripe, ": ", what));
+    std::string loss = text("stripe ", stripe, ": ", what);
+    if (std::ranges::count(survey.losses, loss) == 0) survey.losses.push_back(std::move(loss));
   };
   for (const std::uint32_t stripe : pool.older_stripes())
     name(stripe, "its file is older than another stripe's, and lacks whatever was written to it since");

@@ -6,6 +6,7 @@
 #include "fabric/life_step.hpp"
 #include "fabric/word/word_fabric.hpp"
 #include "platform/interruption.hpp"
+#include "wire/restore_number.hpp"
 
 namespace fablock::detail::word {
 namespace {
@@ -389,9 +390,9 @@ std::vector<std::string> WordPool::find_damage(std::uint32_t stripe) {
 
 void WordPool::begin_restore(Cause cause) {
   // The time keeps apart two restores of one backup. No stripe is touched unless all are there.
-  region_.restore = std::chrono::system_clock::now().time_since_epoch() / 1ns;
-  for (const auto& link : links_)
-    region_.restore = std::max(region_.restore, link->welcome().region.restore + 1);
+  std::uint64_t highest = std::chrono::system_clock::now().time_since_epoch() / 1ns;
+  for (const auto& link : links_) highest = std::max(highest, link->welcome().region.restore);
+  region_.restore = operators_restore_above(highest);
   // A server first reads all of its file, and says meanwhile that it is working.
   for (std::uint32_t stripe = spec_.stripes; stripe-- > 0;) {
     StripeLink& link = *links_[stripe];

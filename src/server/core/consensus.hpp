@@ -58,6 +58,8 @@ class Consensus {
   // A client has seen the stripe at this index, which the leader has not reached.
   virtual void disk_is_old(Index /*seen*/) {}
 
+  // Why acknowledged writes are gone, or may be, for a restore to name. Empty if nothing shows that.
+  virtual std::string known_loss() const { return {}; }
   // While it does not lead: the stripe, if a restore could put it back into service.
   virtual const StripeView* restorable() const { return nullptr; }
   // Called before a restore begins, whether or not it leads. It leads by the time that it calls `ready`, and

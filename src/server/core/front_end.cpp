@@ -374,6 +374,9 @@ void FrontEnd::make_reply(const Client& client) {
 void FrontEnd::add_what_no_store_knows(const Request& request) {
   if (request.verb == Verb::note && options_.note_keeper)
     word::put_bytes(reply_, options_.note_keeper(request.note));
+  if (request.verb == Verb::find_damage) {
+    if (const std::string loss = consensus_.known_loss(); !loss.empty()) word::put_text(reply_, loss);
+  }
   if (!proposer_) return;
   if (request.verb == Verb::room) {
     word::put(reply_, proposer_->allowance(), proposer_->pages_on_offer(),

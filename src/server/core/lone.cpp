@@ -102,6 +102,12 @@ Bytes Lone::turn_away() const {
   return word::Redirect{last_.term, "", stopped_ ? "it is stopping" : "it is starting"}.reply();
 }
 
+// A file that is merely a copy, or has no mark, may have every write. Damage is the store's to name.
+std::string Lone::known_loss() const {
+  const bool lacks_writes = fault_ && (fault_->kind == Kind::old_disk || fault_->kind == Kind::lost_power);
+  return lacks_writes ? fault_->cause() : "";
+}
+
 const StripeView* Lone::restorable() const {
   return fault_ && fault_->kind != Kind::disk_failed && !stopped_ ? &store_.view() : nullptr;
 }

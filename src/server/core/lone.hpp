@@ -27,6 +27,7 @@ class Lone : public Consensus, private Committer, private Store::Listener {
   Bytes turn_away() const override;
 
   void disk_is_old(Index /*seen*/) override { store_.condemn("a client has seen later state"); }
+  std::string known_loss() const override;
   const StripeView* restorable() const override;
   void prepare_restore(Step ready) override;
 

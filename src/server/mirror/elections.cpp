@@ -2,6 +2,7 @@
 #include "server/mirror/mirror.hpp"
 
 #include "server/core/state_machine.hpp"
+#include "wire/restore_number.hpp"
 
 namespace fablock::detail::server::mirror {
 
@@ -102,10 +103,18 @@ void Mirror::disk_is_old(Index seen) {
     options_.report(text("a client has seen entry ", seen, ", so the mirrors have old disks. ",
                          "The stripe serves nobody until `fablock restore` has run"));
     Bytes payload;
-    put_command(payload, BeginRestoreCommand{replica_.store().machine().state().access.restore + 1});
+    const std::uint64_t restore = replica_.store().machine().state().access.restore;
+    put_command(payload, BeginRestoreCommand{word::alarm_above(restore)});
     leader_->interpose(std::move(payload), loop_.now());
     work_soon();
   });
+}
+
+std::string Mirror::known_loss() const {
+  if (!serving_) return restorable() != nullptr ? std::string(kTwoAreLost) : "";
+  const AccessControl& access = replica_.store().view().state().access;
+  const bool alarmed = access.restoring && word::is_alarm(access.restore);
+  return alarmed ? "its mirrors have old disks (a client has seen later state)" : "";
 }
 
 const StripeView* Mirror::restorable() const {

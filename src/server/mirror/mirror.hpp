@@ -50,6 +50,7 @@ class Mirror : public Consensus, private Committer, private Links::Listener, pri
   void note_turned_away(std::uint64_t stream) override { seekers_.note(stream, ticks_); }
   bool take_connection(ConnectionId connection, View first_message) override;
   void disk_is_old(Index seen) override;
+  std::string known_loss() const override;
   const StripeView* restorable() const override;
   void prepare_restore(Step ready) override;
 
@@ -57,6 +58,9 @@ class Mirror : public Consensus, private Committer, private Links::Listener, pri
   Replica& replica() { return replica_; }
 
  private:
+  static constexpr std::string_view kTwoAreLost =
+      "two of the stripe's mirrors have lost their data or gone back, so acknowledged writes may be gone";
+
   // mirror.cpp
   bool wants_entry() const override;
   bool gives_way() const override { return leader_->must_give_way(); }

@@ -48,12 +48,12 @@ std::string Mirror::name(Number mirror) const {
 }
 
 std::string Mirror::why_no_service() const {
-  const std::string loss =
-      "two of the stripe's mirrors have lost their data or gone back, so acknowledged writes may be gone. ";
+  const std::string loss = text(kTwoAreLost, ". ");
   const GroupReports all = group_reports();
   if (all.sound_rival() == kNobody) {
     return loss +
-           "`fablock restore` goes on from what is left, and marks every domain dirty. It needs --above";
+           "`fablock restore` goes on from what is left, and marks every domain dirty. It needs --above and "
+           "--accept-loss";
   }
   return text(loss, "The file of ", name(all.best_remains()), " has the latest, but is damaged, and that of ",
               name(all.sound_rival()), " is sound, but behind. Choose one: move the other file away, ",
