@@ -1,6 +1,7 @@
 #include "column/tied_call.hpp"
 
 #include "column/owner.hpp"
+#include "fabric/order.hpp"
 
 namespace fablock {
 
@@ -52,9 +53,11 @@ TiedCall::TiedCall(std::span<const Column> columns, Intention intention) {
   if (columns.empty()) return;
   const Peer& peer = Access::open(columns.front().domain())->peer();
   if (tie_ == nullptr) {
-    if (std::ranges::all_of(columns, &Column::independent_)) independent_ = &peer;
-    if (intention == Intention::change && independent_ == nullptr && !peer.forked())
+    if (std::ranges::all_of(columns, &Column::independent_)) {
+      if (peer.layout().geometry().stripes > 1 && !has_loose_ends(peer.platform())) independent_ = &peer;
+    } else if (intention == Intention::change && !peer.forked()) {
       fence_ = Fence::of_process(peer);
+    }
     return;
   }
   fence_ = tie_->fence();
@@ -70,7 +73,7 @@ TiedCall::TiedCall(std::span<const Column> columns, Intention intention) {
 
 TiedCall::~TiedCall() {
   if (tie_ != nullptr) tie_->leave();
-  if (independent_ != nullptr && independent_->layout().geometry().stripes > 1) independent_->end_order(true);
+  if (independent_ != nullptr) independent_->end_order(true);
 }
 
 void TiedCall::require_life(Peer& peer) const {

@@ -41,7 +41,8 @@ class TiedCall {
  private:
   Tie* tie_ = nullptr;
   Fence fence_;
-  const Peer* independent_ = nullptr;  // Its peer, if every column is independent.
+  // Its peer, if every column is independent, and the thread had no earlier write on its way for a guard.
+  const Peer* independent_ = nullptr;
   std::optional<Interruption> unlocking_;
   std::vector<std::pair<DomainIndex, Epoch>> grants_;
 };

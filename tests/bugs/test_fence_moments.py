@@ -4,9 +4,10 @@ import signal
 import pytest
 
 from known import promised
+from links import serve_stripes
 from peers import Peer
 from scene import eventually
-from servers import Server
+from servers import Server, url_of
 
 
 def depose(scene, region, leader):
@@ -124,3 +125,20 @@ def test_refused_write_leaves_its_domain_dirty(scene):
     assert leader.attempt("state.write(4, b'rest')") == "Revoked"
     leader.run("state.unlock()")
     promised(scene.grant(region, "state")[1], "half a change is clean")
+
+
+def test_independent_call_keeps_a_guards_writes_in_order(scene):
+    stripes = serve_stripes(scene)
+    holder = Peer(scene, url_of(*stripes))
+    holder.run("""
+        from concurrent.futures import ThreadPoolExecutor
+        first, second, _, log = [table.domain(name) for name in ("first", "second", "spare", "log")]
+        log = table.column("log").independent()
+        log.append(b"0")
+        far, near = ThreadPoolExecutor(1).submit(lambda: (first.lock(), second.lock())).result()
+        far.write(0, b"0"), near.write(0, b"0")
+    """)
+    stripes[1].process.pause()
+    assert holder.attempt("far.write(0, b'1')") == "Unavailable"
+    holder.attempt("log.submit(b'note')")
+    promised(holder.attempt("near.write(0, b'2')") == "Unavailable", "it passed the earlier write")
