@@ -11,12 +11,16 @@ SHORTEST_RECORDED_S = 5
 # A test may wait a minute for an event, and then fail with a message that says more than its stacks would.
 SLACK_S = 100
 SLOWEST_MACHINE = 4  # How many times slower than the record a core may be.
+SANITIZERS_SLOWDOWN = 5  # For a test that has no time of its own under one.
 
 recorded: dict[str, int] = json.loads(FILE.read_text())
 
 
 def usual_s(test: Test) -> int:
-    return recorded.get(test.name.partition("#")[0], SHORTEST_RECORDED_S)  # A soak numbers its copies.
+    name = test.name.partition("#")[0]  # A soak numbers its copies.
+    plain = name.removeprefix("asan/").removeprefix("tsan/")
+    guess = recorded.get(plain, SHORTEST_RECORDED_S) * (1 if plain == name else SANITIZERS_SLOWDOWN)
+    return recorded.get(name, guess)
 
 
 def limit_s(test: Test, cores: int = CORES) -> int:

@@ -49,6 +49,7 @@ def test_a_limit_follows_the_tests_own_time_and_the_cores_that_it_lacks(monkeypa
     monkeypatch.setattr(times, "recorded", {"long": 100})
     wide = Test("long", [], properties={"PROCESSORS": 12})
     assert times.limit_s(Test("new", [])) == 120
+    assert times.limit_s(Test("tsan/long", [])) == 2100
     assert times.limit_s(wide, cores=32) == 500
     assert times.limit_s(wide, cores=2) == 2500
 
