@@ -20,5 +20,5 @@ a checkpoint that waits for room, and makes its holes before it writes anything 
 
 **Test.** `test_smallest_mirror_stays_full_for_good`, which now also kills another mirror afterwards. `Strain.SmallestMirrorStaysFullForGood` also sees that no copy begins before the truncation.
 
-**Cost.** One more sync for each wipe. A leader sends at most one such copy a minute. The first version [could lose rows](refill-wipes-second-copy-of-acknowledged-rows.md), and [misjudged files of several stripes](full-follower-of-two-stripes-never-refilled.md). With `--memory` a log that is in its first lap can
+**Cost.** One more sync for each wipe. A leader sends at most one such copy a minute, and [an offer that is not taken does not count](declined-refill-leaves-follower-full.md). The first version [could lose rows](refill-wipes-second-copy-of-acknowledged-rows.md), and [misjudged files of several stripes](full-follower-of-two-stripes-never-refilled.md). With `--memory` a log that is in its first lap can
 be what lacks the room, and that still needs an operator.

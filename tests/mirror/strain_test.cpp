@@ -183,6 +183,54 @@ TEST_F(Strain, SmallestMirrorStaysFullForGood) {
   EXPECT_TRUE(stripe_->compare_pages());
 }
 
+// After a truncation, the leader has offered its full follower a copy. The offer is held up on its way.
+class RefillOffer : public Strain {
+ protected:
+  void SetUp() override {
+    begin({.cache_bytes = 256 << 10});
+    cut_usual_clients_off();
+    leave_free(1 << 20);
+    sender_.emplace(world_, stripe_->judge(), servers(), /*pages_in_a_run=*/16);
+    run_until([&] { return sender_->wrote_every_page() && smallest().stuck(); });
+    world_.latency = 20ms;
+    sender_->discard_every_page();
+    // With an offer, the leader forgets what the follower has stored.
+    run_until([&] { return host(0).mirror->status().numbers.lag[2] >= store(0).applied().index; });
+    hold_offer(1s);
+  }
+
+  const Replica& smallest() { return host(2).mirror->replica(); }
+  void leave_free(std::uint64_t bytes) { host(2).disk.set_capacity(host(2).disk.stored_bytes() + bytes); }
+  void hold_offer(Duration duration) { world_.cut(host(0).machine, host(2).machine, duration); }
+  void expect_refill() {
+    ASSERT_TRUE(smallest().stuck() && smallest().has_log()) << "the scene was not set";
+    run_until([&] { return !smallest().has_log(); });
+    world_.run_for(3s);
+    EXPECT_TRUE(smallest().state() == Replica::State::intact && !smallest().stuck());
+    EXPECT_EQ(stripe_->leader(), 0);
+    EXPECT_TRUE(stripe_->compare_pages());
+  }
+
+ private:
+  std::optional<Sender> sender_;
+};
+
+// Some room comes back, as when another stripe of the file is wiped. The follower's backlog uses it up again.
+TEST_F(RefillOffer, ThatWasDeclinedIsMadeAgain) {
+  leave_free(512 << 10);
+  run_until([&] { return !smallest().stuck(); });
+  host(2).process->stall_disk(1s);
+  hold_offer(0s);
+  run_until([&] { return smallest().stuck(); });
+  expect_refill();
+}
+
+TEST_F(RefillOffer, ThatWasLostIsMadeAgain) {
+  for (int reset = 0; reset < 50; ++reset) host(2).process->reset_connection();
+  world_.run_for(500ms);
+  expect_refill();
+}
+
 // Mirror 1 gets no more entries, so the leader and the full one commit the truncation, and have its only
 // copies.
 TEST_F(Strain, RefillWipesSecondCopyOfAcknowledgedRows) {

@@ -41,13 +41,13 @@ void Feed::hear(const Ack& ack) {
   } else if (ack.verdict == mismatch && ack.index > tail.base().index) {
     go_to(std::clamp(ack.taken, tail.base().index, tail.last().index) + 1);  // rule: going back
   } else {
-    begin_copy();
+    begin_copy({});
   }
 }
 
-void Feed::begin_copy() {
+void Feed::begin_copy(const Copy& copy) {
   restart();
-  copy_ = Copy{};
+  copy_ = copy;
 }
 
 // A round may begin only at every heartbeat, so one late tick outweighs the others between two of those.

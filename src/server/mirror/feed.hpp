@@ -28,6 +28,8 @@ class Feed {
   // It has been told to, and is not known to have another on disk.
   bool wiped() const { return wiped_; }
   bool ever_filled() const { return ever_filled_; }
+  // It has yet to take or decline a copy that it needs only because its disk is full.
+  bool awaits_refill() const { return copy_ && copy_->refill && !copy_->under_way; }
 
   // At each tick, with a round that some follower had answered a tick ago.
   void compare(std::uint64_t round);
@@ -36,7 +38,7 @@ class Feed {
 
   // Assumes nothing more about the follower: it may be another process now, with an older disk.
   void restart();
-  void begin_copy();
+  void offer_refill() { begin_copy({.refill = true}); }
   void hear(const Ack& ack);
   // Sends what there is room for, and at least `news` if the round is new. True if it would send more at
   // once.
@@ -46,6 +48,7 @@ class Feed {
   static constexpr Ticks kLateTicks = 20;
 
   struct Copy {
+    bool refill = false;
     bool announced = false;
     bool under_way = false;
     Address cursor = 0;
@@ -53,6 +56,7 @@ class Feed {
   };
 
   void go_to(Index next);
+  void begin_copy(const Copy& copy);
   void send_entries(Append news);
   bool send_copy(Term term, bool may_wipe);
   void send_part(CopyPart part, View body);

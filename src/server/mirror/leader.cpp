@@ -91,7 +91,10 @@ void Leader::hear(Number follower, const Ack& ack, const Space& space) {
   if (ack.index > replica_.tail().last().index || ack.round > round_) {
     word::Reader::malformed("a mirror has acknowledged what was never sent");
   }
+  const bool offered_refill = feed(follower).awaits_refill();
   feed(follower).hear(ack);
+  // An offer that is declined or lost has cost nothing, and may be made again at once.
+  if (offered_refill && feed(follower).emptied()) next_refill_ = ticks_ + tuning_.refill;
   spaces_[follower] = space;
   raft_.acknowledged(follower, feed(follower).matched());
   answered_ = std::max(answered_, ack.round);
@@ -116,12 +119,12 @@ void Leader::tick() {
 // would take less room than it has now.
 void Leader::consider_refilling(Feed& feed, const Feed& other) {
   const std::uint64_t stuck_at = spaces_[feed.follower()].stuck_at;
-  if (stuck_at == 0 || ticks_ < next_refill_ || !links_.reaches(feed.follower())) return;
+  if (stuck_at == 0 || ticks_ < next_refill_ || feed.awaits_refill() || !links_.reaches(feed.follower()))
+    return;
   const std::optional<Size> own = replica_.size();
   if (!own || (own->in_file + own->to_come) * 9 / 8 >= stuck_at || !fit(other)) return;
   if (other.matched() < std::max(feed.ever_matched(), first_)) return;  // rule: refilling only a third copy
-  next_refill_ = ticks_ + tuning_.refill;
-  feed.begin_copy();
+  feed.offer_refill();
 }
 
 // To the preferred mirror once it keeps up. To either, if this one's disk is full or holds everybody up, or

@@ -28,7 +28,7 @@ struct Tuning {
   // A leader that slows its writers for so long hands over, but only to a mirror that would not have had to.
   Ticks calm = 200;
   Ticks slow_disk = 8;      // It does not ask after a write has taken this long.
-  Ticks refill = 6000;      // Between copies for a full follower.
+  Ticks refill = 6000;      // Between copies that full followers take.
   Ticks scrub = 8'640'000;  // A day. A mirror begins to read its file again.
 
   // While any is out, entries leave this many times in the time that one takes to commit, and so do rounds.
