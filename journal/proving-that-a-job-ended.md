@@ -48,6 +48,18 @@ Two cases came up only when we asked which common failures would now need an ope
 
 A keeper that is killed while it waits has no record, and needs no proof.
 
+## What a tester broke
+
+A model that had not written the rule broke it in four ways, and a fifth was known. None needed a new mark.
+
+| How it broke | Chosen | Rejected, and why |
+|---|---|---|
+| [A peer inside the job](bugs/peer-inside-job-dies-without-doubt.md) killed itself before it wrote its doubt | Such a peer can never have proof, so it writes the doubt before it kills anything. The price is that other hosts now wait for this host's next peer, even if the job did end | Writing it only on a refused signal takes an empty search for proof again. Every peer writing it first would add a write and a passing alarm to each takeover |
+| [A clone](bugs/namesake-machine-overrides-doubt.md) passed for the same machine after a reboot | Another boot proves nothing, and the machine's name left the record. The price is that a doubt outlasts a reboot | Adding the host label, or a file in the state folder, only makes the guess better: a clone or a shared home has those too |
+| [The front](bugs/front-kills-strangers-orphan.md) adopted and killed a helper's orphan | Only a process that had no child before the job may adopt. A front that has one puts a reaper above the keeper | Sparing orphans with no mark would spare work under `sudo` too. A reaper for every run would cost each a process |
+| [A late joiner](bugs/late-joiner-wipes-dead-keepers-record.md) wiped the record, and no record meant no command | The fact that there was a record is in the occupant line, which has one writer. A wiped record counts as a doubt on every host. It costs one more read before the command starts, which was not timed | Having waiters write "no command" in the same line would make each wipe of theirs an operator's work. The beat has no spare bit |
+| [An outer run](bugs/nested-run-stuck-without-cgroup.md) killed both processes of an inner one | It has the kernel's word for the inner job too, so it leaves word for each keeper that it kills, whose token shows in the keeper's `RLIMIT_RSS` | Waiting for the inner keeper would put a clock into the kill. A token in the environment can be copied to work outside the tree. Our first try noted the tokens in memory, and failed 3 of 54 runs of the test with three levels: the middle keeper collected the innermost, and was killed before it left word. So a dead keeper now stays uncollected until then |
+
 ## Cost
 
 These are medians of 100 runs of `fablock run pool job -- echo`, in milliseconds, on a region in memory with the variants taking turns. Each cell has three rounds, on a busy 32-core machine.
@@ -72,6 +84,6 @@ Takeovers should be quicker where `/proc` is crowded, since no search reads an e
 `--pid-namespace` closes both. Besides those:
 
 - A job that 0.3 started has no record, and looks like a waiter. It is killed by its limit, and its lock is freed as it was then. Otherwise one dead job would have blocked the region's migration.
-- A joiner that lost the seat, and was paused before it wrote its claim, can wipe the record when it wakes. A keeper writes it again at its next beat. After the keeper's death the job is still killed by its limit and its descriptor, but nobody asks the cgroup.
+- A dead keeper's record that a late joiner has wiped names no cgroup any more. The job is killed only by its limit and its descriptor, and the lock waits for an operator.
 - The keeper still gives its own helpers, such as a fence command, a soft `RLIMIT_RSS`. That is an exact mark by which they are spared, and nothing is killed by it.
-- Not run: real systemd, `pam_systemd`, `sudo`, Docker, a real reboot, and cgroup version 2 mounted alone at `/sys/fs/cgroup`. The tests stand in for them with cgroups, namespaces and a setuid program of their own.
+- Not run: real systemd, `pam_systemd`, `sudo`, Docker, and cgroup version 2 mounted alone at `/sys/fs/cgroup`. The tests stand in for them with cgroups, namespaces and a setuid program of their own.

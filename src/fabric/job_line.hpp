@@ -5,7 +5,8 @@
 //   the eviction  from `fablock revoke`, which asks the keeper to end its command and then its own life.
 //
 // Each names the life. A write that lands late can make a joiner try another seat, or wipe what another has
-// written here, who then writes it again.
+// written here, who then writes it again. A dead keeper cannot. So it also seals its occupant line, which
+// only its own life writes, in a way that says that there was a record.
 #pragma once
 
 #include "fabric/access.hpp"
@@ -14,8 +15,14 @@
 
 namespace fablock::detail {
 
+// The last word of a seat's occupant line. Since only this word changes, the change cannot tear.
+inline std::uint64_t occupant_seal(std::uint64_t table, const Line& line, bool has_job_record) {
+  const std::uint64_t checksum = hash(std::span(line).first(line.size() - 1), table);
+  return has_job_record ? ~checksum : checksum;
+}
+
 struct JobNews {
-  std::optional<JobRecord> record;  // A damaged one is there, and names nothing.
+  std::optional<JobRecord> record;  // A damaged or wiped one is there, and names nothing.
   std::optional<JobFate> doubt;
   bool evicted = false;
   bool damaged = false;
@@ -27,29 +34,23 @@ class JobLine {
 
   // The same as the layout's, which a pool does not know.
   Address address() const;
+  // By itself the line cannot tell that a record was wiped.
   JobNews decode(const Line& line) const;
   // Like any load, it fails if the reader's life is revoked.
   JobNews read(Fabric& fabric) const;
 
-  // Each starts a write. An empty record says that the job has ended.
-  void post_record(Fabric& fabric, const std::optional<JobRecord>& record) const;
+  // Each starts a write. A life has one job at most, so its end is final.
+  void post_record(Fabric& fabric, const JobRecord& record) const;
+  void post_end(Fabric& fabric) const;
   void post_doubt(Fabric& fabric, JobFate doubt) const;
   void post_eviction(Fabric& fabric) const;
 
  private:
   static constexpr Address kFirstSeatLine = 66;
   static constexpr Address kLinesInASeat = 5;
+  static constexpr Address kOccupantLine = 3;
 
-  enum Word : std::uint8_t {
-    kClaim,
-    kLifeAndInit,
-    kStartAndToken,
-    kGroup,
-    kTop,
-    kBootAndMachine,
-    kChecksum,
-    kDoubt
-  };
+  enum Word : std::uint8_t { kClaim, kLifeAndInit, kStartAndToken, kGroup, kTop, kBoot, kChecksum, kDoubt };
 
   static std::uint64_t pair(std::uint32_t high, std::uint32_t low) { return std::uint64_t{high} << 32 | low; }
   static std::uint32_t high(std::uint64_t word) { return static_cast<std::uint32_t>(word >> 32); }
@@ -61,7 +62,9 @@ class JobLine {
     fabric.flush(address, words.size_bytes());
   }
 
+  Address occupant_address() const { return address() + kOccupantLine * kLineBytes; }
   std::uint64_t eviction_word() const;
+  std::uint64_t end_word() const { return ~eviction_word(); }  // In place of the checksum.
   std::uint64_t doubt_word(JobFate doubt) const;
   std::uint64_t checksum(Line line) const;
 
@@ -86,36 +89,55 @@ inline std::uint64_t JobLine::checksum(Line line) const {
 
 inline JobNews JobLine::decode(const Line& line) const {
   JobNews news{.record = {}, .doubt = {}, .evicted = line[kClaim] == eviction_word()};
-  for (const JobFate doubt : {JobFate::lingers, JobFate::out_of_reach, JobFate::unproven}) {
+  for (const JobFate doubt : {JobFate::lingers, JobFate::out_of_reach, JobFate::unproven, JobFate::inside}) {
     if (line[kDoubt] == doubt_word(doubt)) news.doubt = doubt;
   }
   if (line[kChecksum] == checksum(line)) {
     news.record = JobRecord{.cgroup = {line[kGroup], line[kTop]},
                             .init = low(line[kLifeAndInit]),
                             .init_started = high(line[kStartAndToken]),
-                            .boot = high(line[kBootAndMachine]),
-                            .machine = low(line[kBootAndMachine]),
+                            .boot = line[kBoot],
                             .token = low(line[kStartAndToken])};
-  } else if (high(line[kLifeAndInit]) == life_) {
+  } else if (high(line[kLifeAndInit]) == life_ && line[kChecksum] != end_word()) {
     news.record = JobRecord{};
     news.damaged = true;
   }
   return news;
 }
 
-inline JobNews JobLine::read(Fabric& fabric) const { return decode(read_line(fabric, address())); }
-
-inline void JobLine::post_record(Fabric& fabric, const std::optional<JobRecord>& record) const {
-  Line line{};
-  if (record) {
-    line[kLifeAndInit] = pair(life_, record->init);
-    line[kStartAndToken] = pair(record->init_started, record->token);
-    line[kGroup] = record->cgroup.group;
-    line[kTop] = record->cgroup.top;
-    line[kBootAndMachine] = pair(record->boot, record->machine);
-    line[kChecksum] = checksum(line);
+inline JobNews JobLine::read(Fabric& fabric) const {
+  request_line(fabric, occupant_address());
+  const Line line = read_line(fabric, address());
+  const Line occupant = load_line(fabric, occupant_address());
+  JobNews news = decode(line);
+  const bool had_record =
+      high(occupant.front()) == life_ && occupant.back() == occupant_seal(table_, occupant, true);
+  if (had_record && !news.record && line[kChecksum] != end_word()) {
+    news.record = JobRecord{};
+    news.damaged = true;
   }
+  return news;
+}
+
+// The seal follows the record, or a keeper that was killed between the two would need an operator.
+inline void JobLine::post_record(Fabric& fabric, const JobRecord& record) const {
+  Line line{};
+  line[kLifeAndInit] = pair(life_, record.init);
+  line[kStartAndToken] = pair(record.init_started, record.token);
+  line[kGroup] = record.cgroup.group;
+  line[kTop] = record.cgroup.top;
+  line[kBoot] = record.boot;
+  line[kChecksum] = checksum(line);
   post_words(fabric, address(), kLifeAndInit, std::span(line).subspan(kLifeAndInit, kDoubt - kLifeAndInit));
+  Line occupant = read_line(fabric, occupant_address());
+  if (occupant.back() != occupant_seal(table_, occupant, false)) return;
+  occupant.back() = occupant_seal(table_, occupant, true);
+  post_line(fabric, occupant_address(), occupant);
+}
+
+inline void JobLine::post_end(Fabric& fabric) const {
+  const std::uint64_t word = end_word();
+  post_words(fabric, address(), kChecksum, {&word, 1});
 }
 
 // Memory writes back whole lines. A joiner's claim that was written back late could win it a life (I7), so
@@ -140,6 +162,8 @@ inline std::string_view explain(JobFate doubt) {
       return "its command was killed, and has not ended yet";
     case JobFate::out_of_reach:
       return "a part of its command still runs, and the peer that watches it may not kill that";
+    case JobFate::inside:
+      return "the only peer that saw its keeper die was a part of its command, and so could not see that end";
     case JobFate::unproven:
     case JobFate::gone:
       break;

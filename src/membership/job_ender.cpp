@@ -12,10 +12,12 @@ constexpr Duration kLongestPause = std::chrono::seconds(1);
 
 }  // namespace
 
-JobEnder::Attempt::Attempt(Platform& platform, const JobName& job, const std::optional<JobRecord>& record)
-    : had_record_(record.has_value()) {
-  const auto end = [this, job, record, deadline = platform.now() + kTimeToGo] {
-    fate_ = end_job(job, record, deadline, stopping_);
+// A peer that is a part of the job dies with it. So it kills nothing until the seat has a doubt.
+JobEnder::Attempt::Attempt(Platform& platform, const JobName& job, const JobNews& news)
+    : had_record_(news.record.has_value()) {
+  const auto end = [this, job, news, deadline = platform.now() + kTimeToGo] {
+    const bool too_soon = news.record && !news.doubt && job.includes_this_process();
+    fate_ = too_soon ? JobFate::inside : end_job(job, news.record, deadline, stopping_);
     over_ = true;
   };
   auto thread = attempt([&] { return platform.start_thread("fablock-job", end); });
@@ -72,19 +74,20 @@ bool JobEnder::has_ended(SeatedLife who, Ending& ending) {
   const JobNews news = JobLine(layout_.salt(), who.seat, who.life).read(fabric_);
   const bool here = ending.job->kernel() == platform_.process().kernel;
   ending.in_doubt = news.doubt.has_value();
-  if (!here && !news.doubt) return true;  // Only its host could say more.
+  // Only its host could say more. But what has wiped a record may have wiped a doubt.
+  if (!here && !news.doubt && !news.damaged) return true;
 
   if (ending.attempt && ending.attempt->had_record() != news.record.has_value()) ending.attempt.reset();
   if (ending.attempt) {
     const JobFate fate = *ending.attempt->fate();
     if (fate == JobFate::gone) return true;
-    if (here && news.doubt != fate) post_doubt(who, fate);
+    if (here ? news.doubt != fate : news.damaged && !news.doubt) post_doubt(who, fate);
     ending.in_doubt = true;
     ending.attempt.reset();
     ending.pause = std::clamp(2 * ending.pause, kFirstPause, kLongestPause);
     ending.next_attempt = platform_.now() + ending.pause;
   } else if (platform_.now() >= ending.next_attempt) {
-    ending.attempt = std::make_unique<Attempt>(platform_, *ending.job, news.record);
+    ending.attempt = std::make_unique<Attempt>(platform_, *ending.job, news);
   }
   return false;
 }

@@ -30,7 +30,7 @@ class JobEnder {
   // One call of end_job(), on a thread.
   class Attempt {
    public:
-    Attempt(Platform& platform, const JobName& job, const std::optional<JobRecord>& record);
+    Attempt(Platform& platform, const JobName& job, const JobNews& news);
     ~Attempt() { stopping_ = true; }
 
     std::optional<JobFate> fate() const { return over_ ? std::optional(fate_) : std::nullopt; }

@@ -6,8 +6,8 @@
 #include <numeric>
 
 #include "fabric/access.hpp"
+#include "fabric/job_line.hpp"
 #include "membership/revocations.hpp"
-#include "platform/hash.hpp"
 #include "region/checked_word.hpp"
 
 namespace fablock::detail {
@@ -87,13 +87,12 @@ std::optional<Life> load_swept(Fabric& fabric, const Layout& layout, Seat seat) 
 
 enum OccupantWord { kLifeAndProcess, kKernel, kHost, kHostAndLifeline = 6, kChecksum };
 
-std::uint64_t checksum(const Layout& layout, const Line& line) {
-  return hash(std::span(line).first(kChecksum), layout.salt());
-}
-
 std::optional<Occupant> load_occupant(Fabric& fabric, const Layout& layout, Seat seat) {
   const Line line = load_line(fabric, Layout::seat(seat).identity());
-  if (line[kChecksum] != checksum(layout, line)) return std::nullopt;
+  const auto is_sealed = [&](bool has_job_record) {
+    return line[kChecksum] == occupant_seal(layout.salt(), line, has_job_record);
+  };
+  if (!is_sealed(false) && !is_sealed(true)) return std::nullopt;
   const auto* host = reinterpret_cast<const char*>(&line[kHost]);
   return Occupant{static_cast<Life>(line[kLifeAndProcess] >> 32),
                   {line[kKernel], static_cast<std::uint32_t>(line[kLifeAndProcess])},
@@ -168,7 +167,7 @@ void write_occupant(Fabric& fabric, const Layout& layout, Seat seat, const Occup
   line[kKernel] = occupant.process.kernel;
   line[kHostAndLifeline] = std::uint64_t{occupant.lifeline} << 32;
   occupant.host.copy(reinterpret_cast<char*>(&line[kHost]), Occupant::kMaxHostLength);
-  line[kChecksum] = checksum(layout, line);
+  line[kChecksum] = occupant_seal(layout.salt(), line, false);
   write_line(fabric, Layout::seat(seat).identity(), line);
 }
 

@@ -7,7 +7,6 @@
 #include <fstream>
 
 #include "platform/fail.hpp"
-#include "platform/hash.hpp"
 #include "platform/proc.hpp"
 #include "platform/state_folder.hpp"
 #include "platform/system.hpp"
@@ -22,14 +21,9 @@ constexpr std::chrono::days kWordIsKept{90};
 std::uint64_t this_kernel() { return system_platform().process().kernel; }
 
 // Zero if it cannot be read.
-std::uint32_t name_of_boot() {
+std::uint64_t name_of_boot() {
   const Result<std::uint64_t> boot = attempt(this_boot);
-  return boot ? static_cast<std::uint32_t>(*boot) : 0;
-}
-
-std::uint32_t name_of_machine() {
-  const std::string name = system_platform().host_name() + '\n' + file_contents("/etc/machine-id");
-  return static_cast<std::uint32_t>(hash(std::span(name)));
+  return boot ? *boot : 0;
 }
 
 // A time namespace shifts what /proc shows, so such a process does not know.
@@ -62,9 +56,7 @@ bool init_is_nowhere(const JobRecord& record) {
 }
 
 bool has_ended_elsewhere(const JobRecord& record) {
-  const std::uint32_t boot = name_of_boot();
-  if (boot == 0 || record.boot == 0) return false;
-  return boot == record.boot ? init_is_nowhere(record) : record.machine == name_of_machine();
+  return record.boot != 0 && record.boot == name_of_boot() && init_is_nowhere(record);
 }
 
 // Found as the library is loaded, since a peer's threads must not read the environment, and never destroyed.
@@ -73,10 +65,6 @@ const fs::path& kStateFolder = *new fs::path(state_folder());
 
 fs::path word_of(std::uint64_t kernel, std::uint32_t token) {
   return kStateFolder.empty() ? fs::path() : kStateFolder / "ended-jobs" / text(std::hex, kernel, '-', token);
-}
-
-bool has_left_word(const JobName& job, const JobRecord& record) {
-  return access(word_of(job.kernel(), record.token).c_str(), F_OK) == 0;
 }
 
 // A look that lacked a descriptor has seen nothing.
@@ -89,7 +77,7 @@ bool surely(const Look& look) {
 }  // namespace
 
 JobRecord JobRecord::of(CgroupId cgroup, pid_t init, std::uint32_t token) {
-  return {cgroup, static_cast<std::uint32_t>(init), start_of(init), name_of_boot(), name_of_machine(), token};
+  return {cgroup, static_cast<std::uint32_t>(init), start_of(init), name_of_boot(), token};
 }
 
 JobFate end_job(const JobName& job, const std::optional<JobRecord>& record, Time deadline,
@@ -129,6 +117,10 @@ void leave_word_of_ended_job(std::uint32_t token) {
       fs::remove(*old, ignored);
   }
   std::ofstream(word).close();
+}
+
+bool has_left_word(const JobName& job, const JobRecord& record) {
+  return access(word_of(job.kernel(), record.token).c_str(), F_OK) == 0;
 }
 
 }  // namespace fablock::detail

@@ -3,9 +3,10 @@
 //   - The cgroup in which the command started is empty or removed, and the job's descriptor is free. That is
 //     the job's own cgroup or, where `run` could make none, the one in which `run` itself started.
 //   - The first process of the command's PID namespace has exited, which it cannot before all the others.
-//   - The machine has started again.
-//   - The keeper or the front, which adopt the job's orphans, had no child left, and left word of that.
+//   - The keeper or the front, which adopt the job's orphans, had no child left, and left word of that. So
+//     may those of an enclosing `fablock run`.
 //
+// Another boot proves nothing, since a machine that has started again looks just like a clone of it.
 // journal/proving-that-a-job-ended.md gives the reasons.
 #pragma once
 
@@ -18,8 +19,7 @@ struct JobRecord {
   CgroupId cgroup{};
   std::uint32_t init = 0;          // The number of that first process, as the keeper sees it.
   std::uint32_t init_started = 0;  // Zero if that is unknown.
-  std::uint32_t boot = 0;
-  std::uint32_t machine = 0;
+  std::uint64_t boot = 0;
   std::uint32_t token = 0;  // Random. It names the word that the keeper or the front may leave.
 
   static JobRecord of(CgroupId cgroup, pid_t init, std::uint32_t token);
@@ -34,5 +34,6 @@ JobFate end_job(const JobName& job, const std::optional<JobRecord>& record, Time
 // For a keeper or a front that has seen the whole job end, and cannot tell the region. The word is a file in
 // the user's state folder.
 void leave_word_of_ended_job(std::uint32_t token);
+bool has_left_word(const JobName& job, const JobRecord& record);
 
 }  // namespace fablock::detail

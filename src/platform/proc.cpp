@@ -189,12 +189,12 @@ std::vector<pid_t> children_of_later_threads() {
   return children_of(threads);
 }
 
-std::vector<Process> family_of(const std::vector<pid_t>& roots, const std::set<pid_t>& spared) {
+std::vector<Process> family_of(const std::vector<pid_t>& roots) {
   if (roots.empty()) return {};
   std::vector<Process> found;
   std::map<pid_t, std::vector<Process>> children;
   for (const pid_t id : every_process()) {
-    const auto stat = spared.contains(id) ? std::nullopt : read_stat(id);
+    const auto stat = read_stat(id);
     if (stat) (std::ranges::count(roots, id) != 0 ? found : children[stat->parent]).push_back({id, *stat});
   }
   for (std::size_t next = 0; next < found.size(); ++next)

@@ -68,8 +68,7 @@ pid_t newest_process();
 std::vector<pid_t> own_children();
 // Those of them that another thread than the first has started. Orphans go to the first.
 std::vector<pid_t> children_of_later_threads();
-// The `roots` and their descendants, the descendants after their parents. The `spared` and their own are left
-// out.
-std::vector<Process> family_of(const std::vector<pid_t>& roots, const std::set<pid_t>& spared = {});
+// The `roots` and their descendants, the descendants after their parents.
+std::vector<Process> family_of(const std::vector<pid_t>& roots);
 
 }  // namespace fablock::detail

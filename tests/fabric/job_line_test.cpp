@@ -7,7 +7,9 @@
 
 #include "fabric/access.hpp"
 #include "fabric/locate.hpp"
+#include "membership/seats.hpp"
 #include "platform/system.hpp"
+#include "region/header.hpp"
 #include "region/layout.hpp"
 #include "tests/support/temporary.hpp"
 
@@ -18,7 +20,7 @@ using namespace detail;
 
 constexpr std::uint64_t kTable = 77;
 constexpr Life kLife = 32;
-constexpr JobRecord kRecord{{5, 1}, 1, 900, 11, 12, 13};
+constexpr JobRecord kRecord{{5, 1}, 1, 900, 11, 13};
 
 class JobLines : public testing::Test {
  protected:
@@ -61,8 +63,28 @@ TEST_F(JobLines, EachWriterKeepsWhatTheOthersWrote) {
 
   const JobNews of_the_next_life = JobLine(kTable, 1, kLife + 16).decode(stored());
   EXPECT_FALSE(of_the_next_life.record || of_the_next_life.doubt || of_the_next_life.evicted);
-  line_.post_record(*fabric_, std::nullopt);
+  line_.post_end(*fabric_);
   EXPECT_FALSE(line_.decode(stored()).record);
+}
+
+TEST_F(JobLines, ALateClaimDoesNotHideThatThereWasARecord) {
+  const Layout layout = read_layout(*fabric_, pool_->spec());
+  const JobLine line(layout.salt(), 1, kLife);
+  const auto after_a_claim = [&] {
+    fabric_->complete();
+    write_word(*fabric_, line.address(), 1);
+    return line.read(*fabric_);
+  };
+  write_occupant(*fabric_, layout, 1, {kLife, {7, 8}, "host", 9});
+  EXPECT_FALSE(after_a_claim().record);
+  line.post_record(*fabric_, kRecord);
+  const JobNews wiped = after_a_claim();
+  EXPECT_TRUE(wiped.record && wiped.damaged);
+  EXPECT_FALSE(JobLine(layout.salt(), 1, kLife + kLifeStep).read(*fabric_).record);
+  EXPECT_TRUE(read_occupants(*fabric_, layout, every_seat(layout)).at(1));
+  line.post_end(*fabric_);
+  fabric_->complete();
+  EXPECT_FALSE(line.read(*fabric_).record);
 }
 
 TEST_F(JobLines, NoFlippedBitHidesOrChangesARecord) {
@@ -88,11 +110,10 @@ TEST(JobProofs, AnEmptySearchIsNone) {
   EXPECT_EQ(end_job(job, JobRecord::of(Cgroup::of_this_process().id(), 1, 0)), JobFate::unproven);
 }
 
-TEST(JobProofs, ANewBootIsOneOnlyOnTheSameMachine) {
+// It may be a clone's.
+TEST(JobProofs, AnotherBootIsNone) {
   JobRecord record = JobRecord::of({}, 1, 0);
   record.boot += 2;
-  EXPECT_EQ(end_job(job_of(1), record), JobFate::gone);
-  ++record.machine;
   EXPECT_EQ(end_job(job_of(1), record), JobFate::unproven);
 }
 

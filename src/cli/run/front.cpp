@@ -48,6 +48,25 @@ KeeperEnd relay_signals(const Job& job, pid_t keeper, int notices) {
   }
 }
 
+// For the keeper's parent, which has adopted all that is left of the job, and nothing else.
+int end_job_of_killed_keeper(const Job& job, const Front& front) {
+  ProcessTree(front.cgroup).kill();
+  give_up_seat(job, front, detail::Cause::exited);
+  report_loss(job, "the process that held it was killed");
+  return EX_TEMPFAIL;
+}
+
+int run_reaper(const Job& job, const Front& front) {
+  adopt_orphans();
+  const pid_t keeper = fork();
+  if (keeper < 0) detail::fail_errno("fork");
+  if (keeper == 0) return run_keeper(job, front);
+  setsid();
+  int wait_status = 0;
+  while (waitpid(keeper, &wait_status, WUNTRACED) != keeper || WIFSTOPPED(wait_status)) kill(keeper, SIGCONT);
+  return WIFSIGNALED(wait_status) ? end_job_of_killed_keeper(job, front) : WEXITSTATUS(wait_status);
+}
+
 }  // namespace
 
 int run_front(const Job& job) {
@@ -66,21 +85,21 @@ int run_front(const Job& job) {
                     .cgroup = std::move(cgroup),
                     .token = static_cast<std::uint32_t>(detail::system_platform().random())};
   std::signal(SIGCHLD, SIG_DFL);  // If it came ignored, exit statuses would be thrown away.
-  adopt_orphans();
-  ProcessTree tree = ProcessTree::of_future_children(front.cgroup);
+  const bool needs_reaper = has_children();
+  if (!needs_reaper) adopt_orphans();
 
   const pid_t keeper = fork();
   if (keeper < 0) detail::fail_errno("fork");
   if (keeper == 0) {
     notices = detail::Descriptor();
-    return run_keeper(job, front);
+    return needs_reaper ? run_reaper(job, front) : run_keeper(job, front);
   }
 
   const KeeperEnd end = relay_signals(job, keeper, notices.get());
   if (WIFSIGNALED(end.wait_status)) {
-    tree.kill();
-    give_up_seat(job, front, detail::Cause::exited);
-    report_loss(job, "the process that held it was killed");
+    if (!needs_reaper) return end_job_of_killed_keeper(job, front);
+    report_loss(job,
+                "the process that watched its holder was killed");  // This exit has the keeper end the job.
     return EX_TEMPFAIL;
   }
   front.cgroup.remove();  // The keeper may have failed before it had a child.

@@ -5,6 +5,10 @@
 //   keeper   its child, in a session of its own. It is the peer: it holds the lock and watches the other two.
 //   command  the keeper's child, in the front's process group, so that the terminal treats it as usual.
 //
+// A front that has children already, as after `helper & exec fablock run`, could not tell their orphans from
+// the job's. So it adopts none, and starts the keeper through a reaper, which does the front's part if the
+// keeper is killed.
+//
 // If the front is killed or stopped, the keeper ends the command and only then gives up the lock. If the
 // keeper is killed, the front ends the command and only then revokes the keeper's life. If both are stopped,
 // the keeper continues itself. If both are killed, a peer on this host ends it, and revokes the keeper only

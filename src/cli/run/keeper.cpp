@@ -204,7 +204,7 @@ class Keeper {
                                         Clock::now() + job_.lease() + detail::kGuardsPatience);
       const detail::Member& member = *holding->tenure().member;
       recorded_ = false;
-      job_line(member).post_record(member.fabric, std::nullopt);
+      job_line(member).post_end(member.fabric);
       holding->release(outcome);
     });
   }
@@ -236,12 +236,24 @@ class Keeper {
   detail::Cause ending_cause_ = detail::Cause::none;
 };
 
+// Such as a `fablock run` inside this one. This process may have written a doubt about it, and be the last
+// peer of its host.
+bool is_known_to_have_ended(const inspect::Region& region, const inspect::SeatView& seat) {
+  const std::optional<detail::JobName> job = detail::JobName::of_peer(seat.occupant->name_in(region.layout));
+  if (!job || job->kernel() != detail::system_platform().process().kernel ||
+      !detail::has_exited(job->keeper()))
+    return false;
+  const detail::JobLine line(region.layout.salt(), seat.seat, seat.occupant->life);
+  const std::optional<detail::JobRecord> record = line.read(*region.fabric).record;
+  return record && detail::has_left_word(*job, *record);
+}
+
 }  // namespace
 
 int run_keeper(const Job& job, const Front& front) {
   adopt_orphans();
   Child child(job, front);
-  mark_later_children();
+  mark_later_children(front.token);
   setsid();  // Out of reach of what is sent to the front's process group.
   const sigset_t faults = signal_set({SIGBUS});
   pthread_sigmask(SIG_UNBLOCK, &faults, nullptr);  // See platform/fault_watch.hpp.
@@ -268,10 +280,12 @@ void give_up_seat(const Job& job, const Front& front, detail::Cause cause) {
   const Result<> given_up = detail::attempt([&] {
     const inspect::Region region(job.region.path, job.region.options, detail::Intent::write);
     for (const inspect::SeatView& seat : inspect::view_seats(region)) {
-      if (!seat.occupant || seat.occupant->process != front.process || !seat.is_live(seat.occupant->life))
-        continue;
-      const detail::Seat by = cause == detail::Cause::by_operator ? detail::kNoSeat : seat.seat;
-      region.pool->revoke(seat.seat, {seat.occupant->life, by, cause});
+      if (!seat.occupant || !seat.is_live(seat.occupant->life)) continue;
+      const bool own = seat.occupant->process == front.process;
+      if (!own && !is_known_to_have_ended(region, seat)) continue;
+      const detail::Cause why = own ? cause : detail::Cause::exited;
+      const detail::Seat by = why == detail::Cause::by_operator ? detail::kNoSeat : seat.seat;
+      region.pool->revoke(seat.seat, {seat.occupant->life, by, why});
       detail::ring_roster_bell(detail::system_platform(), *region.pool->administer());
     }
   });

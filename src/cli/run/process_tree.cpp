@@ -11,6 +11,7 @@
 #include <utility>
 
 #include "platform/fail.hpp"
+#include "platform/job_proof.hpp"
 
 namespace fablock::cli {
 namespace {
@@ -24,11 +25,6 @@ constexpr auto kNotFreezing = "fablock-watch";
 constexpr std::chrono::seconds kImitation{5};
 constexpr std::chrono::milliseconds kLongestDeparture{100};
 
-bool has_children() {
-  siginfo_t ignored;
-  return waitid(P_ALL, 0, &ignored, WEXITED | WNOHANG | WNOWAIT) == 0;
-}
-
 // In waitpid(), or on its way out of it. A parent that vfork() holds is not.
 bool may_be_waiting(pid_t process) {
   const char state = detail::read_stat(process).value_or(detail::ProcessStat{}).state;
@@ -36,31 +32,45 @@ bool may_be_waiting(pid_t process) {
 }
 
 // A soft RLIMIT_RSS, which Linux ignores and children inherit. RLIMIT_LOCKS may have an enclosing job's mark.
-rlim_t helpers_mark() { return (rlim_t{1} << 62) + getpid(); }
+struct KeepersMark {
+  static constexpr rlim_t kTag = rlim_t{1} << 62;
+  static constexpr unsigned kNumberBits = 22;
 
-bool has_helpers_mark(pid_t process) {
-  rlimit limit{};
-  return prlimit(process, RLIMIT_RSS, nullptr, &limit) == 0 && limit.rlim_cur == helpers_mark();
-}
+  pid_t keeper = 0;  // Zero for no mark.
+  std::uint32_t token = 0;
 
-std::set<pid_t> with_helpers(std::set<pid_t> spared) {
-  for (const pid_t helper : detail::children_of_later_threads()) spared.insert(helper);
-  std::ranges::copy_if(detail::own_children(), std::inserter(spared, spared.end()), has_helpers_mark);
-  return spared;
+  rlim_t limit() const { return kTag | rlim_t{token} << kNumberBits | keeper; }
+
+  static KeepersMark of(pid_t process) {
+    rlimit limit{};
+    prlimit(process, RLIMIT_RSS, nullptr, &limit);
+    const KeepersMark mark{static_cast<pid_t>(limit.rlim_cur % (1U << kNumberBits)),
+                           static_cast<std::uint32_t>(limit.rlim_cur >> kNumberBits)};
+    return mark.limit() == limit.rlim_cur ? mark : KeepersMark{};
+  }
+};
+
+bool has_helpers_mark(pid_t process) { return KeepersMark::of(process).keeper == getpid(); }
+
+std::set<pid_t> helpers() {
+  std::set<pid_t> found;
+  for (const pid_t helper : detail::children_of_later_threads()) found.insert(helper);
+  std::ranges::copy_if(detail::own_children(), std::inserter(found, found.end()), has_helpers_mark);
+  return found;
 }
 
 // Far quicker than a scan, and it has those that /proc hides.
-std::vector<pid_t> children(const std::set<pid_t>& spared) {
+std::vector<pid_t> children() {
   std::vector<pid_t> found = detail::own_children();
-  std::erase_if(found, [others = with_helpers(spared)](pid_t child) { return others.contains(child); });
+  std::erase_if(found, [others = helpers()](pid_t child) { return others.contains(child); });
   return found;
 }
 
 // Parents come before their children. A helper may start during the scan.
-std::vector<Process> descendants(const std::set<pid_t>& spared) {
+std::vector<Process> descendants() {
   if (!has_children()) return {};
-  std::vector<Process> found = detail::family_of({getpid()}, spared);
-  std::set<pid_t> others = with_helpers({});
+  std::vector<Process> found = detail::family_of({getpid()});
+  std::set<pid_t> others = helpers();
   for (const Process& process : found) {
     if (others.contains(process.stat.parent)) others.insert(process.id);
   }
@@ -69,16 +79,51 @@ std::vector<Process> descendants(const std::set<pid_t>& spared) {
   return found;
 }
 
+// Zero if there is none. It is left to be collected.
+pid_t exited_child(idtype_t which, pid_t id = 0) {
+  siginfo_t child{};
+  waitid(which, id, &child, WEXITED | WNOHANG | WNOWAIT);
+  return child.si_pid;
+}
+
+void collect(pid_t child) { waitpid(child, nullptr, WNOHANG); }
+
+bool is_keeper(pid_t process) { return KeepersMark::of(process).keeper == process; }
+
+// The job of a keeper in the tree has ended once all of the tree has. That keeper is collected only after
+// word of this is left. So if this process is killed too, whoever adopts the keeper can still read its token.
+void collect_children() {
+  pid_t first = 0;
+  while ((first = exited_child(P_ALL)) != 0 && !is_keeper(first)) collect(first);
+  if (first == 0) return;
+  std::vector<pid_t> keepers;
+  for (const pid_t child : children()) {
+    if (exited_child(P_PID, child) == 0) continue;
+    is_keeper(child) ? keepers.push_back(child) : collect(child);
+  }
+  if (keepers.empty()) return collect(first);  // This kernel has no lists of children.
+  if (children() != keepers) return;
+  for (const pid_t keeper : keepers) {
+    detail::leave_word_of_ended_job(KeepersMark::of(keeper).token);
+    collect(keeper);
+  }
+}
+
 }  // namespace
 
 void adopt_orphans() {
   if (prctl(PR_SET_CHILD_SUBREAPER, 1) != 0) detail::fail_errno("cannot adopt the command's orphans");
 }
 
-void mark_later_children() {
-  const rlimit limit{helpers_mark(), RLIM_INFINITY};
+void mark_later_children(std::uint32_t token) {
+  const rlimit limit{KeepersMark{getpid(), token}.limit(), RLIM_INFINITY};
   if (rlimit before{}; getrlimit(RLIMIT_RSS, &before) == 0 && before.rlim_max == RLIM_INFINITY)
     setrlimit(RLIMIT_RSS, &limit);
+}
+
+bool has_children() {
+  siginfo_t ignored;
+  return waitid(P_ALL, 0, &ignored, WEXITED | WNOHANG | WNOWAIT) == 0;
 }
 
 bool is_stopped(pid_t process) {
@@ -96,16 +141,8 @@ int shell_status(int wait_status) {
   return WIFSIGNALED(wait_status) ? 128 + WTERMSIG(wait_status) : WEXITSTATUS(wait_status);
 }
 
-ProcessTree ProcessTree::of_future_children(const detail::Cgroup& cgroup) {
-  ProcessTree tree(cgroup);
-  for (const Process& process : descendants({})) tree.spared_.insert(process.id);
-  return tree;
-}
-
 // Without the kernel's lists of children, it is empty only once there is no child of any kind.
-bool ProcessTree::empty() const {
-  return !has_children() || (children(spared_).empty() && !with_helpers(spared_).empty());
-}
+bool ProcessTree::empty() const { return !has_children() || (children().empty() && !helpers().empty()); }
 
 // A process that keeps replacing itself leaves new zombies, which count as stopped, so there are more rounds
 // until it is caught.
@@ -118,8 +155,8 @@ void ProcessTree::freeze(std::chrono::nanoseconds patience) {
   for (int round = 0; round < kMostRounds; ++round) {
     const std::size_t before = frozen_.size();
     stop_new_children();
-    for (const pid_t child : children(spared_)) stop(child);
-    stop_after_their_parents(descendants(spared_), deadline);
+    for (const pid_t child : children()) stop(child);
+    stop_after_their_parents(descendants(), deadline);
     if (frozen_.size() == before) break;
   }
   if (std::exchange(stop_refused_, false) && cgroup_.freeze(true)) cgroup_frozen_ = true;
@@ -132,7 +169,7 @@ void ProcessTree::stop_new_children() {
   for (int look = 0; look < kMostLooks; ++look) {
     const std::size_t before = frozen_.size();
     std::vector<pid_t> fresh = detail::own_children();
-    std::erase_if(fresh, [&](pid_t child) { return frozen_.contains(child) || spared_.contains(child); });
+    std::erase_if(fresh, [&](pid_t child) { return frozen_.contains(child); });
     for (const pid_t helper : detail::children_of_later_threads()) std::erase(fresh, helper);
     std::ranges::reverse(fresh);
     for (const pid_t child : fresh) {
@@ -175,7 +212,7 @@ void ProcessTree::thaw() {
   const auto resume = [&](pid_t process) {
     if (frozen_.erase(process) != 0) ::kill(process, SIGCONT);
   };
-  std::vector<Process> processes = descendants(spared_);
+  std::vector<Process> processes = descendants();
   std::ranges::reverse(processes);
   std::set<pid_t> parents;
   for (const Process& process : processes) {
@@ -185,7 +222,7 @@ void ProcessTree::thaw() {
   }
   thawed_at_ = Clock::now();
   std::ranges::for_each(processes, resume, &Process::id);
-  std::ranges::for_each(children(spared_), resume);
+  std::ranges::for_each(children(), resume);
   frozen_.clear();
   // Last, so that no `fablock run` in there finds its front still stopped.
   if (cgroup_frozen_ && cgroup_.freeze(false)) cgroup_frozen_ = false;
@@ -213,17 +250,17 @@ void ProcessTree::kill() {
   cgroup_.kill();
   std::vector<pid_t> earlier;
   for (std::chrono::microseconds pause(100);;) {
-    const std::vector<pid_t> present = children(spared_);
+    const std::vector<pid_t> present = children();
     for (const pid_t child : present) ::kill(child, SIGKILL);
     // The slow way is for what lies beneath a child that lingers, or that may not be signalled.
     if (std::exchange(earlier, present) == present) {
-      const std::vector<Process> processes = descendants(spared_);
+      const std::vector<Process> processes = descendants();
       if (processes.empty() && empty()) break;
       for (const Process& process : processes) ::kill(process.id, SIGKILL);
       std::this_thread::sleep_for(pause);
       pause = std::min<decltype(pause)>(2 * pause, std::chrono::milliseconds(50));
     }
-    while (waitpid(-1, nullptr, WNOHANG) > 0) continue;
+    collect_children();
   }
   frozen_.clear();
   cgroup_frozen_ = false;

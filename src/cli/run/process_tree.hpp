@@ -1,5 +1,5 @@
 // The descendants of this process, as /proc shows them. The process must have called adopt_orphans(), so that
-// no descendant can leave the tree by forking twice or starting a session.
+// no descendant can leave the tree by forking twice or starting a session, and have had no child before.
 //
 // The first thread starts the tree. What other threads start, such as a fence command, is the library's
 // helper and no part of it.
@@ -16,8 +16,10 @@
 namespace fablock::cli {
 
 void adopt_orphans();
-// What this process starts from now on is known for a helper, even once it has been orphaned.
-void mark_later_children();
+// What this process starts from now on is known for a helper, even once it has been orphaned. The
+// mark also shows the keeper's token to an enclosing `fablock run`.
+void mark_later_children(std::uint32_t token);
+bool has_children();
 bool is_stopped(pid_t process);
 // Whether an ancestor of that process has called freeze(), and not yet thaw().
 bool is_in_a_frozen_tree(pid_t process);
@@ -29,8 +31,6 @@ class ProcessTree {
  public:
   // The cgroup, which may be empty, has only processes of the tree. It reaches those of other users.
   explicit ProcessTree(const detail::Cgroup& cgroup) : cgroup_(cgroup) {}
-  // Descendants that exist already, and their own, are no part of the tree.
-  static ProcessTree of_future_children(const detail::Cgroup& cgroup);
 
   // A child that has exited counts until it is collected.
   bool empty() const;
@@ -44,7 +44,7 @@ class ProcessTree {
   void continue_imitators();
   bool frozen() const { return !frozen_.empty() || cgroup_frozen_; }
   // Returns only when every process has exited, even one that this process may not signal. It removes the
-  // cgroup.
+  // cgroup, and leaves word for each keeper that it has killed, whose job has ended too.
   void kill();
 
  private:
@@ -58,7 +58,6 @@ class ProcessTree {
   const detail::Cgroup& cgroup_;
   bool stop_refused_ = false;
   bool cgroup_frozen_ = false;
-  std::set<pid_t> spared_;
   std::set<pid_t> frozen_;
   std::vector<detail::Process> thawed_parents_;
   Clock::time_point thawed_at_;
