@@ -117,7 +117,7 @@ SLOW = (
     RAW,
     TRANSACTIONS,
     Judge(SEARCHER, "swarm --runs 100 --seed 2000 --calls 3000 --mix locks", 90),
-    Judge(SEARCHER, "swarm --runs 100 --peers 3 --calls 3000 --mix network", 150),
+    Judge(SEARCHER, "swarm --runs 200 --peers 3 --calls 3000 --mix network", 400),
     Judge(SEARCHER, "steps", 300),
     CATALOGUE_CRASHES,
     Judge("fault_tests", "Stall*:Sweep*:Seats*", 360),
