@@ -1,15 +1,13 @@
 # Bugs
 
-The work had four stages, and **all four are done.** [The last check](../last-check.md) ended it. CI refused stage 1 for [a fork under the address sanitizer](../forks-under-asan.md), and stage 3 for
+The work on format 3 had four stages. [The plan](../plan.md) has the work since. [The last check](../last-check.md) ended it. CI refused stage 1 for [a fork under the address sanitizer](../forks-under-asan.md), and stage 3 for
 [a race in one test](../flaky-tests.md). Every tester up to the very last found a new bug, so more remain than are known.
 
 ## What is left
 
-1. The open and partly fixed bugs below, worst first. Attempts failed at [second-table-passes-dead-guard](second-table-passes-dead-guard.md), [read-lock-blocks-restore](read-lock-blocks-restore.md) and
-   [dead-holder-waits-for-stripe](dead-holder-waits-for-stripe.md). Those that were found in the last half hour have had none, and their files say so.
-2. These come from this work's own fixes: [uvloop-refuses-a-fresh-winners-rows](uvloop-refuses-a-fresh-winners-rows.md), the rest of [aio-guard-fails-other-tasks](aio-guard-fails-other-tasks.md) and of
-   [race-of-submitters-hangs-holder](race-of-submitters-hangs-holder.md), which are all as in the release again, and [old-mirror-reads-floors-as-address](old-mirror-reads-floors-as-address.md).
-3. The removal tests that [went unnoticed or were not tried](../long-runs-format-3.md#the-removal-tests), and the two longest searches. `orders --peers 3` was stopped unfinished after over three CPU-hours, with no violation until then.
+1. The open and partly fixed bugs below, worst first. An attempt failed at [dead-holder-waits-for-stripe](dead-holder-waits-for-stripe.md).
+2. [What the testers of format 4 found](../checks-of-format-4.md) and nobody has fixed.
+3. The removals that [go unnoticed](../removals.md), and the two longest searches. `orders --peers 3` was stopped unfinished after over three CPU-hours, with no violation until then.
 4. The checkers. The search's 250 ms start at the last fault, and it accepts `unavailable` from any change that has a deadline, though only 2 s of silence should explain it. The audit has no power loss of a server, and its N counts every command that
    overlaps a wait, not those alive at once. `tests/ubsan.supp` stays; [sanitizers.md](../sanitizers.md) weighs the ways to be rid of it.
 5. Limits that stand by argument alone: see those of the [lock](../limits-lock.md), [rows](../limits-rows.md), [calls](../limits-calls.md), [disks](../limits-disks.md) and [hosts](../limits-hosts.md). Several fixed bugs' files end with a remnant that has no test.
@@ -24,22 +22,17 @@ Each is in the manual, and in the changelog where it needs a step.
 | A peer's rows keep the order of their calls | An append under a guard passes another thread's `submit_all` | [The two would deadlock](append-deadlocks-behind-joint-row.md) |
 | A thread hears of each lost row once | A new thread, task or pool's job hears of it until its sender has | [Nothing says whom it flushes for](../flush-and-order.md) |
 | A pause shorter than the lease costs nothing | On `direct`, off x86-64, a repairer that pauses inside a store is killed | Promise 4 won. It is a known issue |
-| A guard fences each thread that makes a call through it | In C++, `epoch()`, `dirty()` and `held()` do not count, as they never did | [They must stay safe beside an unlock](c-guards-epoch-leaves-thread-unfenced.md) |
 | A file is refused after any restart | Not if its last peer closed it. A snapshot of a closed file is then caught only by the state folder | [A clean restart needed a restore](clean-restart-refuses-region.md) |
 
 ## Leads with no test
 
-- **The audit can fail on a machine that is far overloaded.** Its `reconnect` and `failover` did. The second showed a dirty column just after a `fablock append` had exited, which may be a real false notice.
+- **The audit can fail on a machine that is far overloaded.** Its `reconnect` and `failover` did. The second was probably [close-leaves-served-column-dirty](close-leaves-served-column-dirty.md).
 - `swarm/servers/5126/4/1000` gives up a call too late, and did not before stage 4. It looks like [two-stalls-double-the-grace](two-stalls-double-the-grace.md), but nobody has shown that.
 - `status --all --json` printed nothing three times, just after a server's pause. Its error was not kept, and 424 more tries did not show it.
-- A restore prints no line for rows that a stand-in stripe's file lacks, and can bring back a removed dataset's name as damage. A backup of mirrors can be served alone. The manual now says so, and nothing else was done.
-- By reading: a stale file can still win the founding of mirrors if both restart at one moment of it, and a note that `init` left on another machine still vouches for a lone server's backup on a new one.
-- After 260 idle starts the founding of mirrors wrongly says that two files have parted, and waits. The integer 2**53+1 is rounded into a `float64` column.
-- By reading: a user who is not root, with `sudo` as the command, may take the job for gone. A signal handler that needs the catalogue through a second `Table` waits for its own thread.
+- By reading: a signal handler that needs the catalogue through a second `Table` waits for its own thread.
 - `swarm/servers/1/4/500` once made no progress, and one seed of the mirrors' search too. Neither came again, and no cause was found.
 - The case `revoked-peer-hangs-after-move` once waited 15 s in vain for mirror 0 to lead, on a busy machine. It passed when run again.
 - One run of 192 peers carried a third of its load before any kill ([one-sweeper.md](../one-sweeper.md#on-real-processes)).
-- A dead guard did not fence an append in `run_in_executor`, once.
 - A thread with a stack of 16 KiB crashes over TLS, and `chroot` after opening by path gives `bad_region`.
 
 ## The testers
@@ -105,12 +98,12 @@ Many new C++ tests of stages 2 and 3 were not run against their bugs.
 
 | Harm | Fixed | Partly fixed | Open |
 |---|---|---|---|
-| loss | 129 | 9 | 1 |
-| wrong | 116 | 4 | 2 |
-| security | 24 | 0 | 1 |
-| late | 58 | 13 | 4 |
-| stuck | 195 | 7 | 8 |
-| minor | 46 | 0 | 6 |
+| loss | 140 | 7 | 0 |
+| wrong | 139 | 4 | 0 |
+| security | 24 | 1 | 0 |
+| late | 60 | 12 | 4 |
+| stuck | 199 | 5 | 8 |
+| minor | 48 | 0 | 5 |
 
 A bug that has a file has its finder there. *Plain* needs only plain use or an ordinary fault.
 
@@ -186,9 +179,9 @@ A bug that has a file has its finder there. *Plain* needs only plain use or an o
 | [later-deed-drops-restored-stripe-silently](later-deed-drops-restored-stripe-silently.md) | loss | rare | fixed |
 | [long-number-wipes-compactors-totals](long-number-wipes-compactors-totals.md) | loss | rare | fixed |
 | [looked-at-old-copy-outranks-live-file](looked-at-old-copy-outranks-live-file.md) | loss | rare | fixed |
-| [lost-first-stripe-drops-sound-rows](lost-first-stripe-drops-sound-rows.md) | loss | rare | partly fixed |
+| [lost-first-stripe-drops-sound-rows](lost-first-stripe-drops-sound-rows.md) | loss | rare | fixed |
 | [lost-mirror-elects-lagging-one](lost-mirror-elects-lagging-one.md) | loss | rare | fixed |
-| [machine-snapshot-repeats-epochs](machine-snapshot-repeats-epochs.md) | loss | rare | open |
+| [machine-snapshot-repeats-epochs](machine-snapshot-repeats-epochs.md) | loss | rare | partly fixed |
 | [memory-server-forgets-lost-disk](memory-server-forgets-lost-disk.md) | loss | rare | fixed |
 | [mended-record-drops-transaction](mended-record-drops-transaction.md) | loss | rare | fixed |
 | [mirror-ignores-lone-mark](mirror-ignores-lone-mark.md) | loss | rare | fixed |
@@ -197,7 +190,7 @@ A bug that has a file has its finder there. *Plain* needs only plain use or an o
 | [moved-stripes-old-file-restores-by-path](moved-stripes-old-file-restores-by-path.md) | loss | rare | fixed |
 | [old-copy-passes-without-mark](old-copy-passes-without-mark.md) | loss | rare | fixed |
 | [old-mirror-undoes-backup-restore](old-mirror-undoes-backup-restore.md) | loss | rare | fixed |
-| [old-snapshot-loses-grown-domain](old-snapshot-loses-grown-domain.md) | loss | rare | partly fixed |
+| [old-snapshot-loses-grown-domain](old-snapshot-loses-grown-domain.md) | loss | rare | fixed |
 | [openssl-cleanup-loses-closing-rows](openssl-cleanup-loses-closing-rows.md) | loss | rare | fixed |
 | [other-programs-sync-hides-failed-write-back](other-programs-sync-hides-failed-write-back.md) | loss | rare | partly fixed |
 | [other-region-forgets-set-aside-folder](other-region-forgets-set-aside-folder.md) | loss | rare | fixed |
@@ -223,7 +216,7 @@ A bug that has a file has its finder there. *Plain* needs only plain use or an o
 | [restore-regrows-wrapped-dataset](restore-regrows-wrapped-dataset.md) | loss | rare | fixed |
 | [restore-through-sound-server-takes-no-number](restore-through-sound-server-takes-no-number.md) | loss | rare | fixed |
 | [second-dax-node-unfences-holder](second-dax-node-unfences-holder.md) | loss | rare | fixed |
-| [second-exception-leaves-clean](second-exception-leaves-clean.md) | loss | rare | partly fixed |
+| [second-exception-leaves-clean](second-exception-leaves-clean.md) | loss | rare | fixed |
 | [second-operator-restore-repeats-epochs](second-operator-restore-repeats-epochs.md) | loss | rare | fixed |
 | [second-restore-erases-sound-stripe](second-restore-erases-sound-stripe.md) | loss | rare | fixed |
 | [second-return-reuses-positions](second-return-reuses-positions.md) | loss | rare | fixed |
@@ -255,7 +248,15 @@ A bug that has a file has its finder there. *Plain* needs only plain use or an o
 | [upgraded-servers-set-aside-folder-serves](upgraded-servers-set-aside-folder-serves.md) | loss | rare | fixed |
 | [upgraded-set-aside-file-lowers-epochs](upgraded-set-aside-file-lowers-epochs.md) | loss | rare | fixed |
 | [used-old-disk-outranks-live-file](used-old-disk-outranks-live-file.md) | loss | rare | fixed |
-| [accept-loops-handlers-escape-fence](accept-loops-handlers-escape-fence.md) | wrong | plain | partly fixed |
+| [backup-misses-bytes-that-change-back](backup-misses-bytes-that-change-back.md) | loss | rare | fixed |
+| [copy-with-many-starts-is-believed](copy-with-many-starts-is-believed.md) | loss | rare | fixed |
+| [note-left-by-init-vouches-for-a-distant-server](note-left-by-init-vouches-for-a-distant-server.md) | loss | rare | fixed |
+| [pool-thread-flush-passes-lost-row](pool-thread-flush-passes-lost-row.md) | loss | plain | fixed |
+| [pool-worker-drops-rows](pool-worker-drops-rows.md) | loss | plain | fixed |
+| [restore-drops-known-missing-writes](restore-drops-known-missing-writes.md) | loss | rare | fixed |
+| [restore-loses-data-with-status-0](restore-loses-data-with-status-0.md) | loss | plain | fixed |
+| [worker-refused-rows-silent](worker-refused-rows-silent.md) | loss | plain | fixed |
+| [accept-loops-handlers-escape-fence](accept-loops-handlers-escape-fence.md) | wrong | plain | fixed |
 | [aio-submit-reorders-rows](aio-submit-reorders-rows.md) | wrong | plain | fixed |
 | [aiohttp-on-uvloop-escapes-leaders-fence](aiohttp-on-uvloop-escapes-leaders-fence.md) | wrong | plain | fixed |
 | [append-all-overtakes-submit](append-all-overtakes-submit.md) | wrong | plain | fixed |
@@ -333,7 +334,7 @@ A bug that has a file has its finder there. *Plain* needs only plain use or an o
 | [try-lock-refuses-everybody](try-lock-refuses-everybody.md) | wrong | plain | fixed |
 | [uneven-disk-refuses-free-domain](uneven-disk-refuses-free-domain.md) | wrong | plain | fixed |
 | [unlock-leaves-hole-in-tied-rows](unlock-leaves-hole-in-tied-rows.md) | wrong | plain | fixed |
-| [unseen-handlers-threads-escape-fence](unseen-handlers-threads-escape-fence.md) | wrong | plain | partly fixed |
+| [unseen-handlers-threads-escape-fence](unseen-handlers-threads-escape-fence.md) | wrong | plain | fixed |
 | [upgrade-loses-tokens](upgrade-loses-tokens.md) | wrong | plain | fixed |
 | [awaited-locker-leaves-leader-unfenced](awaited-locker-leaves-leader-unfenced.md) | wrong | rare | fixed |
 | [batch-overflows-decimal-column](batch-overflows-decimal-column.md) | wrong | rare | fixed |
@@ -349,7 +350,7 @@ A bug that has a file has its finder there. *Plain* needs only plain use or an o
 | [killed-keeper-overlaps-other-user](killed-keeper-overlaps-other-user.md) | wrong | rare | fixed |
 | [killed-nested-runs-leave-job-running](killed-nested-runs-leave-job-running.md) | wrong | rare | fixed |
 | [locale-hides-host-from-revoke](locale-hides-host-from-revoke.md) | wrong | rare | fixed |
-| login-shell-hides-job-from-revoker | wrong | rare | open; found by tester |
+| [login-shell-hides-job-from-revoker](su-hides-job-from-revoker.md) | wrong | rare | fixed |
 | [needed-restore-leaves-command-running](needed-restore-leaves-command-running.md) | wrong | rare | fixed |
 | [nested-job-outlives-lock](nested-job-outlives-lock.md) | wrong | rare | fixed |
 | [nested-jobs-children-outlive-lock](nested-jobs-children-outlive-lock.md) | wrong | rare | fixed |
@@ -365,18 +366,39 @@ A bug that has a file has its finder there. *Plain* needs only plain use or an o
 | [relocatable-install-doubles-signals](relocatable-install-doubles-signals.md) | wrong | rare | fixed |
 | [respawning-command-outruns-freeze](respawning-command-outruns-freeze.md) | wrong | rare | fixed |
 | [restored-empty-domain-shows-deleted-bytes](restored-empty-domain-shows-deleted-bytes.md) | wrong | rare | fixed |
-| [revoker-kills-orphaned-queued-work](revoker-kills-orphaned-queued-work.md) | wrong | rare | partly fixed |
+| [revoker-kills-orphaned-queued-work](revoker-kills-orphaned-queued-work.md) | wrong | rare | fixed |
 | [run-outlives-lock-in-other-group](run-outlives-lock-in-other-group.md) | wrong | rare | fixed |
-| [second-table-passes-dead-guard](second-table-passes-dead-guard.md) | wrong | rare | open |
+| [second-table-passes-dead-guard](second-table-passes-dead-guard.md) | wrong | rare | fixed |
 | [short-pause-kills-long-lease-leader](short-pause-kills-long-lease-leader.md) | wrong | rare | fixed |
 | [stopped-async-append-still-lands](stopped-async-append-still-lands.md) | wrong | rare | fixed |
-| [su-hides-job-from-revoker](su-hides-job-from-revoker.md) | wrong | rare | partly fixed |
+| [su-hides-job-from-revoker](su-hides-job-from-revoker.md) | wrong | rare | fixed |
 | [su-option-with-a-p-hides-job](su-option-with-a-p-hides-job.md) | wrong | rare | fixed |
 | [submit-refused-for-others-full-queue](submit-refused-for-others-full-queue.md) | wrong | rare | fixed |
 | [thread-exit-handler-escapes-dead-guard](thread-exit-handler-escapes-dead-guard.md) | wrong | rare | fixed |
 | [timed-out-dataset-is-created](timed-out-dataset-is-created.md) | wrong | rare | fixed |
 | [untied-append-lands-after-aio-unlock](untied-append-lands-after-aio-unlock.md) | wrong | rare | fixed |
 | [upgrade-leaves-job-running](upgrade-leaves-job-running.md) | wrong | rare | fixed |
+| [caught-up-reader-told-of-loss](caught-up-reader-told-of-loss.md) | wrong | plain | fixed |
+| [check-passes-refused-file](check-passes-refused-file.md) | wrong | rare | fixed |
+| [close-leaves-served-column-dirty](close-leaves-served-column-dirty.md) | wrong | rare | fixed |
+| [crash-loop-lowers-counter](crash-loop-lowers-counter.md) | wrong | rare | fixed |
+| [dataset-reader-at-gap-skips-rows](dataset-reader-at-gap-skips-rows.md) | wrong | rare | partly fixed |
+| [dataset-reader-skips-lost-append](dataset-reader-skips-lost-append.md) | wrong | rare | partly fixed |
+| [drifting-stream-stores-garbage](drifting-stream-stores-garbage.md) | wrong | plain | fixed |
+| [fence-is-taken-too-late](fence-is-taken-too-late.md) | wrong | plain | fixed |
+| [freeze-misses-work-of-another-user](freeze-misses-work-of-another-user.md) | wrong | rare | partly fixed |
+| [front-kills-strangers-orphan](front-kills-strangers-orphan.md) | wrong | rare | fixed |
+| [garbage-verdict-doubles-row](garbage-verdict-doubles-row.md) | wrong | rare | partly fixed |
+| [helper-thread-escapes-fence](helper-thread-escapes-fence.md) | wrong | plain | fixed |
+| [independent-call-drops-write-order](independent-call-drops-write-order.md) | wrong | rare | fixed |
+| [large-integer-is-rounded](large-integer-is-rounded.md) | wrong | plain | fixed |
+| [late-joiner-wipes-dead-keepers-record](late-joiner-wipes-dead-keepers-record.md) | wrong | rare | fixed |
+| [namesake-machine-overrides-doubt](namesake-machine-overrides-doubt.md) | wrong | rare | fixed |
+| [peer-inside-job-dies-without-doubt](peer-inside-job-dies-without-doubt.md) | wrong | rare | fixed |
+| [refused-write-leaves-half-a-change-clean](refused-write-leaves-half-a-change-clean.md) | wrong | rare | fixed |
+| [released-guard-does-not-fence](released-guard-does-not-fence.md) | wrong | plain | fixed |
+| [revocations-fall-at-upgrade](revocations-fall-at-upgrade.md) | wrong | rare | fixed |
+| [values-not-as-given](values-not-as-given.md) | wrong | plain | fixed |
 | [acl-mask-admits-group](acl-mask-admits-group.md) | security | plain | fixed |
 | [busy-log-keeps-deleted-rows](busy-log-keeps-deleted-rows.md) | security | plain | fixed |
 | [copied-mirror-keeps-deleted-rows](copied-mirror-keeps-deleted-rows.md) | security | plain | fixed |
@@ -395,7 +417,7 @@ A bug that has a file has its finder there. *Plain* needs only plain use or an o
 | [read-lock-blocks-first-start](read-lock-blocks-first-start.md) | security | rare | fixed |
 | [read-lock-blocks-joins-and-restore](read-lock-blocks-joins-and-restore.md) | security | rare | fixed |
 | [read-lock-blocks-reclaim](read-lock-blocks-reclaim.md) | security | rare | fixed |
-| [read-lock-blocks-restore](read-lock-blocks-restore.md) | security | rare | open |
+| [read-lock-blocks-restore](read-lock-blocks-restore.md) | security | rare | partly fixed |
 | [read-lock-blocks-server-start](read-lock-blocks-server-start.md) | security | rare | fixed |
 | [read-only-user-voids-writes](read-only-user-voids-writes.md) | security | rare | fixed |
 | [restore-follows-taken-rows-link](restore-follows-taken-rows-link.md) | security | rare | fixed |
@@ -469,7 +491,7 @@ A bug that has a file has its finder there. *Plain* needs only plain use or an o
 | [direct-no-fence-after-main-thread-ends](direct-no-fence-after-main-thread-ends.md) | late | rare | fixed |
 | [failed-fence-revokes-leader](failed-fence-revokes-leader.md) | late | rare | fixed |
 | [hangup-kills-frozen-nohup-job](hangup-kills-frozen-nohup-job.md) | late | rare | fixed |
-| [joiners-restart-job-search](joiners-restart-job-search.md) | late | rare | partly fixed |
+| [joiners-restart-job-search](joiners-restart-job-search.md) | late | rare | fixed |
 | [live-peers-without-proc-taken-for-exited](live-peers-without-proc-taken-for-exited.md) | late | rare | fixed |
 | real-time-thread-delays-unprivileged-takeover | late | rare | open; found by a model that tried the documented limits |
 | [real-time-thread-stalls-revoker](real-time-thread-stalls-revoker.md) | late | rare | partly fixed |
@@ -477,7 +499,8 @@ A bug that has a file has its finder there. *Plain* needs only plain use or an o
 | [reused-time-namespace-revokes-holder](reused-time-namespace-revokes-holder.md) | late | rare | fixed |
 | [short-pause-after-outage-revokes-holder](short-pause-after-outage-revokes-holder.md) | late | rare | fixed |
 | [slow-spell-delays-loss-notice](slow-spell-delays-loss-notice.md) | late | rare | fixed |
-| [aio-guard-fails-other-tasks](aio-guard-fails-other-tasks.md) | stuck | plain | partly fixed |
+| [half-the-news-strands-a-grant](half-the-news-strands-a-grant.md) | late | rare | fixed |
+| [aio-guard-fails-other-tasks](aio-guard-fails-other-tasks.md) | stuck | plain | fixed |
 | [append-deadlocks-behind-joint-row](append-deadlocks-behind-joint-row.md) | stuck | plain | fixed |
 | [append-in-a-tasks-batch-outwaits-silent-server](append-in-a-tasks-batch-outwaits-silent-server.md) | stuck | plain | fixed |
 | [append-outwaits-silent-server](append-outwaits-silent-server.md) | stuck | plain | fixed |
@@ -498,7 +521,7 @@ A bug that has a file has its finder there. *Plain* needs only plain use or an o
 | [compactor-cannot-finish-dead-leaders-work](compactor-cannot-finish-dead-leaders-work.md) | stuck | plain | fixed |
 | [compactor-leaves-events-full](compactor-leaves-events-full.md) | stuck | plain | fixed |
 | [compactor-stuck-after-operators-truncate](compactor-stuck-after-operators-truncate.md) | stuck | plain | fixed |
-| [connection-fenced-for-good-by-flow-control](connection-fenced-for-good-by-flow-control.md) | stuck | plain | fixed |
+| [connection-fenced-for-good-by-flow-control](connection-fenced-for-good-by-flow-control.md) | stuck | plain | open |
 | [crash-blocks-peeks-under-next-holder](crash-blocks-peeks-under-next-holder.md) | stuck | plain | fixed |
 | [crashed-transaction-blocks-backup](crashed-transaction-blocks-backup.md) | stuck | plain | fixed |
 | [cut-commit-stops-other-stripes](cut-commit-stops-other-stripes.md) | stuck | plain | fixed |
@@ -622,7 +645,7 @@ A bug that has a file has its finder there. *Plain* needs only plain use or an o
 | [unlock-hangs-behind-tied-append-all](unlock-hangs-behind-tied-append-all.md) | stuck | plain | fixed |
 | [unlock-on-dead-stripe-stops-others](unlock-on-dead-stripe-stops-others.md) | stuck | plain | fixed |
 | [upgrade-refuses-torn-ledger](upgrade-refuses-torn-ledger.md) | stuck | plain | fixed |
-| [uvloop-refuses-a-fresh-winners-rows](uvloop-refuses-a-fresh-winners-rows.md) | stuck | plain | open |
+| [uvloop-refuses-a-fresh-winners-rows](uvloop-refuses-a-fresh-winners-rows.md) | stuck | plain | fixed |
 | [append-all-waits-for-own-guard](append-all-waits-for-own-guard.md) | stuck | rare | fixed |
 | [backup-needs-hard-links](backup-needs-hard-links.md) | stuck | rare | fixed |
 | [bad-sector-blocks-start-and-restore](bad-sector-blocks-start-and-restore.md) | stuck | rare | fixed |
@@ -650,7 +673,7 @@ A bug that has a file has its finder there. *Plain* needs only plain use or an o
 | [full-logs-deadlock-after-restart](full-logs-deadlock-after-restart.md) | stuck | rare | fixed |
 | [full-stderr-keeps-killed-jobs-lock](full-stderr-keeps-killed-jobs-lock.md) | stuck | rare | fixed |
 | [host-thread-cannot-wait](host-thread-cannot-wait.md) | stuck | rare | fixed |
-| [job-search-reads-strangers-environment](job-search-reads-strangers-environment.md) | stuck | rare | partly fixed |
+| [job-search-reads-strangers-environment](job-search-reads-strangers-environment.md) | stuck | rare | fixed |
 | [large-sectors-make-mirrors-damaged](large-sectors-make-mirrors-damaged.md) | stuck | rare | fixed |
 | [last-thread-never-ends-process](last-thread-never-ends-process.md) | stuck | rare | fixed |
 | [leading-mirror-never-finds-its-damage](leading-mirror-never-finds-its-damage.md) | stuck | rare | fixed |
@@ -687,6 +710,8 @@ A bug that has a file has its finder there. *Plain* needs only plain use or an o
 | [unit-gives-up-after-five-seconds](unit-gives-up-after-five-seconds.md) | stuck | rare | fixed |
 | [unused-file-makes-peer-close-right-one](unused-file-makes-peer-close-right-one.md) | stuck | rare | fixed |
 | [waiter-cut-from-two-stripes-keeps-grant](waiter-cut-from-two-stripes-keeps-grant.md) | stuck | rare | fixed |
+| [declined-refill-leaves-follower-full](declined-refill-leaves-follower-full.md) | stuck | rare | fixed |
+| [nested-run-stuck-without-cgroup](nested-run-stuck-without-cgroup.md) | stuck | rare | fixed |
 | [aio-lock-breaks-anyio-on-eager-loop](aio-lock-breaks-anyio-on-eager-loop.md) | minor | plain | fixed |
 | [blank-slots-slow-submit](blank-slots-slow-submit.md) | minor | plain | fixed |
 | [close-waits-twice-and-drops-ctrl-c](close-waits-twice-and-drops-ctrl-c.md) | minor | plain | fixed |
@@ -730,7 +755,7 @@ A bug that has a file has its finder there. *Plain* needs only plain use or an o
 | [killed-backup-leaves-empty-file](killed-backup-leaves-empty-file.md) | minor | rare | fixed |
 | [marks-thread-reads-environment](marks-thread-reads-environment.md) | minor | rare | fixed |
 | [mutex-relock-in-stop-scope-times-out](mutex-relock-in-stop-scope-times-out.md) | minor | rare | fixed |
-| [old-mirror-reads-floors-as-address](old-mirror-reads-floors-as-address.md) | minor | rare | open |
+| [old-mirror-reads-floors-as-address](old-mirror-reads-floors-as-address.md) | minor | rare | fixed |
 | [refused-unused-file-is-changed](refused-unused-file-is-changed.md) | minor | rare | open |
 | [run-swallows-term-sent-by-fuser](run-swallows-term-sent-by-fuser.md) | minor | rare | open |
 | [scrub-misses-cached-pages](scrub-misses-cached-pages.md) | minor | rare | fixed |
@@ -739,3 +764,4 @@ A bug that has a file has its finder there. *Plain* needs only plain use or an o
 | [task-refused-anothers-lock](task-refused-anothers-lock.md) | minor | rare | fixed |
 | [two-stalls-double-the-grace](two-stalls-double-the-grace.md) | minor | rare | open |
 | [waiting-search-keeps-dead-lives](waiting-search-keeps-dead-lives.md) | minor | rare | fixed |
+| [emptied-column-says-out-of-range](emptied-column-says-out-of-range.md) | minor | rare | fixed |

@@ -55,8 +55,8 @@ if __name__ == "__main__":
 
 
 @pytest.mark.parametrize("kind", ["process", "pool", "executor", "thread", "late import"])
-@pytest.mark.parametrize("method", ["fork", "forkserver", "spawn"])
-def test_forked_workers_flush_as_they_return(tmp_path, method, kind):
+@pytest.mark.parametrize("method", [pytest.param("fork", id="forked_workers"), "forkserver", "spawn"])
+def test_workers_flush_as_they_return(tmp_path, method, kind):
     region, program = str(tmp_path / "region"), tmp_path / "program.py"
     fablock.format(region, peers=4, domains=4, size=2**24, dead_after=600, profile="free")
     program.write_text(PROGRAM)
