@@ -52,7 +52,7 @@ def time_restore(region: str) -> float:
     return time.monotonic() - began
 
 
-def restore_through_kills(drill: Drill, region: str, past: Past, usual_time: float, *options: str) -> None:
+def interrupt_restores(drill: Drill, region: str, past: Past, usual_time: float, *options: str) -> None:
     """Between two of them, a newcomer is refused or gets a new epoch."""
     refused = REFUSED if region.startswith("tcp://") else BAD_REGION
     for _ in range(KILLS):
@@ -65,6 +65,10 @@ def restore_through_kills(drill: Drill, region: str, past: Past, usual_time: flo
             epoch = int(newcomer.stdout.split()[0])
             drill.expect(f"{region}: a new epoch after a killed restore", epoch > past.epoch, True)
             past.epoch = epoch
+
+
+def restore_through_kills(drill: Drill, region: str, past: Past, usual_time: float, *options: str) -> None:
+    interrupt_restores(drill, region, past, usual_time, *options)
     run_command("restore", *options, region, check=True)
 
 
@@ -118,11 +122,12 @@ def power_loss_repeats_nothing(drill: Drill) -> None:
         latest = path.read_bytes()
     lose_power(path, synced, latest)
     drill.expect("a newcomer after a power loss", visit_as_newcomer(region).returncode, BAD_REGION)
+    interrupt_restores(drill, region, past, usual_time)
     mixed = path.read_bytes()
     if (first := run_command("restore", region)).returncode != 0:
         refusal = ["--accept-loss" in first.stderr, path.read_bytes() == mixed]
         drill.expect("a refused restore names the option, and changes nothing", refusal, [True, True])
-    restore_through_kills(drill, region, past, usual_time, "--accept-loss")
+        restore_through_kills(drill, region, past, usual_time, "--accept-loss")
     left = rows_in(region)
     drill.expect("the synced rows, and none made up", [safe <= left, left <= past.rows], [True, True])
     expect_a_fresh_start(drill, region, past)

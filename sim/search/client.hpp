@@ -82,6 +82,7 @@ class Client {
 
   // Leaders.
   void lead();  // Holds a plain domain for a while, and has other threads write rows that are tied to it.
+  void lead_helpers();  // The same with no tie, so that only the process's fence binds their rows.
   void lock_until_stopped();
 
   // Transactions, and reads with no lock.
@@ -108,8 +109,10 @@ class Client {
   struct Term {
     ReignBook::ReignId reign;
     RowBook::Sender sender;
+    bool tied;
     std::vector<Column> columns{};
-    std::vector<Submission> submissions{};
+    std::map<RowBook::RowId, Submission> submissions{};
+    std::uint64_t calls_left = 0;  // Of those that give the rows.
   };
   using ColumnId = RowBook::ColumnId;
   static constexpr std::uint64_t kDomainBytes = 4096;
@@ -149,6 +152,8 @@ class Client {
   void use_and_unlock(const Domain& domain, std::optional<Guard> guard, Duration hold = {});
   RowBook::Sender sender(const Session& session) const { return {process_.number(), session.number}; }
   void keep_pending(const std::vector<RowBook::RowId>& rows, const Result<Submission>& submission);
+  // Gives null if the lock was not granted.
+  std::shared_ptr<Term> begin_term(std::optional<Guard>& guard, bool tied);
   void work_for(Term& term);
   Dataset open_dataset();
   std::size_t pick_sample_count();

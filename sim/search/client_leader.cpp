@@ -1,4 +1,4 @@
-// Rows that are tied to a guard, and waits that are cancelled.
+// Rows that are tied or bound to a guard, and waits that are cancelled.
 #include <fmt/format.h>
 
 #include <numeric>
@@ -12,26 +12,48 @@ constexpr Duration kLatestCancellation = std::chrono::milliseconds(600);
 
 }  // namespace
 
-// The rows come from threads that hold nothing, so that only the tie fences them.
-void Client::lead() {
+// The rows come from threads that hold nothing.
+std::shared_ptr<Client::Term> Client::begin_term(std::optional<Guard>& guard, bool tied) {
   std::vector<ColumnId> numbers(stage_.setting.columns);
   std::iota(numbers.begin(), numbers.end(), 0);
   const std::shared_ptr<Session> mine = session();
   const std::vector<Domain> domains = open_columns(numbers);
   const Domain office = open(pick_plain());
-  std::optional<Guard> guard = take(office, pick_deadline());
-  if (!guard) return;
+  guard = take(office, pick_deadline());
+  if (!guard) return nullptr;
   use(office, *guard);
 
-  const auto term =
-      std::make_shared<Term>(Term{stage_.reigns.begin(office, guard->epoch(), domains), sender(*mine)});
-  for (const Domain& domain : domains) term->columns.push_back(Column(domain).under(*guard));
-  for (std::uint64_t left = 1 + world_.random(3); left > 0; --left)
+  auto term =
+      std::make_shared<Term>(Term{stage_.reigns.begin(office, guard->epoch(), domains), sender(*mine), tied});
+  for (const Domain& domain : domains)
+    term->columns.push_back(tied ? Column(domain).under(*guard) : Column(domain));
+  term->calls_left = 1 + world_.random(3);
+  for (std::uint64_t left = term->calls_left; left > 0; --left)
     stage_.start(*this, [this, term] { work_for(*term); });
   process_.sleep_for(Duration(world_.random(400'000) >> world_.random(6)));
-  const auto done = [](const Submission& submission) { return submission.done(); };
-  if (succeeded(guard->unlock()) && !std::ranges::all_of(std::vector(term->submissions), done))
+  return term;
+}
+
+void Client::lead() {
+  std::optional<Guard> guard;
+  const std::shared_ptr<Term> term = begin_term(guard, /*tied=*/true);
+  if (!guard) return;
+  const auto done = [](const auto& sent) { return sent.second.done(); };
+  if (succeeded(guard->unlock()) && !std::ranges::all_of(std::map(term->submissions), done))
     stage_.checker.fail("an unlock returned before a submission that was tied to it had its receipt");
+}
+
+// The guard is open throughout each call. Only an unlock that may succeed frees the rows that are still
+// queued.
+void Client::lead_helpers() {
+  std::optional<Guard> guard;
+  const std::shared_ptr<Term> term = begin_term(guard, /*tied=*/false);
+  if (!guard) return;
+  while (term->calls_left > 0) process_.sleep_for(std::chrono::microseconds(10));
+  for (const auto& [row, submission] : term->submissions) {
+    if (!submission.done() && has_access(world_, *guard)) stage_.reigns.free(term->reign, row);
+  }
+  succeeded(guard->unlock());
 }
 
 void Client::work_for(Term& term) {
@@ -45,17 +67,20 @@ void Client::work_for(Term& term) {
   const bool queues = submits || numbers.size() == 1;
   const RowBook::RowId row = stage_.rows.begin(numbers, queues ? std::optional(term.sender) : std::nullopt);
   stage_.reigns.tie(term.reign, row);
+  if (!term.tied && !submits) stage_.rows.may_overtake(row);
   const std::vector<std::byte> contents = RowBook::contents(row);
 
   Receipt receipt;
   if (submits) {
     const Result<Submission> taken = submit_all(columns, std::vector<Bytes>(columns.size(), contents));
-    if (taken) term.submissions.push_back(*taken);
+    if (taken) term.submissions.emplace(row, *taken);
+    --term.calls_left;
     const Result<Receipt> ready = taken ? taken->wait() : taken.error();
     receipt = ready ? *ready : Receipt{.error = ready.error()};
   } else {
     receipt = queues ? columns.front().append(contents, pick_deadline())
                      : append_all(columns, contents, pick_deadline());
+    --term.calls_left;
   }
   process_.stop_if_dead();
   const bool too_late = receipt.is(Errc::cancelled) || receipt.is(Errc::not_held);

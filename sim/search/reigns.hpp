@@ -1,4 +1,5 @@
-// The promise of Column::under(): no tied row lands once another owner can have the guard's domain.
+// The promise of Column::under() and of the process's fence: no row that answers to a guard lands once
+// another owner can have the guard's domain.
 #pragma once
 
 #include "sim/search/oracles.hpp"
@@ -14,6 +15,7 @@ class ReignBook {
   // A grant under which rows may go to these columns, which are all that there are, in order.
   ReignId begin(const Domain& domain, Epoch epoch, std::span<const Domain> columns);
   void tie(ReignId reign, RowBook::RowId row) { reigns_[reign].rows.push_back(row); }
+  void free(ReignId reign, RowBook::RowId row) { std::erase(reigns_[reign].rows, row); }
   // Once every column has been read to its end.
   void audit(const RowBook& rows) const;
 

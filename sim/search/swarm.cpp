@@ -42,7 +42,7 @@ Setting draw_setting(Chance& chance, const Trial& trial, std::uint32_t peers) {
   setting.world.idle_revoke_one_in = one_of(chance, {0U, 0U, 2U});
   setting.peers_per_host = one_of(chance, {1U, 2U, 2U, 4U});
   setting.plain_domains = one_of(chance, {1U, 2U, 4U, std::min(2 * peers, 64U)});
-  if (trial.scenario == "offers" || trial.scenario == "leaders") {
+  if (trial.scenario == "offers" || trial.scenario == "leaders" || trial.scenario == "helpers") {
     setting.plain_domains = 1;
     setting.columns = one_of(chance, {1U, 1U, 2U, 4U});
     setting.patient = trial.scenario == "offers" && chance.one_in(3);  // A cancelled row gives up too.
@@ -124,9 +124,10 @@ Script draw_acts(Chance& chance, const Setting& setting, unsigned threads, const
       acts.insert(acts.end(), one_of<std::size_t>(chance, {0, 2, 16}), act);
     return acts;
   }
-  if (mix != "leaders") return draw_acts(chance, setting, threads, mix == "offers");
+  if (mix != "leaders" && mix != "helpers") return draw_acts(chance, setting, threads, mix == "offers");
   Script acts = draw_acts(chance, setting, threads + 1, true);
-  acts.insert(acts.end(), one_of<std::size_t>(chance, {20, 200}), &Client::lead);
+  acts.insert(acts.end(), one_of<std::size_t>(chance, {20, 200}),
+              mix == "leaders" ? &Client::lead : &Client::lead_helpers);
   acts.insert(acts.end(), one_of<std::size_t>(chance, {0, 5, 50}), &Client::lock_until_stopped);
   return acts;
 }

@@ -5,6 +5,7 @@ a task that was started in a block which has since been lost, unless the process
 """
 import asyncio
 import contextlib
+import contextvars
 import dataclasses
 import random
 
@@ -16,6 +17,10 @@ from known import promised
 from scene import PATIENCE, eventually
 
 NAMES = ("a", "b", "c")
+
+
+def table_of(row):
+    return row[0]
 
 
 @dataclasses.dataclass(eq=False)
@@ -46,6 +51,13 @@ class Actor:
         self.orders.put_nowait((order, answer))
         return answer
 
+    async def call_back(self, order):
+        """Has a callback run it, in a copy of this task's context."""
+        loop = asyncio.get_running_loop()
+        answer = loop.create_future()
+        loop.call_soon(lambda: answer.set_result(order()), context=await self.do(contextvars.copy_context))
+        return await answer
+
 
 class Model:
     """Another peer holds the column, so that each row stays on its way until it is judged."""
@@ -55,13 +67,16 @@ class Model:
         self.columns = table.column("rows"), second.column("rows")
         self.domains = dict(zip(NAMES, table.domains(NAMES)))
         self.blocker = other.lock("rows")
-        self.actors, self.rows, self.landed, self.sent = [Actor(())], [], set(), 0
+        self.actors, self.rows, self.landed, self.sent = [Actor(())], [], [], 0
 
     def open_blocks(self):
         return [block for actor in self.actors for block in actor.own]
 
     async def start_task(self, actor):
         self.actors.append(await actor.do(lambda: Actor({*actor.inherited, *actor.own})))
+
+    async def start_handler(self, actor):
+        self.actors.append(await actor.call_back(lambda: Actor({*actor.inherited, *actor.own})))
 
     async def enter(self, actor):
         taken = [block for block in self.open_blocks() if not block.lost or block in actor.own]
@@ -93,6 +108,9 @@ class Model:
     async def submit(self, actor):
         await self.send(actor.do, actor.inherited)
 
+    async def submit_in_callback(self, actor):
+        await self.send(actor.call_back, actor.inherited)
+
     async def submit_by_to_thread(self, actor):
         await self.send(lambda order: actor.do(lambda: asyncio.to_thread(order)), actor.inherited)
 
@@ -101,7 +119,8 @@ class Model:
 
     async def send(self, run, inherited):
         self.sent += 1
-        row, column, independent = b"%d" % self.sent, self.chance.choice(self.columns), self.sent % 5 == 0
+        which, independent = self.chance.randrange(len(self.columns)), self.sent % 5 == 0
+        row, column = bytes([which]) + b"%d" % self.sent, self.columns[which]
         submission = await run(lambda: (column.independent() if independent else column).submit(row))
         held = {name for block in self.open_blocks() for name in block.names}
         outlived = [block for block in inherited if block.lost and not block.names <= held]
@@ -120,19 +139,21 @@ class Model:
             is_due = not any(block.lost for block in blocks)
             with contextlib.suppress(fablock.Revoked):
                 await submission
-                self.landed.add(row)
+                self.landed.append(row)
             promised((row in self.landed) == is_due, f"row {row} {'was refused' if is_due else 'landed'}")
         self.rows.clear()
         self.blocker = self.other.lock("rows")
 
     async def run(self, steps):
         weights = {self.start_task: 4, self.enter: 5, self.leave_any: 6, self.submit: 7, self.revoke: 1,
-                   self.submit_by_to_thread: 2, self.submit_by_plain_thread: 2, self.judge: 1}
+                   self.submit_by_to_thread: 2, self.submit_by_plain_thread: 2, self.judge: 1,
+                   self.start_handler: 2, self.submit_in_callback: 2}
         try:
             for step in self.chance.choices(list(weights), list(weights.values()), k=steps):
                 await step(self.chance.choice(self.actors[-6:] + self.actors[:2]))
             await self.judge()
-            assert sorted(bytes(row) for row in self.other.column("rows").read()) == sorted(self.landed)
+            stored = map(bytes, self.other.column("rows").read())
+            assert sorted(stored, key=table_of) == sorted(self.landed, key=table_of), "each table's, in order"
         finally:
             self.blocker.unlock()
             while self.open_blocks():

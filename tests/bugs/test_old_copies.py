@@ -128,12 +128,12 @@ def test_set_aside_file_lowers_epochs(scene, place):
 
 
 def test_second_return_to_backup_refused(scene, place):
-    highest = place.grant()[0]
+    highest = first = place.grant()[0]
     with place.open() as region:
         scene.fablock("backup", region, scene.folder / "monday")
     for _ in range(2):
         copy(scene.folder / "monday", scene.folder / "copy")
-        place.restore_backup(scene.folder / "copy", highest)
+        place.restore_backup(scene.folder / "copy", first)  # The note must supply the later epochs.
         os.rename(scene.folder / "copy", place.path)
         for _ in range(3):
             with place.open() as region:

@@ -260,7 +260,7 @@ def test_twin_outcounts_live_file(scene):
 
 def test_a_server_that_was_moved_away_may_come_back(scene):
     server = Server(scene, home := scene.region(**SMALL))
-    epoch = scene.grant(server.start("--moved").url, "a")[0]
+    assert scene.grant(server.start("--moved").url, "a") == (epoch := 1, False)
     server.process.end()
     for path in scene.folder / "away", scene.folder / "further", home:
         copy(server.path, scene.folder / "on its way")

@@ -84,6 +84,19 @@ TEST_F(Fences, ADeadGuardFencesEveryThreadUntilItIsDropped) {
   EXPECT_FALSE(is_fenced());
 }
 
+TEST_F(Fences, AGuardFencesWhoeverMovesItAndWhenever) {
+  std::vector<Guard> shared;
+  shared.push_back(lead(ann.table));
+  elsewhere([&] { return shared.reserve(2 * shared.capacity()), true; });
+  depose();
+  EXPECT_TRUE(is_fenced());
+  Guard moved = elsewhere([&] { return std::move(shared.front()); });
+  shared.clear();
+  EXPECT_TRUE(is_fenced());
+  moved = {};
+  EXPECT_FALSE(is_fenced());
+}
+
 TEST_F(Fences, ANewerGuardDoesNotVouchForADeadOne) {
   const Guard leading = lead(ann.table);
   depose();
@@ -111,9 +124,14 @@ TEST_F(Fences, NothingChangesThroughANewGuard) {
   expect_refusal(notes.domain().grow(2 * kPage).error());
   expect_refusal(ann.table.remove("notes").error());
   EXPECT_TRUE(plain.dirty() && column.dirty()) << "a refusal may have cut their work in half";
+  std::array<std::byte, 10> found{};
+  plain.read(0, found).value();
+  EXPECT_THAT(found, testing::Each(std::byte{}));
+  EXPECT_EQ(state.size(), kPage);
   EXPECT_TRUE(Transaction().under(column).write(plain, 0, bytes("tied")).commit());
   EXPECT_TRUE(column.unlock()) << "the present life is sound";
   EXPECT_EQ(read_all(std::array{plans, notes})->front().rows.size(), 1) << "reads go on";
+  EXPECT_THAT(rows_locked(bob.column("plans")), ElementsAre("new leader"));
 }
 
 TEST_F(Fences, ADeadGuardsOwnChangeBlamesNoLiveGuard) {

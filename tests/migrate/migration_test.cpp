@@ -392,14 +392,16 @@ TEST_P(Migration, RefusedRestoreClosesOlderRegion) {
 }
 
 TEST_F(FromVersion1, UpgradeHidesFlippedBit) {
-  // The bit that says that the domain exists, and the lowest of its generation.
-  for (const unsigned bit : {0, 22}) {
+  // The bit that says that the domain exists, and the lowest of its generation. A file's unused pages are
+  // holes. The simulator has garbage there, which is the one loss that a restore may name.
+  for (const auto& [bit, holes] : {std::pair{0, true}, {22, true}, {0, false}, {22, false}}) {
     for (const char* name : {"clean", "dirty", "owned"}) {
-      SCOPED_TRACE(text(name, ", bit ", bit));
+      SCOPED_TRACE(text(name, ", bit ", bit, ", holes ", holes));
       const Address state = state_line(world.old, entry(name).index);
       OldWorld damaged(image, 1);
-      const Extent data = damaged.old.data(0);  // The file's holes, where the simulator has garbage.
-      damaged.memory().store(data.address, std::span(image.bytes).subspan(data.address, data.size));
+      const Extent data = damaged.old.data(0);
+      if (holes)
+        damaged.memory().store(data.address, std::span(image.bytes).subspan(data.address, data.size));
       write_word(damaged.memory(), state, read_word(damaged.memory(), state) ^ std::uint64_t{1} << bit);
       const auto pool = damaged.onlooker.pool();
       EXPECT_THAT(check_catalogue(*observe_as_current(damaged.onlooker.platform(), *pool), damaged.old),
@@ -408,7 +410,10 @@ TEST_F(FromVersion1, UpgradeHidesFlippedBit) {
         damaged.revoke(seat, next_life(damaged.revoked_through(seat)).value());
       damaged.run_for(1ms);
       NoNotes notes;
-      EXPECT_TRUE(restore_table(damaged.onlooker.platform(), *pool, notes, {}).losses.empty());
+      const std::vector<Loss> losses = restore_table(damaged.onlooker.platform(), *pool, notes, {}).losses;
+      EXPECT_LE(losses.size(), holes ? 0 : 1);
+      EXPECT_THAT(losses,
+                  testing::Each(testing::Field(&Loss::what, HasSubstr("that no domain accounts for"))));
       const Table table = damaged.start_process().open().value();
       EXPECT_FALSE(Column(table.find(name).value()).read()->rows.empty());
     }

@@ -21,7 +21,7 @@ def test_a_full_column_grows_under_its_other_handles(table, other):
         column.domain.grow(2**40)
 
 
-def test_a_backup_has_the_rows_and_bytes(table, tmp_path):
+def test_a_backup_has_the_rows_and_bytes(region, table, tmp_path):
     table.column("events").append(b"row")
     with table.lock("state") as guard:
         guard.write(100, b"bytes")
@@ -29,7 +29,8 @@ def test_a_backup_has_the_rows_and_bytes(table, tmp_path):
     assert table.back_up(backup) == []
     with pytest.raises(fablock.errors.AlreadyExists):
         table.back_up(backup)
-    subprocess.run(["fablock", "restore", "--above", "100", backup], check=True)
+    above = ["--above", "100"] if region.startswith("tcp://") else []
+    subprocess.run(["fablock", "restore", *above, backup], check=True)
     with fablock.Table(backup) as restored, restored.lock("state") as guard:
         assert guard.read(100, 5) == b"bytes"
         assert bytes(restored.column("events").read()[0]) == b"row"

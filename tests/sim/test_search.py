@@ -29,6 +29,7 @@ SEARCHES = [
     "swarm --runs 600",
     "swarm --runs 400 --mix offers",
     "swarm --runs 150 --mix leaders",
+    "swarm --runs 150 --mix helpers",
     "swarm --runs 100 --mix capacity",
     "swarm --runs 100 --mix raw",
     "swarm --runs 100 --mix datasets",
