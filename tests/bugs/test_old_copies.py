@@ -57,7 +57,8 @@ class Place:
             else:
                 self.scene.fablock("restore", *how, region)
         epoch, dirty = self.grant()
-        promised(epoch > highest and dirty, f"epoch {epoch} follows {highest}")
+        # The clock's floor alone would pass the few epochs that a test can lose.
+        promised(epoch > highest + 2**32 and dirty, f"epoch {epoch} follows {highest}")
         return said
 
     def marks(self):

@@ -10,6 +10,8 @@ from harness import EX_CANTCREAT, EX_DATAERR, Region, fablock
 
 BOOT_AT, CONTROL_AT, PAGE = 64, 4096, 4096
 
+BEYOND_THE_CLOCK = 2**32  # The clock's floor alone would pass the few epochs that a test can lose.
+
 
 @pytest.fixture(params=["shim", "direct"])
 def disk(request):
@@ -61,8 +63,8 @@ def test_a_restore_goes_past_the_lost_epochs_and_lives(disk, lost):
     restart(disk.path)
     restore_older_file(disk)
     epoch, dirty = disk.grant("events")
-    assert epoch > highest and dirty
-    assert disk.grant("new")[0] > highest
+    assert epoch > highest + BEYOND_THE_CLOCK and dirty
+    assert disk.grant("new")[0] > highest + BEYOND_THE_CLOCK
     assert disk.status()["peers"] == []
     assert fablock("cat", disk, "events").stdout == b"row"
     fablock("check", disk)
@@ -95,7 +97,7 @@ def test_any_mix_of_old_and_new_pages_is_restored_or_stays_refused(disk, created
             continue
         restored += 1
         assert disk.dirty("events")
-        assert all(disk.grant(name)[0] > highest for name in names)
+        assert all(disk.grant(name)[0] > highest + BEYOND_THE_CLOCK for name in names)
         assert sorted(domain["name"] for domain in disk.status("--all")["domains"]) == names
         fablock("check", disk)
     assert restored >= 2
