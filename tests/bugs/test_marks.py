@@ -46,7 +46,7 @@ def assert_refused_until_a_restore(scene, region, highest):
     promised(status != 0 and "fablock restore" in said, f"epoch {said} follows {highest}")
     scene.restore_with_loss("--above", 1, region)  # It must know better.
     epoch = scene.grant(region, "nightly")[0]
-    promised(epoch > highest, f"epoch {epoch} follows {highest}")
+    promised(epoch > highest + 2**32, f"epoch {epoch} follows {highest}")  # Beyond the clock's floor.
 
 
 class Snapshot:
