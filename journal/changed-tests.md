@@ -1,0 +1,55 @@
+# Were any tests made weaker since 354f4fdc?
+
+Format 4 came with rules that changed on purpose, and about 150 files of tests, searches, checkers and models changed with them. A model that wrote none of those changes read each
+modification and deletion in `tests/`, `sim/`, `audit/`, `bench/check` and `spec/`. No person has reviewed them. A verdict comes from reading, unless a trial is named.
+
+## Weakened, and mended
+
+| Test | What it had lost | Now |
+|---|---|---|
+| The fault search | Its appends and submits became independent, and its leaders' rows are tied. So no search checked the process's fence. With the fence switched off, or blind to a dead guard, 60 runs each of the mixes `all` and `leaders` passed | The new mix `helpers` gives untied rows under a guard, and requires that none lands after the guard's domain has moved on. It catches those two removals at seeds 2 and 16, and 600 runs pass. The other mixes are unchanged |
+| Tests of a restore's epochs in `test_restart.py`, `test_old_copies.py` and `test_marks.py` | **Nobody had edited these assertions.** They asked for an epoch above the lost ones, which the clock's floor now gives by itself. With the restore's margin removed, all 46 tests of the first two files passed, though three of `restore_tests` failed | They require a rise of 2^32, and fail without the margin |
+| `test_fence_model.py` | It compared sorted rows, so it ignored their order. It had also dropped callbacks and their handlers | It checks each table's order, and has both again |
+| `Fences.NothingChangesThroughANewGuard` | It counted the rows that were left, and did not read them | It reads them, and the plain bytes and the size too |
+| `Callers.*` (removed) | Nothing moved a guard between threads any more. Their other cases are replaced, or tested the old rule | `Fences.AGuardFencesWhoeverMovesItAndWhenever` |
+| `FromVersion1.UpgradeHidesFlippedBit` | Its scene became kinder, with zeros in unused pages | It runs both scenes. With garbage, only those pages may be named as a loss |
+| `test_second_return_to_backup_refused[served]` | `--above` was given the latest epoch, which is the answer | It is given the backup's, so the note must supply the rest |
+| `test_a_backup_has_the_rows_and_bytes` | It gave `--above` by path too | Only through a URL |
+| The audit's `power-loss` drill | A restore with no loss ran to its end before any was killed | The kills come first |
+| `test_old_restore_closes_upgraded_region` | It said nothing of an old restore before the migration | It requires the refusal |
+
+The mix `helpers` failed at first on order, not on the fence. A bound append may pass the rows at or behind another thread's `submit_all`, as [the manual](../docs/choosing.md) says. The book allows that
+for those appends alone, and only while such a submission has no known outcome.
+
+## Weaker, for a sound reason
+
+| Test | Reason |
+|---|---|
+| Bystanders' rows that became independent: `Bystanders.*`, `Ties.*`, `test_aio_guard_fails_other_tasks`, the `other` fixtures, `Served::table()` | The process is the owner now. The refusal of plain rows has its own tests |
+| `test_deposed_blocks_tasks_outlive_fence`, `test_a_handlers_row_outlasts...[in a with]` | By that rule, holding the lost domain again frees its tasks, and an unlock frees a queued row |
+| `test_connection_fenced_for_good_by_flow_control` | **A bug that had been fixed is back,** and the test now requires it. The fix was the patch of `create_task`. It is a visible refusal, and the README lists it |
+| The audit's clients wait out dead guards | A live guard can now be refused for another thread's dead one. So the audit cannot see a false refusal that ends before a guard's first recorded call. Its judges are unchanged. Its only bound rows come from the holder's own thread |
+| `grant_after` in place of `epoch + 1` | Epochs skip at a start. It still requires that the stored epoch is exactly the last, and that the grant is clean and far below a restore's. It allows any skip under 2^32, and `clock_floor_test.cpp` covers the size |
+| Tests of `run` that skip where no cgroup can be made | Recovery then needs an operator, which other tests check. They ran here. `kill_both` in `test_run_faults.py` asks the job, not the machine, so it would skip if `run` stopped making cgroups. `test_job_proofs.py` would then fail |
+| `test_run_outlives_lock_in_other_group`, the removed test of timer slack | The first now needs `revoke`, and also forbids a grant before it. The slack is gone |
+| `FileIdentity.OneOfALaterVersionIsRaised...` | A reader's lock may no longer stop an upgrade. A restore is still refused beside it |
+| Former expected failures: `OldStripe`, `LostFirstStripe`, `test_machine_snapshot_repeats_epochs` | They asked for data or a refusal that no evidence allows. They now require a foreseen loss with no byte changed, or higher epochs |
+
+## As strict
+
+| Change | Why |
+|---|---|
+| `--accept-loss` | Every restore used to behave so. These tests keep their checks of the data, and many first require the refusal. None says that nothing else was lost, nor did it before. All that lack the option now fail on any loss |
+| The other uses of `--above` | A backup through a URL now needs it. They give the backup's own epoch, or still check the same by path without it |
+| The inspection's lists | `StartName` is an integer and `WaitEnd` an enumeration. The stream's and the ticket's virtual methods are inspected too, and a batch's spans are its own buffers. `note_migrated` returns nothing. `src/wire` still counts as a back end |
+| `fill_at_once` waits 5 ms | The assertions still require the refusal, and that the other change landed |
+| The founding tests | They require that all wait, and after the operator's step the same rows and epochs. Copies with one last write must still found by themselves |
+| `spec/` | Without `OFFICE` each new condition is true. `say_not_outside` has one more choice, and keeps the old |
+| `bench/check` | It has one more check, and otherwise closes columns in parallel and sends accounts as bytes |
+| The removals' new arguments | Only one excuses a removal that `catches.json` listed as caught, and that was [already a survivor](long-runs-format-3.md) |
+| The rest | Renames, further formats and cases, and state folders of their own |
+
+## Still not checked
+
+No search under random faults has a second `Table` or a bound dataset. `SecondTable.*` pauses a row at every step, and the fence's model has a second table but only revocations.
+Other tests that ask only for a higher epoch after a restore, the audit's among them, can also be satisfied by the clock.
