@@ -88,7 +88,7 @@ void LifeGuards::lose(const OpenGuard& guard) {
 
 bool LifeGuards::list_as_lost(const OpenGuard& guard, GuardNumber last_mark) noexcept try {
   const std::lock_guard lock(lost_mutex_);
-  lost_.try_emplace(guard.id.number, last_mark, guard.id.domain).first->second.last_mark = last_mark;
+  lost_.insert_or_assign(guard.id.number, Lost{last_mark, guard.id.domain});
   any_lost_ = true;
   return true;
 } catch (const std::bad_alloc&) {
