@@ -20,16 +20,28 @@ bool end_count(LocalLock& local) {
   return !holds || --*holds != 0;
 }
 
-// This hold stands for the length of the others.
-std::optional<Convoy> convoy_behind(const LocalLock& local) {
-  if (local.passed == 0) return std::nullopt;
-  const Member& member = local.table->member();
-  const Duration held = member.platform.now() - local.granted_at;
-  if (!Tuning(member.pool.costs()).is_convoy(local.waited, local.passed, held)) return std::nullopt;
-  return Convoy{local.granted_at - local.waited, local.waited, member.roster.live_count()};
+}  // namespace
+
+// A holder that serves takes rows with no queue.
+void back_off(Member& member, DomainIndex index, const Convoy& convoy, Time deadline) {
+  member.yield_policy.back_off(convoy, deadline, [&] {
+    if (member.pool.costs().network) return false;
+    const Result<Record> record = attempt([&] { return read_record(member.fabric, member.layout, index); });
+    return record && record->owned && !record->serving();
+  });
 }
 
-}  // namespace
+// This hold stands for the length of the others.
+std::optional<Convoy> Hold::convoy() const {
+  const LocalLock& local = *local_;
+  if (local.passed == 0) return std::nullopt;
+  const Member& member = local.table->member();
+  const Tuning tuning(member.pool.costs());
+  const Duration held = member.platform.now() - local.granted_at;
+  if (!tuning.is_convoy(local.waited, local.passed, held)) return std::nullopt;
+  return Convoy{local.granted_at - local.waited, local.waited, member.roster.live_count(),
+                tuning.crawls(local.waited, local.passed, held)};
+}
 
 Hold::~Hold() {
   if (local_ == nullptr) return;
@@ -58,16 +70,16 @@ void Hold::post_release(const Grant& outcome) {
 }
 
 void Hold::release(const Grant& outcome) {
+  const std::optional<Convoy> behind = convoy();
   LocalLock& local = *std::exchange(local_, nullptr);
   Member& member = local.table->member();
-  const std::optional<Convoy> convoy = convoy_behind(local);
   const Duration waited = local.waited;
   const bool holds_more = end_count(local);
   unordered_if_it_fails(member.fabric, [&] {
     local.table->release_with(&DomainLock::release, {&local, outcome});
   });
   if (holds_more || member.platform.in_task()) return;
-  convoy ? member.yield_policy.back_off(*convoy) : member.yield_policy.between_locks(waited);
+  behind ? back_off(member, local.index, *behind) : member.yield_policy.between_locks(waited);
 }
 
 void Hold::put_off() {
@@ -171,7 +183,9 @@ Visit LockTable::visit(LocalLock& local, Call call) {
   local.held.store(true, std::memory_order_relaxed);
   member_.holds_begun.fetch_add(1, std::memory_order_relaxed);
   local.owed = false;
-  const bool queued = visit.contended && call.manner == Manner::wait;
+  // Over a network a visitor that queues releases for its peer's other callers too, and must not back off.
+  const bool queued = visit.contended && (call.manner == Manner::wait ||
+                                          (call.manner == Manner::queue && !member_.pool.costs().network));
   local.granted_at = queued ? member_.platform.now() : Time{};
   local.waited = queued ? local.granted_at - visit.since : Duration{};
   local.passed = queued ? visit.passed : 0;

@@ -37,6 +37,9 @@ struct LocalLock {
   Stripes behind = 0;  // See Hold::release_behind().
 };
 
+// Keeps a thread that holds no lock away from its work while that domain's queue empties.
+void back_off(Member& member, DomainIndex index, const Convoy& convoy, Time deadline = kNever);
+
 // A grant and the duty to give it back. If it is destroyed unreleased, it releases the domain as dirty, with
 // the cargo last committed.
 class Hold {
@@ -60,6 +63,8 @@ class Hold {
   bool wanted();
   // Whether a thread of this peer waits for the domain.
   bool wanted_locally() const { return local_->gate.has_waiters(); }
+  // The queue that it waited in, if its thread should back off after the release.
+  std::optional<Convoy> convoy() const;
   // Whether the thread that asked for it holds no other.
   bool is_only_one() const { return *local_->holds == 1; }
   // Says that its call will keep it until those stripes have answered.

@@ -73,8 +73,14 @@ class Tuning {
            (network() ? std::min<Duration>(500 * costs_.access, milliseconds(100)) : Duration{});
   }
 
-  // Whether a wait behind so many grants was far longer than holds of that length explain.
+  // Whether a wait behind so many grants shows a queue that should be left to empty, if each was held that
+  // long. Over a network a waiter needs no core until its turn, so a long queue does no harm while it moves.
   bool is_convoy(Duration waited, std::uint64_t grants, Duration hold) const {
+    if (grants <= 4 || waited < std::chrono::microseconds(200)) return false;
+    return network() ? crawls(waited, grants, hold) : waited / grants >= 2 * hold;
+  }
+  // Whether that wait was far longer than the holds explain.
+  bool crawls(Duration waited, std::uint64_t grants, Duration hold) const {
     return waited > std::chrono::microseconds(500) && waited / grants > 4 * (hold + 10 * costs_.access);
   }
 

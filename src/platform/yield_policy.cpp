@@ -12,13 +12,16 @@ constexpr Duration kSomebodyRan = 2us;
 constexpr Duration kSharedFor = 2ms;
 constexpr Duration kSlowYield = 1ms;
 constexpr int kSlowYieldsOfACrowd = 2;  // One may be just a hiccup of the machine.
-constexpr Duration kCrowdedFor = 200ms;
-constexpr Duration kTurn = 1ms;  // Well short of a time slice, which could end inside a lock.
+constexpr Duration kCrowdedFor = 1s;    // Well beyond a back-off, in which no yield can renew it.
+constexpr Duration kTurn = 1ms;         // Well short of a time slice, which could end inside a lock.
 constexpr Duration kLookEvery = 40ms;
 constexpr Duration kLookEveryAfterAConvoy = 4ms;
 // A convoy empties only if its members stay away for as long as it takes to serve them all.
 constexpr Duration kLongestBackoffPerPeer = 1ms;
-constexpr int kBackoffsRemembered = 4;
+constexpr Duration kShortestBackoff = 200us;
+// In multiples of the wait: how long it stays away from a queue that stands, and how soon a return counts.
+constexpr int kWaitsListened = 16;
+constexpr int kWaitsRemembered = 4;
 
 }  // namespace
 
@@ -47,23 +50,33 @@ void YieldPolicy::between_locks(Duration waited) {
   if (now - std::max(turn_began_.load(), yielded) > kTurn || now - yielded > look_every) yield();
 }
 
-// As on Ethernet: a pause of random length, which doubles each time that the caller comes back to a convoy.
-// The first costs nothing, so a caller that has other things to do never pauses.
-void YieldPolicy::back_off(const Convoy& convoy) {
+// As on Ethernet, it pauses for a random time and listens before it goes on. The pause doubles each time that
+// the caller comes straight back to a queue that crawls, and halves if the queue has moved well.
+void YieldPolicy::back_off(const Convoy& convoy, Time deadline, const std::function<bool()>& queue_stands) {
+  const bool in_a_crowd = crowded();
   // Where nobody else has wanted the core, the wait was for a long hold, and a pause would not help.
-  if (!crowded() && shared_until_.load() < convoy.joined) return;
+  if (!in_a_crowd && shared_until_.load() < convoy.joined) return;
   const bool again = convoy.joined < backoff_until_.load();
   const Duration longest = convoy.peers * kLongestBackoffPerPeer;
-  const Duration backoff = again ? std::min(std::max(2 * backoff_.load(), convoy.waited), longest) : 0ms;
-  // Where the core is not crowded, the pause stays short until that has failed time after time. It is spent
-  // yielding, since a core that went idle would draw a busy program over from another, unseen.
-  const bool brief = !crowded() && backoff < longest;
-  const Duration mean = brief ? std::min(backoff, longest / 8) : backoff;
-  const Time end = platform_.now() + mean / 4 + Duration(platform_.random() % (1 + mean.count() * 3 / 2));
-  backoff_ = backoff;
-  backoff_until_ = end + kBackoffsRemembered * std::max(mean, convoy.waited);
-  if (!again) return between_locks(convoy.waited);
-  while (brief && !crowded() && !platform_.expired(end)) yield();
+  // In a crowd the waiters nap, so their queue empties slowly and its domain often looks free meanwhile.
+  Duration mean = in_a_crowd ? 2 * convoy.waited : convoy.waited / 4;
+  if (again) mean = std::max(mean, convoy.crawled ? 2 * backoff_.load() : backoff_.load() / 2);
+  backoff_ = mean = std::min(std::max(mean, kShortestBackoff), longest);
+  if (again || in_a_crowd) {
+    const Time last = std::min(deadline, platform_.now() + std::min(kWaitsListened * convoy.waited, longest));
+    do {
+      const Duration pause = mean / 4 + Duration(platform_.random() % (1 + mean.count() * 3 / 2));
+      rest_until(std::min(deadline, platform_.now() + pause));
+    } while (!platform_.expired(last) && queue_stands());
+  } else {  // So a caller that has other things to do never pauses.
+    between_locks(convoy.waited);
+  }
+  backoff_until_ = platform_.now() + kWaitsRemembered * convoy.waited;
+}
+
+void YieldPolicy::rest_until(Time end) {
+  // A core that went idle would draw a busy program over from another, unseen.
+  while (!crowded() && !platform_.expired(end)) yield();
   // A wait, unlike a sleep, ends when a binding wants to answer an interrupt.
   const std::atomic<std::uint32_t> never{0};
   while (!platform_.expired(end)) platform_.wait(never, 0, end);

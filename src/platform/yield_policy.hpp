@@ -1,4 +1,4 @@
-// When a peer's threads give up their cores. journal/busy-hosts.md has the measurements.
+// When a peer's threads give up their cores. journal/short-queues.md has the measurements.
 //
 // A lock handed to a thread that is off its core stands still until that thread runs. So a thread should lose
 // its core between its locks, when nobody can be waiting for it, and a queue that has grown long must be left
@@ -9,12 +9,12 @@
 
 namespace fablock::detail {
 
-// A wait in a queue that moved far more slowly than its holds explain, since its members were off their
-// cores.
+// A wait in a long queue, whose time went more on handing over than on holding.
 struct Convoy {
   Time joined{};
   Duration waited{};
   std::uint32_t peers = 0;  // How long it could grow.
+  bool crawled = false;     // Its members were off their cores.
 };
 
 class YieldPolicy {
@@ -27,9 +27,11 @@ class YieldPolicy {
 
   // Each is for a thread that has just unlocked, and holds no other lock.
   void between_locks(Duration waited);
-  void back_off(const Convoy& convoy);
+  void back_off(const Convoy& convoy, Time deadline, const std::function<bool()>& queue_stands);
 
  private:
+  void rest_until(Time end);
+
   Platform& platform_;
   std::atomic<std::uint16_t> slow_yields_{0};  // A bit for each of the last 16.
   std::atomic<Time> last_yield_{};

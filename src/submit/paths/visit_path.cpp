@@ -62,8 +62,10 @@ void VisitPath::visit(ColumnState& column, Job* leader, Time deadline) {
   if (!found) return visit_failed(column, leader, nullptr, asked_after, found.error());
   const std::shared_ptr<Tenure>& tenure = *found;
   Member& member = *tenure->member;
+  const DomainIndex index = column.entry().index;
 
   bool committed = false;
+  std::optional<Convoy> convoy;
   const Result<> visited = attempt_in_memory([&] {
     const std::optional<Call> call = plan_visit(column, member, asked_after, leader, deadline);
     if (!call) return;
@@ -73,7 +75,8 @@ void VisitPath::visit(ColumnState& column, Job* leader, Time deadline) {
     const SeenThrough seen_through = holding->see_through(until);
     if (!visit.grant) return turned_away(column, member, *call, visit);
 
-    context_.platform.mark("submit.granted", column.entry().index);
+    if (leader != nullptr && !context_.over_network) convoy = holding->hold().convoy();
+    context_.platform.mark("submit.granted", index);
     std::optional<CommitRoom> room;
     const Result<bool> serves = attempt_in_memory([&] {
       // A repair may need the catalogue's lock, for which a brief visit does not wait.
@@ -92,7 +95,8 @@ void VisitPath::visit(ColumnState& column, Job* leader, Time deadline) {
   if (visited.is(Errc::unavailable) && leader == nullptr)
     context_.platform.sleep_until(context_.platform.now() + pacing::kRetryLife);
   if (!visited) visit_failed(column, leader, tenure.get(), asked_after, visited.error());
-  if (committed && !tenure->guards->any_held()) rest(member, context_.platform.now());
+  if (!committed || tenure->guards->any_held()) return;
+  convoy ? back_off(member, index, *convoy, deadline) : rest(member, context_.platform.now());
 }
 
 // Empty if the column has been passed on instead.
@@ -199,8 +203,11 @@ bool VisitPath::worth_serving(ColumnState& column, Holding& holding, const Visit
     if (exchange.is_resident(lock)) return false;
     // Those who were overtaken with it would soon stand in the lock's queue, and lose their cores there.
     const bool overtaken = crowded && column.tries.grants_missed + visit.passed != 0;
-    // An append queues at once, which says nothing of the demand unless it has waited as long as others look.
-    const bool queued = column.tries.need_a_place(now) || column.tries.must_wait ||
+    // An append on a core with room queues at once, which says nothing of the demand unless it has waited as
+    // long as others look. If it served sooner, the others would leave the queue to offer, be refused, queue
+    // again, and serve in their turn for ever.
+    const bool looks_first = crowded || !column.first()->blocking;
+    const bool queued = (looks_first && (column.tries.need_a_place(now) || column.tries.must_wait)) ||
                         (visit.contended && now - visit.since >= column.tries.look_for);
     if (!context_.over_network && !queued && !overtaken &&
         !(is_hot(column) && exchange.has_spare_core(lock, now)))
