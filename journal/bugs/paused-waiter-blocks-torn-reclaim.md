@@ -14,7 +14,7 @@ Then it takes that back and reads the record again, as after a tear. The model l
 
 **Test.** `PromptReclaim.PausedWaiterBlocksTornReclaim`. It replaces a test on real processes, which needed luck to catch the holder in a write.
 
-**Cost.** A hand-over after a long hold takes two more accesses. A hot domain's does not.
+**Cost.** A hand-over after a long hold takes two more accesses. A hot domain's does not. At first the heir also paused before its second read, which [halved the rate beside busy programs](../short-queues.md).
 
 **What is left.** A waiter that is paused in its first 120 µs still blocks the repair: `LateReclaim.WaiterThatPausesAtOnceBlocksTornReclaim`, an expected failure. To be outside from the start would close that, for two more accesses in every hand-over.
 It would gain little, since a paused waiter is granted the domain within N grants anyway, and keeps it for its lease. I also weighed reading the heir from the words of the hidden write that did land. That trusts a line that may be damaged, and half of all tears lack the word.

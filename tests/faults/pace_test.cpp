@@ -47,6 +47,7 @@ std::int64_t turns_on_stolen_cores(const std::function<void(const Peer&)>& take_
   const detail::Time end = cluster.world.now() + kRun;
   std::int64_t turns = 0;
   std::vector<sim::Task<void>> callers;
+  callers.reserve(peers.size());
   for (const Peer* peer : peers) {
     callers.push_back(peer->process.async([&, peer] {
       for (; cluster.world.now() < end; ++turns) {
