@@ -29,7 +29,8 @@ void Submitter::close() {
   for (Path* path : paths_) path->close(closed_error());
   join_tasks();
   const Losses unseen = queue.close(closed_error());
-  if (unseen.first) std::cerr << "fablock: a table was closed, and " << unseen.describe() << '\n';
+  if (unseen.first && given_up_to != queue.backlog.last_serial())
+    std::cerr << "fablock: a table was closed, and " << unseen.describe() << '\n';
 }
 
 // Ending the life under the tasks would leave their columns dirty. So a server that answers is waited for,

@@ -16,12 +16,14 @@ void require_none(const Losses& losses) {
 
 void flush_before_close(Submitter& submitter) {
   const Time until = submitter.queue.begin_closing();
+  const std::uint64_t last = submitter.queue.backlog.last_serial();
   const std::uint64_t left = submitter.queue.wait_for({}, until);
   if (left != 0 && submitter.context.platform.now() < until)
     throw still_on_the_way(left);  // It was interrupted.
   Caller& closer = LossListener::current(submitter.context.platform);
   const Losses losses = submitter.queue.backlog.losses(Lock(submitter.context.mutex)).take_last(closer);
   if (left == 0) return require_none(losses);
+  submitter.given_up_to = last;
   fail(Errc::timeout, still_on_the_way(left).what(), losses.first ? ", and " + losses.describe() : "");
 }
 

@@ -39,6 +39,8 @@ class Submitter final : public std::enable_shared_from_this<Submitter>, Dispatch
   const Maker maker;
   SubmitContext context;
   RowQueue queue{context, *this};
+  // A flush before the close has told its caller that the jobs up to this serial may not land.
+  std::atomic<std::uint64_t> given_up_to{0};
 
  private:
   void dispatch(Lock& lock, ColumnQueue& column, Time now) override;
