@@ -34,6 +34,11 @@ So all of the simulated tests together take under two minutes of 32 cores.
 
 The whole run has two graphs: the release build's tests with the stages that install and emulate, and then both sanitizers. One graph would have to wait for all three builds.
 
+## The result
+
+On 32 otherwise idle cores, after a change to `src/lock/repair.cpp`, the quick loop ran 2,213 tests and the lint in 200 s, of which 8 were the build. A change to a widely used header adds about 75 s of compiling.
+The whole run took 1,068 and 1,188 s with a mostly warm compiler cache and some other work beside it, for 6,413 tests. The release took 1,432 s in CI with a cold one, so the two do not compare exactly.
+
 ## What went wrong
 
 - Writing a hung test's stacks to its standard error lost them, since pytest points that at a file of its own. The runner now keeps them itself.
