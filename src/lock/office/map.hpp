@@ -1,0 +1,120 @@
+// Where the lines of one office lie. docs/office-format.md says who writes each, and what it holds.
+//
+// On memory a stripe's columns are dealt among all of its offices. Through servers the first has them all.
+//
+// A format, a migration and a restore leave zeros in all of it but the office slots, which they leave clear.
+#pragma once
+
+#include <optional>
+
+#include "region/office_space.hpp"
+
+namespace fablock::detail {
+
+struct OfficeId {
+  std::uint32_t stripe = 0;
+  std::uint32_t shard = 0;
+
+  auto operator<=>(const OfficeId&) const = default;
+};
+
+// A small value, which is cheap to make and to copy.
+class OfficeMap {
+ public:
+  static constexpr std::uint32_t kMaxShards = 16;
+  // How many parcels one sender can have undecided.
+  static constexpr std::uint32_t kWindow = 16;
+  static constexpr std::uint32_t kJournalCopies = 2;
+
+  OfficeMap(const Layout& layout, const OfficeSpace& space, const Costs& costs, std::uint32_t shard = 0);
+
+  // The most generous shape that fits in so many bytes, with no start. Empty if none does.
+  static std::optional<OfficeSpace> largest_within(const Layout& layout, std::uint64_t bytes);
+  // What that shape takes, in whole pages.
+  static std::uint64_t bytes_of(const Layout& layout, const OfficeSpace& space);
+
+  OfficeId id() const { return id_; }
+  std::uint32_t stripe() const { return id_.stripe; }
+  std::uint32_t shard() const { return id_.shard; }
+  const Layout& layout() const { return layout_; }
+  std::uint32_t seats() const { return layout_.seats(); }
+  std::uint64_t salt() const { return layout_.salt(); }
+
+  // How many offices the stripe has, and how many of them this back end uses.
+  std::uint32_t offices() const { return space_.offices; }
+  std::uint32_t shards() const { return shards_; }
+  std::uint32_t shard_of(DomainIndex index) const { return place_of(index) % shards_; }
+  bool covers(DomainIndex index) const {
+    return layout_.stripe_of(index) == stripe() && shard_of(index) == shard();
+  }
+  // Another office of the same stripe.
+  OfficeMap sibling(std::uint32_t shard) const;
+
+  // A column's office slot. It lies in the same place whichever office of the stripe covers the column.
+  Address slot(DomainIndex index) const { return space_.start + Address{place_of(index)} * kLineBytes; }
+  // What a clear one holds, from the creation of its domain on. Anything else, zeros too, may be a set one.
+  Line clear_slot(DomainIndex index) const;
+
+  // One line each. The holder writes the first three, and anyone the others.
+  Address term() const { return base_; }
+  Address heartbeat() const { return base_ + 1 * kLineBytes; }
+  Address load() const { return base_ + 2 * kLineBytes; }
+  Address request_bell() const { return base_ + 3 * kLineBytes; }
+  Address rest() const { return base_ + 4 * kLineBytes; }
+  // For winning the next life of the office's own seat.
+  SeatLines steward_seat() const { return {base_ + 5 * kLineBytes}; }
+
+  // One line for each seat, in order, which that seat's life writes. The office's own seat has the last flag.
+  Address flag(Seat seat) const { return base_ + (kFixedLines + seat) * kLineBytes; }
+  Address steward_flag() const { return flag(seats()); }
+  Address requests(Seat asker) const { return flag(seats() + 1) + Address{asker} * kLineBytes; }
+  Address opening(Seat sender) const { return requests(seats()) + Address{sender} * kLineBytes; }
+  // One line for each sender, in order, which the holder writes.
+  Address farewell(Seat sender) const { return opening(seats()) + Address{sender} * kLineBytes; }
+
+  // The holder writes these. A seal has a line, and all seals lie in order of sender.
+  Address seal(Seat sender, std::uint64_t parcel) const {
+    return farewell(seats()) + (Address{sender} * kWindow + parcel % kWindow) * kLineBytes;
+  }
+  // Each copy has two lines, 32 bytes for each column of a large pass, and a line for each of its parcels.
+  std::uint32_t journal_bytes() const { return journal_bytes_; }
+  Address journal(std::uint32_t copy = 0) const { return seal(seats(), 0) + Address{copy} * journal_bytes_; }
+  // A power of two.
+  std::uint32_t verdict_bytes() const { return std::max(ring_bytes_ / 2, kLeastRingBytes); }
+  Address verdicts(Seat sender) const { return journal(kJournalCopies) + Address{sender} * verdict_bytes(); }
+
+  // The sender writes these. A head is a word over a network, and has a line to itself on memory.
+  std::uint32_t head_stride() const { return head_stride_; }
+  Address head(Seat sender) const { return verdicts(seats()) + Address{sender} * head_stride_; }
+  // A power of two, from 1 KiB in the smallest regions to 2 MiB.
+  std::uint32_t ring_bytes() const { return ring_bytes_; }
+  Address ring(Seat sender) const {
+    return head(0) + Address{seats()} * kLineBytes + Address{sender} * ring_bytes_;
+  }
+
+ private:
+  static constexpr std::uint64_t kFixedLines = 16;
+  static constexpr std::uint32_t kLeastRingBytes = 1 << 10;
+
+  std::uint32_t place_of(DomainIndex index) const { return index / layout_.geometry().stripes; }
+  void move_to(std::uint32_t shard);
+  void size_for(std::uint32_t ring_bytes);
+
+  Layout layout_;
+  OfficeSpace space_;
+  OfficeId id_;
+  std::uint32_t shards_;
+  std::uint32_t head_stride_;
+  Address base_ = 0;
+  std::uint32_t ring_bytes_ = 0;
+  std::uint32_t journal_bytes_ = 0;
+};
+
+// Empty if the stripe has no offices. Only the first call for a stripe reads the memory.
+std::optional<OfficeMap> office_of(OfficeSpaces& spaces, Fabric& fabric, const Costs& costs,
+                                   DomainIndex index);
+// Those of a stripe that this back end uses.
+std::vector<OfficeMap> offices_on(OfficeSpaces& spaces, Fabric& fabric, const Costs& costs,
+                                  std::uint32_t stripe);
+
+}  // namespace fablock::detail

@@ -1,0 +1,65 @@
+#include "region/office_space.hpp"
+
+#include <bit>
+
+#include "fabric/access.hpp"
+#include "region/checked_word.hpp"
+
+namespace fablock::detail {
+namespace {
+
+constexpr unsigned kRingAt = 32, kOfficesAt = 37, kValueBits = 40;
+constexpr std::uint64_t kKnown = std::uint64_t{1} << kValueBits;
+
+std::uint64_t packed(const OfficeSpace& space) {
+  return space.start / Layout::kPageBytes |
+         static_cast<std::uint64_t>(std::countr_zero(space.ring_bytes)) << kRingAt |
+         static_cast<std::uint64_t>(std::countr_zero(space.offices)) << kOfficesAt;
+}
+
+OfficeSpace unpacked(std::uint64_t value) {
+  return {.start = (value & low_bits(kRingAt)) * Layout::kPageBytes,
+          .ring_bytes = 1U << (value >> kRingAt & low_bits(kOfficesAt - kRingAt)),
+          .offices = 1U << (value >> kOfficesAt & low_bits(kValueBits - kOfficesAt))};
+}
+
+CheckedWord copy_in(const Layout& layout, std::uint32_t stripe, std::size_t word) {
+  return {office_space_line(layout, stripe), word, kValueBits, layout.salt()};
+}
+
+}  // namespace
+
+Line encode_office_space(const Layout& layout, std::uint32_t stripe, const OfficeSpace& space) {
+  Line line;
+  for (std::size_t word = 0; word < line.size(); ++word)
+    copy_in(layout, stripe, word).put(line, packed(space));
+  return line;
+}
+
+OfficeSpace decode_office_space(const Layout& layout, std::uint32_t stripe, const Line& line) {
+  std::vector<std::uint64_t> seen;
+  for (std::size_t word = 0; word < line.size(); ++word) {
+    const std::optional<std::uint64_t> value = copy_in(layout, stripe, word).get(line);
+    if (!value) continue;
+    if (std::ranges::count(seen, *value) != 0) return unpacked(*value);
+    seen.push_back(*value);
+  }
+  fail(Errc::corrupt, "the line that says where the offices of stripe ", stripe,
+       " are is damaged, at address ", office_space_line(layout, stripe));
+}
+
+OfficeSpace read_office_space(Fabric& fabric, const Layout& layout, std::uint32_t stripe) {
+  const Address address = office_space_line(layout, stripe);
+  const Line line = read_line(fabric, address);
+  fabric.secure(address);
+  return decode_office_space(layout, stripe, line);
+}
+
+OfficeSpace OfficeSpaces::on(Fabric& fabric, std::uint32_t stripe) {
+  std::atomic<std::uint64_t>& known = known_.at(stripe);
+  if (known.load(std::memory_order_relaxed) == 0)
+    known.store(packed(read_office_space(fabric, layout_, stripe)) | kKnown, std::memory_order_relaxed);
+  return unpacked(known.load(std::memory_order_relaxed));
+}
+
+}  // namespace fablock::detail
