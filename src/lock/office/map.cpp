@@ -55,6 +55,15 @@ OfficeMap OfficeMap::sibling(std::uint32_t shard) const {
   return other;
 }
 
+std::vector<OfficeMap> OfficeMap::of_other_back_end() const {
+  if (offices() == 1) return {};
+  OfficeMap other = *this;
+  other.shards_ = shards_ == 1 ? offices() : 1;
+  std::vector<OfficeMap> others;
+  while (others.size() < other.shards_) others.push_back(other.sibling(others.size()));
+  return others;
+}
+
 std::uint64_t OfficeMap::bytes_of(const Layout& layout, const OfficeSpace& space) {
   const OfficeMap last(layout, space, {}, space.offices - 1);
   return round_up(last.ring(layout.seats()) - space.start, Layout::kPageBytes);

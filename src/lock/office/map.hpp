@@ -2,7 +2,7 @@
 //
 // On memory a stripe's columns are dealt among all of its offices. Through servers the first has them all.
 //
-// A format, a migration and a restore leave zeros in all of it but the office slots, which they leave clear.
+// A format, a migration and a restore leave the slots clear, the flags lowered, the term closed, and zeros.
 #pragma once
 
 #include <optional>
@@ -49,6 +49,10 @@ class OfficeMap {
   }
   // Another office of the same stripe.
   OfficeMap sibling(std::uint32_t shard) const;
+  // A region may be opened by path, and later served. These offices then had some of this one's columns.
+  std::vector<OfficeMap> of_other_back_end() const;
+  // The seat beyond the peers' in which a steward has a life of its own.
+  Seat own_seat() const { return kMaxPeers + stripe() * kMaxShards + shard(); }
 
   // A column's office slot. It lies in the same place whichever office of the stripe covers the column.
   Address slot(DomainIndex index) const { return space_.start + Address{place_of(index)} * kLineBytes; }
@@ -62,7 +66,8 @@ class OfficeMap {
   Address request_bell() const { return base_ + 3 * kLineBytes; }
   Address rest() const { return base_ + 4 * kLineBytes; }
   // For winning the next life of the office's own seat.
-  SeatLines steward_seat() const { return {base_ + 5 * kLineBytes}; }
+  Address seat_claim() const { return base_ + 5 * kLineBytes; }
+  Address seat_door() const { return base_ + 6 * kLineBytes; }
 
   // One line for each seat, in order, which that seat's life writes. The office's own seat has the last flag.
   Address flag(Seat seat) const { return base_ + (kFixedLines + seat) * kLineBytes; }

@@ -1,0 +1,129 @@
+#include "lock/office/term.hpp"
+
+#include "fabric/access.hpp"
+#include "lock/office/term_flags.hpp"
+#include "lock/office/term_heartbeat.hpp"
+
+namespace fablock::detail {
+namespace {
+
+// When flags collide, the highest seat keeps its own raised for so many reads, while the others lower theirs.
+constexpr int kReadsOfHighestSeat = 8;
+
+}  // namespace
+
+bool Candidate::is_in(OfficeId office) const {
+  const std::lock_guard lock(mutex_);
+  return entered_.contains(office);
+}
+
+bool Candidate::enter(OfficeId office) {
+  const std::lock_guard lock(mutex_);
+  return entered_.insert(office).second;
+}
+
+void Candidate::leave(OfficeId office) {
+  const std::lock_guard lock(mutex_);
+  entered_.erase(office);
+}
+
+std::unique_ptr<Term> Term::try_take(Candidate& candidate, const OfficeMap& map, const TermOptions& options) {
+  return close_other_back_ends(candidate, map) ? take_alone(candidate, map, options) : nullptr;
+}
+
+// T3. The two back ends are never in use together, so such a term cannot open again.
+bool Term::close_other_back_ends(Candidate& candidate, const OfficeMap& map) {
+  Fabric& fabric = candidate.fabric_;
+  std::vector<OfficeMap> others = map.of_other_back_end();
+  for (const OfficeMap& other : others) request_line(fabric, other.term());
+  fabric.fence();
+  std::erase_if(others, [&](const OfficeMap& other) {
+    const TermLine term = load_term(fabric, other);
+    return !term.open || term.shards == map.shards();
+  });
+  return std::ranges::all_of(others, [&](const OfficeMap& other) {
+    candidate.platform_.mark("term.other_back_end", other.shard());
+    const std::unique_ptr<Term> term = take_alone(candidate, other, {});
+    if (term) term->close();
+    return term != nullptr;
+  });
+}
+
+std::unique_ptr<Term> Term::take_alone(Candidate& candidate, const OfficeMap& map,
+                                       const TermOptions& options) {
+  if (!candidate.enter(map.id())) return nullptr;
+  std::unique_ptr<Term> term(new Term(candidate, map));
+  if (!term->win(options)) return nullptr;
+  term->begin(options);
+  return term;
+}
+
+// The first read only keeps a crowd from getting in each other's way.
+bool Term::win(const TermOptions& options) {
+  OfficeFlags flags(pool(), fabric(), map_);
+  if (!flags.read_rivals(holder()).empty()) return false;
+  if (has_own_life()) heartbeat_ = start_heartbeat(platform(), fabric(), map_, holder(), options);
+  fabric().catch_up(map_.term());
+  raised_ = true;
+  post_flag(fabric(), map_, holder().seat, holder().life);
+  fabric().fence();
+  for (int read = 0; read < kReadsOfHighestSeat; ++read) {
+    const std::vector<SeatedLife> rivals = flags.read_rivals(holder());
+    if (rivals.empty()) return confirm(flags.damaged());
+    platform().mark("term.collided", holder().seat);
+    if (rivals.back().seat > holder().seat) return false;
+    platform().yield();
+  }
+  return false;
+}
+
+// The last holder could write until its flag was lowered, or its revocation complete. So only now is the term
+// line final, and only now is it known that this flag was not lowered by a mending.
+bool Term::confirm(std::span<const Seat> damaged) {
+  request_line(fabric(), map_.term());
+  request_line(fabric(), flag_line(map_, holder().seat));
+  fabric().fence();
+  previous_ = load_term(fabric(), map_);
+  if (load_flag(fabric(), map_, holder().seat) != holder().life) return false;
+  for (const Seat seat : damaged) post_flag(fabric(), map_, seat, 0);
+  return true;
+}
+
+void Term::begin(const TermOptions& options) {
+  line_ = {.open = true,
+           .id = platform().random() | 1,
+           .number = previous_.number + 1,
+           .holder = holder(),
+           .rank = options.rank,
+           .takes_fenced_rows = options.takes_fenced_rows,
+           .shards = map_.shards()};
+  post_term(fabric(), map_, line_);
+  fabric().complete();
+  if (!previous_.open) return;
+  platform().mark("term.cut_short", map_.shard());
+}
+
+void Term::close() {
+  if (!std::exchange(line_.open, false)) return;
+  fabric().fence();
+  post_term(fabric(), map_, line_);
+  leave();
+}
+
+Term::~Term() {
+  std::ignore = attempt([&] { leave(); });  // The flag is lowered in the end, or else the life is revoked.
+  if (entered_) candidate_.leave(map_.id());
+}
+
+// Another thread may raise the flag again as soon as the candidate has left.
+void Term::leave() {
+  if (std::exchange(raised_, false)) {
+    fabric().fence();
+    post_flag(fabric(), map_, holder().seat, 0);
+    fabric().complete();
+  }
+  heartbeat_.reset();
+  if (std::exchange(entered_, false)) candidate_.leave(map_.id());
+}
+
+}  // namespace fablock::detail

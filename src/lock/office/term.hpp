@@ -1,0 +1,103 @@
+// An office's own lock. A term is one hold of it. spec/term.pml is the model.
+//
+//   take    raise my seat's flag;  read every flag;  give way to that of any life which is not revoked
+//           write the term line;  if the last term was not closed, redo its journal
+//   close   write the term line as closed;  lower the flag
+//
+// Invariants:
+//   T1  At most one unrevoked life has a term. Its flag is raised from before its last read of the flags
+//   until
+//       all else that it wrote has landed.
+//   T2  A closed term has left nothing to redo, and nothing of it can still land. Torn or damaged is open.
+//   T3  No term begins while one of the other back end, with any of the same columns, is open.
+//
+// It is not fair, and nobody waits in it. No sweep frees it: a revoked life's flag simply does not count.
+#pragma once
+
+#include <mutex>
+#include <set>
+
+#include "lock/office/term_lines.hpp"
+
+namespace fablock::detail {
+
+// One life, as it takes offices. Its threads share a flag, so they must share this too. It must outlive its
+// terms. `seat` is a peer's, or an office's own.
+class Candidate {
+ public:
+  Candidate(Platform& platform, Pool& pool, Fabric& fabric, Seat seat, Life life)
+      : platform_(platform), pool_(pool), fabric_(fabric), who_{seat, life} {}
+
+  // Whether a thread of this life has the office, or is trying for it.
+  bool is_in(OfficeId office) const;
+
+ private:
+  friend class Term;
+
+  bool enter(OfficeId office);
+  void leave(OfficeId office);
+
+  Platform& platform_;
+  Pool& pool_;
+  Fabric& fabric_;
+  const SeatedLife who_;
+  mutable std::mutex mutex_;
+  std::set<OfficeId> entered_;
+};
+
+struct TermOptions {
+  Rank rank = Rank::passer_by;
+  // It has landed in the term line when try_take() returns, so read the senders' revocations after that.
+  bool takes_fenced_rows = false;
+  // For a steward with a life of its own whose last one was revoked while it ran. It asks for more patience.
+  bool was_taken_for_dead = false;
+};
+
+// Not thread-safe.
+class Term {
+ public:
+  // Null if another life or thread has the office, or is trying for it: try again after a random pause. It
+  // takes four round trips and the redo, obeys the thread's deadline, and needs no other stripe.
+  // In the office's own seat it also keeps a heartbeat going, on the side stream, until the term ends.
+  static std::unique_ptr<Term> try_take(Candidate& candidate, const OfficeMap& map,
+                                        const TermOptions& options = {});
+
+  Term(const Term&) = delete;
+  // Without close(), it frees the office but leaves the term open, so the next holder does the redo.
+  // Either way, whatever was written on a side stream must have landed.
+  ~Term();
+
+  // Says that every pass of this term is whole, and frees the office. It returns once that has landed.
+  void close();
+
+  const OfficeMap& map() const { return map_; }
+  const Layout& layout() const { return map_.layout(); }
+  Platform& platform() const { return candidate_.platform_; }
+  Pool& pool() const { return candidate_.pool_; }
+  Fabric& fabric() const { return candidate_.fabric_; }
+  SeatedLife holder() const { return candidate_.who_; }
+  bool has_own_life() const { return holder().seat >= map_.seats(); }
+  std::uint64_t id() const { return line_.id; }
+  const TermLine& line() const { return line_; }
+  // The term before. If it is open, it was cut short.
+  const TermLine& previous() const { return previous_; }
+
+ private:
+  Term(Candidate& candidate, const OfficeMap& map) : candidate_(candidate), map_(map) {}
+
+  static bool close_other_back_ends(Candidate& candidate, const OfficeMap& map);
+  static std::unique_ptr<Term> take_alone(Candidate& candidate, const OfficeMap& map,
+                                          const TermOptions& options);
+  bool win(const TermOptions& options);
+  bool confirm(std::span<const Seat> damaged);
+  void begin(const TermOptions& options);
+  void leave();
+
+  Candidate& candidate_;
+  const OfficeMap map_;
+  TermLine line_, previous_;
+  bool entered_ = true, raised_ = false;
+  std::unique_ptr<Activity> heartbeat_;
+};
+
+}  // namespace fablock::detail

@@ -1,0 +1,76 @@
+#include "lock/office/term_heartbeat.hpp"
+
+#include "fabric/batch_stream.hpp"
+#include "membership/strain.hpp"
+#include "platform/signal.hpp"
+
+namespace fablock::detail {
+namespace {
+
+class StewardHeartbeat final : public Activity {
+ public:
+  StewardHeartbeat(Platform& platform, Fabric& fabric, const OfficeMap& map, Life life,
+                   const TermOptions& options)
+      : platform_(platform),
+        map_(map),
+        stream_(open_stream(fabric, map.stripe(), StreamKind::side)),
+        batch_({.stripes = map.layout().geometry().stripes, .stripe_bytes = map.layout().stripe_bytes()},
+               map.stripe()),
+        beat_{.life = life, .lease = steward_lease(options.rank)} {
+    // To be taken for dead is to have made a beat very late.
+    if (options.was_taken_for_dead) strain_.note(platform.now() - beat_.lease, {}, beat_.lease, 0);
+    thread_ = platform.start_thread("fablock-beat", [this] { run(); });
+  }
+  ~StewardHeartbeat() override {
+    stopping_ = true;
+    wake_.raise();
+  }
+
+ private:
+  void run() {
+    for (std::uint32_t ticket = wake_.ticket(); !stopping_; ticket = wake_.ticket()) {
+      const Time now = platform_.now();
+      if (attempt([&] { beat(now); }).is(Errc::revoked)) return;  // The holder meets the same failure.
+      wake_.wait(ticket, now + beat_interval(beat_.lease));
+    }
+  }
+
+  // Beats do not wait for each other, so distance does not thin them. But a steward that hears no answers
+  // cannot serve, and must not seem alive.
+  void beat(Time now) {
+    beat_.grace = strain_.note(now, beat_interval(beat_.lease), beat_.lease, 0);
+    const bool answered = awaited_.poll();
+    if (!answered && now - awaited_since_ > kLongestUnanswered) return;
+    ++beat_.count;
+    const Line line = encode_heartbeat(map_, beat_);
+    batch_.clear();
+    batch_.write(map_.heartbeat(), std::as_bytes(std::span(line)));
+    const BatchTicket ticket = stream_->post(batch_);
+    if (!answered) return;
+    awaited_ = ticket;
+    awaited_since_ = now;
+  }
+
+  static constexpr std::chrono::milliseconds kLongestUnanswered{100};
+
+  Platform& platform_;
+  const OfficeMap map_;
+  const std::shared_ptr<BatchStream> stream_;
+  AccessBatch batch_;
+  Beat beat_;
+  Strain strain_;
+  BatchTicket awaited_;
+  Time awaited_since_{};
+  std::atomic<bool> stopping_{false};
+  Signal wake_{platform_};
+  std::unique_ptr<Activity> thread_;
+};
+
+}  // namespace
+
+std::unique_ptr<Activity> start_heartbeat(Platform& platform, Fabric& fabric, const OfficeMap& map,
+                                          SeatedLife steward, const TermOptions& options) {
+  return std::make_unique<StewardHeartbeat>(platform, fabric, map, steward.life, options);
+}
+
+}  // namespace fablock::detail

@@ -1,0 +1,17 @@
+// The heartbeat of a steward with a life of its own.
+#pragma once
+
+#include "lock/office/term.hpp"
+
+namespace fablock::detail {
+
+// For how long such a steward may be silent. Beside its leader, no network lies between it and its heartbeat.
+inline std::chrono::milliseconds steward_lease(Rank rank) {
+  return std::chrono::milliseconds(rank == Rank::beside_leader ? 50 : 100);
+}
+
+// It beats on a thread of its own, by volatile writes, so neither a long pass nor a stalled disk silences it.
+std::unique_ptr<Activity> start_heartbeat(Platform& platform, Fabric& fabric, const OfficeMap& map,
+                                          SeatedLife steward, const TermOptions& options);
+
+}  // namespace fablock::detail

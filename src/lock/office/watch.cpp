@@ -1,0 +1,67 @@
+#include "lock/office/watch.hpp"
+
+#include "lock/office/term_heartbeat.hpp"
+
+namespace fablock::detail {
+
+OfficeWatch::OfficeWatch(Platform& platform, Pool& pool, Fabric& fabric, const OfficeMap& map, Seat seat)
+    : platform_(platform),
+      pool_(pool),
+      fabric_(fabric),
+      map_(map),
+      seat_(seat),
+      flags_(pool, fabric, map),
+      stream_(open_stream(fabric, map.stripe(), StreamKind::side)),
+      batch_(pool.spec(), map.stripe()),
+      heartbeat_(batch_.read(map.heartbeat(), kLineBytes)) {}
+
+OfficeState OfficeWatch::look_only() {
+  const BatchTicket asked = stream_->post(batch_);
+  request_line(fabric_, map_.term());
+  request_line(fabric_, map_.steward_flag());
+  fabric_.fence();
+  OfficeState state{load_term(fabric_, map_)};
+  const SeatedLife holder = state.term.holder;
+  const SeatedLife steward{map_.own_seat(), load_flag(fabric_, map_, map_.own_seat()).value_or(0)};
+  if (asked.wait({.deadline = fabric_.deadline()}) != WaitEnd::done)
+    fail(Errc::timeout, "stripe ", map_.stripe(), " has not answered a read of its steward's heartbeat");
+
+  listen_to(steward);
+  if (!state.term.open || holder.life == 0) return state;
+  if (holder.seat == steward.seat) {
+    state.held = silence_ && holder == steward;
+  } else if (!flags_.unrevoked({holder}).empty()) {
+    request_line(fabric_, flag_line(map_, holder.seat));
+    fabric_.fence();
+    state.held = load_flag(fabric_, map_, holder.seat) == holder.life;
+  }
+  return state;
+}
+
+// A life that has beaten since the last look is taken to be unrevoked, which can only make a caller wait.
+void OfficeWatch::listen_to(SeatedLife steward) {
+  if (!silence_ || silence_->life() != steward.life)
+    silence_.emplace(steward.life, steward_lease(Rank::sender));
+  Line line;
+  std::ranges::copy(batch_.result(heartbeat_), std::as_writable_bytes(std::span(line)).begin());
+  const Beat beat = decode_heartbeat(map_, line);
+  const bool has_beaten = std::exchange(last_beat_, beat).value_or(beat) != beat && beat.life == steward.life;
+  silence_->observe(beat, platform_.now(), pool_.recovered_at());
+  if (steward.life == 0 || (!has_beaten && flags_.unrevoked({steward}).empty())) silence_.reset();
+}
+
+// A deposed leader still answers volatile reads, with a heartbeat that has stopped. But no strict read
+// succeeds there, and finding the next leader starts a grace. So the verdict is made again after such a read.
+OfficeState OfficeWatch::look() {
+  const auto seems_dead = [&] {
+    return silence_ && silence_->dead() && platform_.now() >= pool_.recovered_at() + kRecoverySpread;
+  };
+  OfficeState state = look_only();
+  if (seems_dead()) state = look_only();
+  if (!seems_dead()) return state;
+  platform_.mark("office.revoking", map_.shard());
+  pool_.revoke(map_.own_seat(), {silence_->life(), seat_, Cause::silent});
+  return look_only();
+}
+
+}  // namespace fablock::detail
