@@ -50,17 +50,30 @@ struct ReadSlot {
 // sees every write that was ordered before it, and may see later ones, even of a later batch. A write changes
 // only its own bytes, but two writers must not share a Costs::store_granule.
 //
+// A batch is either strict or relaxed: it has only read() and write(), or only the other kinds. On memory
+// all are plain accesses. Over a network a relaxed batch waits for no disk and no other mirror:
+//
+// V1. A life's relaxed batches for a stripe have one order of their own, whichever stream is given them.
+//     Only tickets order them with strict ones. Like those, they fail once the life is revoked.
+// V2. An address is either volatile or not. What a volatile write stores, only a volatile read sees.
+// V3. Any volatile line may turn to zeros at any time, and all do when the leader changes. A volatile write
+//     may land again when its connection is mended. So nothing may be decided from a volatile line.
+// V4. A relaxed read sees only what is committed, but that may be old, even older than the last one saw.
+//
 // It keeps its buffers when it is cleared, so building one again allocates nothing. It may be cleared, posted
 // again or destroyed at any time: what was posted still lands. Not thread-safe.
 class AccessBatch {
  public:
   using Bytes = std::vector<std::byte>;
 
+  enum class Kind : std::uint8_t { strict, relaxed, volatile_line };
+
   struct Item {
     Address address;
     std::size_t size;
     bool writes;
     bool after_fence;
+    Kind kind;
   };
 
   AccessBatch(const PoolSpec& spec, std::uint32_t stripe)
@@ -70,18 +83,23 @@ class AccessBatch {
   AccessBatch(AccessBatch&&) = default;
   AccessBatch& operator=(AccessBatch&&) = default;
 
-  ReadSlot read(Address address, std::size_t size) {
-    add(address, size, /*writes=*/false);
-    return {std::exchange(read_bytes_, read_bytes_ + size), size};
+  ReadSlot read(Address address, std::size_t size) { return add_read(address, size, Kind::strict); }
+  ReadSlot read_relaxed(Address address, std::size_t size) { return add_read(address, size, Kind::relaxed); }
+  ReadSlot read_volatile(Address address, std::size_t size) {
+    return add_read(address, size, Kind::volatile_line);
   }
   // The caller fills in all of the result, which is valid until the next write.
   std::span<std::byte> write(Address address, std::size_t size) {
-    add(address, size, /*writes=*/true);
-    if (written_bytes_ + size > written_.size()) written_.resize(2 * (written_bytes_ + size));
-    return std::span(written_).subspan(std::exchange(written_bytes_, written_bytes_ + size), size);
+    return add_write(address, size, Kind::strict);
+  }
+  std::span<std::byte> write_volatile(Address address, std::size_t size) {
+    return add_write(address, size, Kind::volatile_line);
   }
   void write(Address address, std::span<const std::byte> bytes) {
     std::ranges::copy(bytes, write(address, bytes.size()).begin());
+  }
+  void write_volatile(Address address, std::span<const std::byte> bytes) {
+    std::ranges::copy(bytes, write_volatile(address, bytes.size()).begin());
   }
   // What comes after it takes effect after what came before. A batch also begins and ends with one.
   void fence() { fenced_ = true; }
@@ -93,6 +111,7 @@ class AccessBatch {
   }
   bool empty() const { return items_.empty(); }
   bool writes() const { return written_bytes_ > 0; }
+  bool is_relaxed() const { return !items_.empty() && items_.front().kind != Kind::strict; }
   std::uint32_t stripe() const { return stripe_; }
 
   // What the latest posting read. Its ticket must be done. Valid until the batch is cleared or posted again.
@@ -121,10 +140,21 @@ class AccessBatch {
   }
 
  private:
-  void add(Address address, std::size_t size, bool writes) {
+  ReadSlot add_read(Address address, std::size_t size, Kind kind) {
+    add(address, size, /*writes=*/false, kind);
+    return {std::exchange(read_bytes_, read_bytes_ + size), size};
+  }
+  std::span<std::byte> add_write(Address address, std::size_t size, Kind kind) {
+    add(address, size, /*writes=*/true, kind);
+    if (written_bytes_ + size > written_.size()) written_.resize(2 * (written_bytes_ + size));
+    return std::span(written_).subspan(std::exchange(written_bytes_, written_bytes_ + size), size);
+  }
+  void add(Address address, std::size_t size, bool writes, Kind kind) {
+    if (!items_.empty() && is_relaxed() == (kind == Kind::strict))
+      fail(Errc::invalid_argument, "strict accesses cannot share a batch with volatile or relaxed ones");
     if (address < range_.begin || address > range_.end || size > range_.end - address)
       fail(Errc::out_of_range, size, " bytes at ", address, " lie outside stripe ", stripe_);
-    if (size > 0) items_.push_back({address, size, writes, std::exchange(fenced_, false)});
+    if (size > 0) items_.push_back({address, size, writes, std::exchange(fenced_, false), kind});
   }
 
   std::uint32_t stripe_;
