@@ -6,6 +6,7 @@
 #include <unordered_map>
 #include <utility>
 
+#include "lock/office/candidate.hpp"
 #include "lock/protocol.hpp"
 #include "platform/gate.hpp"
 
@@ -103,6 +104,8 @@ class LockTable {
 
   Member& member() const { return member_; }
   const Protocol& protocol() const { return protocol_; }
+  OfficeSpaces& office_spaces() { return office_spaces_; }
+  Candidate& candidate() { return candidate_; }
 
   // The references last as long as the table.
   LocalLock& open(DomainIndex index);
@@ -160,6 +163,8 @@ class LockTable {
 
   Member& member_;
   const Protocol& protocol_;
+  OfficeSpaces office_spaces_{member_.layout};
+  Candidate candidate_{member_.platform, member_.pool, member_.fabric, member_.seat, member_.life};
   std::atomic<Epoch> floor_{0};
   std::atomic<bool> has_floor_{false};
   std::mutex mutex_;

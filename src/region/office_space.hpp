@@ -10,6 +10,13 @@
 
 namespace fablock::detail {
 
+struct OfficeId {
+  std::uint32_t stripe = 0;
+  std::uint32_t shard = 0;
+
+  auto operator<=>(const OfficeId&) const = default;
+};
+
 struct OfficeSpace {
   Address start = 0;             // On a page. 0 if the stripe has no offices.
   std::uint32_t ring_bytes = 1;  // Of each sender, in the first office. A power of two.

@@ -13,6 +13,7 @@ constexpr std::uint32_t kMostRingBytes = 2 << 20;
 constexpr std::uint32_t kAmpleRingBytes = 256 << 10;
 // A leader keeps the rings in its own memory.
 constexpr std::uint32_t kMostBytesOfAllRings = 256 << 20;
+constexpr std::uint32_t kHeadBytes = 16;
 constexpr std::uint32_t kSeatsForEachOffice = 4;
 constexpr std::uint32_t kMostColumnsOfPass = 16'384;
 constexpr std::uint32_t kJournalBytesForEachColumn = 32;
@@ -26,7 +27,7 @@ OfficeMap::OfficeMap(const Layout& layout, const OfficeSpace& space, const Costs
       space_(space),
       id_{static_cast<std::uint32_t>(space.start / layout.stripe_bytes())},
       shards_(costs.network || costs.remote_peers ? 1 : space.offices),
-      head_stride_(costs.store_granule) {
+      head_stride_(std::max(costs.store_granule, kHeadBytes)) {
   move_to(shard);
 }
 

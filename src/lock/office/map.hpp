@@ -11,13 +11,6 @@
 
 namespace fablock::detail {
 
-struct OfficeId {
-  std::uint32_t stripe = 0;
-  std::uint32_t shard = 0;
-
-  auto operator<=>(const OfficeId&) const = default;
-};
-
 // A small value, which is cheap to make and to copy.
 class OfficeMap {
  public:
@@ -77,18 +70,23 @@ class OfficeMap {
   // One line for each sender, in order, which the holder writes.
   Address farewell(Seat sender) const { return opening(seats()) + Address{sender} * kLineBytes; }
 
+  // One packed table, which the holder writes.
+  static constexpr std::uint32_t kCursorBytes = 16;
+  Address cursor(Seat sender) const { return farewell(seats()) + Address{sender} * kCursorBytes; }
+
   // The holder writes these. A seal has a line, and all seals lie in order of sender.
   Address seal(Seat sender, std::uint64_t parcel) const {
-    return farewell(seats()) + (Address{sender} * kWindow + parcel % kWindow) * kLineBytes;
+    return cursor(0) + cursor_lines() * kLineBytes +
+           (Address{sender} * kWindow + parcel % kWindow) * kLineBytes;
   }
   // Each copy has two lines, 32 bytes for each column of a large pass, and a line for each of its parcels.
   std::uint32_t journal_bytes() const { return journal_bytes_; }
   Address journal(std::uint32_t copy = 0) const { return seal(seats(), 0) + Address{copy} * journal_bytes_; }
   // A power of two.
-  std::uint32_t verdict_bytes() const { return std::max(ring_bytes_ / 2, kLeastRingBytes); }
+  std::uint32_t verdict_bytes() const { return std::max(ring_bytes_ / 4, kLeastRingBytes); }
   Address verdicts(Seat sender) const { return journal(kJournalCopies) + Address{sender} * verdict_bytes(); }
 
-  // The sender writes these. A head is a word over a network, and has a line to itself on memory.
+  // The sender writes these. A head is two words over a network, and has a line to itself on memory.
   std::uint32_t head_stride() const { return head_stride_; }
   Address head(Seat sender) const { return verdicts(seats()) + Address{sender} * head_stride_; }
   // A power of two, from 1 KiB in the smallest regions to 2 MiB.
@@ -102,6 +100,7 @@ class OfficeMap {
   static constexpr std::uint32_t kLeastRingBytes = 1 << 10;
 
   std::uint32_t place_of(DomainIndex index) const { return index / layout_.geometry().stripes; }
+  std::uint64_t cursor_lines() const { return (seats() * kCursorBytes - 1) / kLineBytes + 1; }
   void move_to(std::uint32_t shard);
   void size_for(std::uint32_t ring_bytes);
 

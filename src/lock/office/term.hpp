@@ -14,36 +14,10 @@
 // It is not fair, and nobody waits in it. No sweep frees it: a revoked life's flag simply does not count.
 #pragma once
 
-#include <mutex>
-#include <set>
-
+#include "lock/office/candidate.hpp"
 #include "lock/office/term_lines.hpp"
 
 namespace fablock::detail {
-
-// One life, as it takes offices. Its threads share a flag, so they must share this too. It must outlive its
-// terms. `seat` is a peer's, or an office's own.
-class Candidate {
- public:
-  Candidate(Platform& platform, Pool& pool, Fabric& fabric, Seat seat, Life life)
-      : platform_(platform), pool_(pool), fabric_(fabric), who_{seat, life} {}
-
-  // Whether a thread of this life has the office, or is trying for it.
-  bool is_in(OfficeId office) const;
-
- private:
-  friend class Term;
-
-  bool enter(OfficeId office);
-  void leave(OfficeId office);
-
-  Platform& platform_;
-  Pool& pool_;
-  Fabric& fabric_;
-  const SeatedLife who_;
-  mutable std::mutex mutex_;
-  std::set<OfficeId> entered_;
-};
 
 struct TermOptions {
   Rank rank = Rank::passer_by;

@@ -1,0 +1,35 @@
+// One life, as it takes offices. Its threads share a flag, so they must share this too. It must outlive its
+// terms. `seat` is a peer's, or an office's own.
+#pragma once
+
+#include <mutex>
+#include <set>
+
+#include "membership/lives.hpp"
+#include "region/office_space.hpp"
+
+namespace fablock::detail {
+
+class Candidate {
+ public:
+  Candidate(Platform& platform, Pool& pool, Fabric& fabric, Seat seat, Life life)
+      : platform_(platform), pool_(pool), fabric_(fabric), who_{seat, life} {}
+
+  // Whether a thread of this life has the office, or is trying for it.
+  bool is_in(OfficeId office) const;
+
+ private:
+  friend class Term;
+
+  bool enter(OfficeId office);
+  void leave(OfficeId office);
+
+  Platform& platform_;
+  Pool& pool_;
+  Fabric& fabric_;
+  const SeatedLife who_;
+  mutable std::mutex mutex_;
+  std::set<OfficeId> entered_;
+};
+
+}  // namespace fablock::detail
