@@ -338,10 +338,8 @@ bool HandoverLock::repair(Pace& pace) {
   return repaired;
 }
 
-// It stops short of the fields' limits by enough for the repairs and grants that may be under way.
 void HandoverLock::require_room() const {
-  if (record_.epoch >= low_bits(kEpochBits) - Epoch{4} * kMaxPeers)
-    fail(Errc::exhausted, "the domain's epochs are used up");
+  if (record_.epoch >= kLastEpoch) fail(Errc::exhausted, "the domain's epochs are used up");
   if (attempt_.request >= low_bits(kRequestBits) - 8)
     fail(Errc::exhausted, "this seat's request numbers for the domain are used up");
 }

@@ -12,6 +12,10 @@ using Request = std::uint64_t;  // Numbers one seat's calls on one domain. It on
 inline constexpr unsigned kEpochBits = 48;
 inline constexpr unsigned kRequestBits = 46;
 inline constexpr unsigned kSeatBits = 10;
+// It stops short of the field's limit by enough for the repairs and grants that may be under way.
+inline constexpr Epoch kLastEpoch = low_bits(kEpochBits) - Epoch{4} * kMaxPeers;
+// No call has this number. It stands for the office, which has no seat.
+inline constexpr Request kOfficesRequest = low_bits(kRequestBits);
 
 // What the layers above send along with the lock. The lock never reads it.
 struct Cargo {
@@ -42,6 +46,10 @@ struct Record {
   bool favours() const { return !owned && biased; }
   // The owner takes other peers' offers.
   bool serving() const { return owned && biased; }
+  // The owner is the column's office, whoever holds that. `seat` means nothing.
+  bool delegated() const { return owned && request == kOfficesRequest; }
+  // Free, and the last owner was the office. Its door may open late, or never: see office/column_move.hpp.
+  bool let_go() const { return !owned && request == kOfficesRequest; }
   bool operator==(const Record&) const = default;
 
   static void fields(auto& self, auto&& field) {

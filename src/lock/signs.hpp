@@ -17,6 +17,7 @@ class Sign {
   static Sign repair(Epoch epoch, Seat seat) { return Sign(Sign(epoch, seat).word_ ^ kRepair ^ kParity); }
   // For the claim: that seat has entered the epoch without a grant, and so no other has (I1).
   static Sign inside(Epoch epoch, Seat seat) { return Sign(Sign(epoch, seat).word_ ^ kInside ^ kParity); }
+  static Sign office(Epoch epoch) { return Sign(Sign(epoch, 0).word_ ^ kOffice ^ kParity); }
   // The door is open only while it shows this.
   static Sign open_door(const Record& free) { return {free.epoch, free.seat}; }
 
@@ -31,6 +32,7 @@ class Sign {
   static constexpr std::uint64_t kRepair = 2U << kSeatBits;
   static constexpr std::uint64_t kParity = 4U << kSeatBits;
   static constexpr std::uint64_t kInside = 8U << kSeatBits;
+  static constexpr std::uint64_t kOffice = 16U << kSeatBits;
 
   // Otherwise a shut door can be one flipped bit away from an open one.
   static std::uint64_t with_parity(std::uint64_t word) { return word | std::popcount(word) % 2 * kParity; }

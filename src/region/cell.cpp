@@ -167,7 +167,7 @@ bool Cell::has_a_stray_tag() const {
   return tag_of_all_but_one(image_) && !torn_once(image_, Tags(image_, kind_).newest, 2);
 }
 
-void Cell::post(Fabric& fabric, const Payload& payload, Parity parity) {
+const Line& Cell::next(const Payload& payload, Parity parity) {
   const Tags tags(image_, kind_);
   const unsigned kept = tags.current_half();
   const unsigned filled = kept ^ 1U;
@@ -186,6 +186,11 @@ void Cell::post(Fabric& fabric, const Payload& payload, Parity parity) {
     image_[kept * 4 + i] = old_half[i] | std::uint64_t{tag} << kBodyBits;
     image_[filled * 4 + i] = new_half[i] | std::uint64_t{tag} << kBodyBits;
   }
+  return image_;
+}
+
+void Cell::post(Fabric& fabric, const Payload& payload, Parity parity) {
+  next(payload, parity);
   post_line(fabric, address_, image_);
 }
 

@@ -50,6 +50,9 @@ class Cell {
   // too. That need not make it torn().
   bool has_a_stray_tag() const;
 
+  Address address() const { return address_; }
+  // What the next write stores, for a caller that makes that write itself.
+  const Line& next(const Payload& payload, Parity parity = Parity::any);
   // Starts a write, which a fence finishes.
   void post(Fabric& fabric, const Payload& payload, Parity parity = Parity::any);
   // The same, over garbage. Nobody may read the line until it is done.

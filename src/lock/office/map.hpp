@@ -40,6 +40,10 @@ class OfficeMap {
   bool covers(DomainIndex index) const {
     return layout_.stripe_of(index) == stripe() && shard_of(index) == shard();
   }
+  // Whether it covers that index, and a user's domain can have it.
+  bool has_column(DomainIndex index) const {
+    return index != kCatalogueIndex && index <= layout_.geometry().domains && covers(index);
+  }
   // Another office of the same stripe.
   OfficeMap sibling(std::uint32_t shard) const;
   // A region may be opened by path, and later served. These offices then had some of this one's columns.

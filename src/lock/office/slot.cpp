@@ -1,0 +1,52 @@
+#include "lock/office/slot.hpp"
+
+#include "region/checked_word.hpp"
+
+namespace fablock::detail {
+namespace {
+
+enum Word : std::uint8_t { kState, kStateAgain, kGeneration, kAddress, kSize, kOrigin, kDataset };
+constexpr unsigned kStateBits = 2;
+constexpr unsigned kValueBits = 52;
+
+CheckedWord word_of(const OfficeMap& map, DomainIndex index, Word word) {
+  return {map.slot(index), word, kValueBits, map.salt()};
+}
+
+}  // namespace
+
+Line encode_office_slot(const OfficeMap& map, DomainIndex index, const OfficeSlot& slot) {
+  if (slot.state == OfficeSlotState::clear) return map.clear_slot(index);
+  Line line{};
+  const auto put = [&](Word word, std::uint64_t value) { word_of(map, index, word).put(line, value); };
+  for (const Word copy : {kState, kStateAgain})
+    put(copy, slot.free_epoch << kStateBits | static_cast<std::uint8_t>(slot.state));
+  if (!slot.place) return line;
+  put(kGeneration, slot.place->generation);
+  put(kAddress, slot.place->extent.address);
+  put(kSize, slot.place->extent.size);
+  put(kOrigin, slot.place->origin);
+  put(kDataset, slot.place->dataset ? 1 : 0);
+  return line;
+}
+
+OfficeSlot decode_office_slot(const OfficeMap& map, DomainIndex index, const Line& line) {
+  const Line clear = map.clear_slot(index);
+  if (line == clear) return {};
+  // A word of the clear slot may pass its check by chance.
+  const auto get = [&](Word word) {
+    return line[word] == clear[word] ? std::nullopt : word_of(map, index, word).get(line);
+  };
+  OfficeSlot slot{.state = OfficeSlotState::passing};
+  if (const auto value = get(kState) ? get(kState) : get(kStateAgain)) {
+    slot.state = std::max(slot.state, static_cast<OfficeSlotState>(*value & low_bits(kStateBits)));
+    slot.free_epoch = *value >> kStateBits;
+  }
+  const auto generation = get(kGeneration), address = get(kAddress), size = get(kSize);
+  const auto origin = get(kOrigin), dataset = get(kDataset);
+  if (generation && address && size && origin && dataset)
+    slot.place = {*generation, {*address, *size}, *origin, *dataset != 0};
+  return slot;
+}
+
+}  // namespace fablock::detail
