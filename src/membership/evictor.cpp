@@ -10,9 +10,8 @@ constexpr std::chrono::milliseconds kLongestGrace{200};
 
 // Joiners that collide leave a life that nobody won, which is nothing for an operator to see. On `direct`
 // they cannot collide.
-Cause cause_of_silence(const Pool& pool, SeatedLife who, const Beat& beat) {
-  const bool never_began = !beat.damaged && beat.life != who.life && pool.spec().backend != Backend::direct;
-  return never_began ? Cause::left : Cause::silent;
+bool never_began(const Pool& pool, SeatedLife who, const Beat& beat) {
+  return !beat.damaged && beat.life != who.life && pool.spec().backend != Backend::direct;
 }
 
 }  // namespace
@@ -44,10 +43,13 @@ std::vector<Evictor::Sighting> Evictor::look(std::span<const SeatedLife> lives) 
     if (silence.beating()) beating.push_back({who, beats[i]});
     if (silence.length() > Duration::zero() && !silence.beating() && !watched.exit_watch)
       watch_exit(who, watched);
-    if ((watched.exited || silence.dead()) && !jobs_.clear({&who, 1}).empty()) {
+    // Such a life holds nothing and has asked for no lease, so it gets only the time that a join may take.
+    const bool unborn = never_began(pool_, who, beats[i]);
+    const bool dead = silence.dead() || (unborn && silence.length() >= patience::kJoin);
+    if ((watched.exited || dead) && !jobs_.clear({&who, 1}).empty()) {
       platform_.mark("join.evicting", who.seat);
-      pool_.revoke(who.seat, {who.life, kNoSeat,
-                              watched.exited ? Cause::exited : cause_of_silence(pool_, who, beats[i])});
+      const Cause cause_of_silence = unborn ? Cause::left : Cause::silent;
+      pool_.revoke(who.seat, {who.life, kNoSeat, watched.exited ? Cause::exited : cause_of_silence});
     }
   }
   return beating;

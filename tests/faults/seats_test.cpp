@@ -21,6 +21,18 @@ TEST(Seats, GoToOneJoinerEachHoweverTheyRace) {
   EXPECT_GT(lost, 0U);
 }
 
+TEST(Seats, ThatNobodyWonComeFreeLongBeforeTheLease) {
+  std::uint64_t evicted = 0;
+  for (std::uint64_t seed = 1; seed <= 100; ++seed) {
+    Cluster cluster({.seats = 2, .dead_after = 10min, .world = {.seed = seed, .stall_one_in = 10}});
+    const auto start = cluster.world.now();
+    cluster.join_at_once(2);
+    ASSERT_LT(cluster.world.now() - start, 20s) << seed;
+    evicted += cluster.marks("join.evicting");
+  }
+  EXPECT_GT(evicted, 0U);
+}
+
 TEST(Seats, GoToOneOfTwoJoinersWhereverTheFirstStalls) {
   for (std::uint64_t seed = 1; seed <= 24; ++seed) {
     at_every_step([&](std::uint64_t step) {
