@@ -1,6 +1,6 @@
 # dataset-reader-at-gap-skips-rows
 
-State: fixed for a snapshot's `stop`.
+State: fixed.
 
 Found by a model that tested restores.
 
@@ -11,7 +11,7 @@ Found by a model that tested restores.
 **Fix.** A snapshot stops at the end of the stored rows until a row follows the gap, and `wait` waits there. That number means the same in every copy. Refusing multiples would have
 [called idle readers lost](idle-dataset-cursor-called-lost.md) again, and numbering rows from a multiple plus the old end, as a column's positions do, would change the numbers of stored rows.
 
-**What remains.** A multiple that came from `bounds()`, from an error's message or from an earlier release is still accepted.
+**Later.** `bounds()` ends on the near side too. A multiple is still accepted as a start, since earlier releases gave them out. This one names it only to a reader whom it is telling that its rows were lost.
 
 **Test.** `test_dataset_reader_at_gap_skips_rows` in `tests/bugs/test_dataset_rows.py`.
 

@@ -10,7 +10,8 @@ Found by a model that tested restores.
 
 **Fix.** A jump ends at a multiple of 2^39. So if the next stored row has any other number, rows were taken out, and the start is refused.
 
-**What remains.** If the lost append was the last before the restore, its gap runs into the jump and looks like one. The restore itself names those rows.
+**The last append.** Its gap ran into the jump, and looked like one. A restore that takes out the last rows now numbers the next from one past the multiple, and so does every later restore until a row comes. A list of losses in the
+line of heads was the other way, but it has room for only four. The test is `test_dataset_reader_skips_lost_last_append`.
 
 **Test.** `test_dataset_reader_skips_lost_append` in `tests/bugs/test_dataset_rows.py`.
 

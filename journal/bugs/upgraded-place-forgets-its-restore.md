@@ -1,6 +1,6 @@
 # upgraded-place-forgets-its-restore
 
-State: partly fixed.
+State: fixed.
 
 Found by a model that tried to break the fixes of disks and mirrors.
 
@@ -16,4 +16,5 @@ Found by a model that tried to break the fixes of disks and mirrors.
 
 **Later.** Mirrors read the root too, and [no longer send floors in reports](../founding-and-losses.md#floors), which a mirror of format 2 misread: `test_upgraded_mirrors_forget_their_restore`.
 
-**What is left.** A restore that 0.1 made, which has no test.
+**Format 1.** Its root lies in another line, and its restores raised no position, by which the marks tell a restore that knew of the last one. The marks now hear that line too. Where the positions never jumped, a copy must be 2^39 epochs
+above the place. Before this, mirrors granted epoch 1099511627787 after 1099511627807. Both tests now run on a file that 0.1 restored, as does `test_upgraded_path_forgets_its_restore_of_format_1`.

@@ -2,6 +2,7 @@
 
 #include "catalogue/lines.hpp"
 #include "column/gaps.hpp"
+#include "migrate/old_root.hpp"
 #include "region/header.hpp"
 
 namespace fablock::cli {
@@ -10,8 +11,11 @@ namespace {
 namespace word = detail::word;
 
 std::array<std::uint64_t, 2> floors_in(const word::ServerOptions::LineReader& read) {
-  const detail::Layout layout = detail::layout_in(read(detail::Layout::header()));
-  const detail::Root root = detail::decode_root(layout, read(detail::kRootLine));
+  const detail::Header header = detail::header_in(read(detail::Layout::header()));
+  const detail::Root root =
+      version_of(header.format) == 1
+          ? detail::Root{.epoch_floor = detail::epoch_floor_in(read(detail::kOldRootLine))}
+          : detail::decode_root(header.layout, read(detail::kRootLine));
   if (root.epoch_floor < detail::kLeastRestoredEpoch) return {};
   return {root.epoch_floor, root.position_floor};
 }

@@ -56,25 +56,44 @@ auto at_one_moment(const DatasetSource& source, const Store& store, Time deadlin
 }
 
 // A drop leaves the first row's number before a restore's gap. Damage is left for a read to report.
-RowNumber first_stored_row(const Store& store, const Heads& heads, const Bounds& bounds) {
-  const Log log = read_log(store.log, bounds);
+RowNumber first_stored_row(const Store& store, const Heads& heads, const Log& log) {
   const Result<RowNumber> first = attempt([&] {
     return first_row_from(store, log, seek(store, log.manifest, heads, heads.first_row), heads.first_row);
   });
   return first.is(Errc::corrupt) ? heads.first_row : first.value();
 }
 
-RowRange read_bounds(DatasetSource& source, const Store& store, Time deadline) {
-  const auto [first, cursor] = at_one_moment(
+// Where a reader stands once it has read every row. From the far side of a restore's gap it could not tell
+// which copy had been restored, so it stays on the near side.
+RowNumber end_of_rows(const Store& store, const Heads& heads, const Log& log) {
+  if (log.end % kGapGrid > kAfterLostRows || log.end <= heads.first_row) return log.end;
+  const Result<RowNumber> end = attempt([&] { return end_of_rows_before(store, log, heads, log.end); });
+  return end.is(Errc::corrupt) ? log.end : end.value();
+}
+
+// A reader that starts at the end wants no earlier row, so it need not hear of those that were taken out.
+RowRange bounds_among_gaps(const Store& store, const Heads& heads, const Log& log) {
+  const RowNumber end = log.end % kGapGrid == 0 ? end_of_rows(store, heads, log) : log.end;
+  return {std::min(first_stored_row(store, heads, log), end), end};
+}
+
+struct SeenBounds {
+  RowRange rows;
+  RowNumber next = 0;  // The number that the next row will get.
+};
+
+SeenBounds read_bounds(DatasetSource& source, const Store& store, Time deadline) {
+  const auto [rows, cursor] = at_one_moment(
       source, store, deadline, [&](const Store& seen, const Heads& heads, const Bounds& bounds) {
         const Log log = read_log(seen.log, bounds, source.last_bounds.get());
-        const bool has_gap = may_have_gaps(heads.first_row, log.end);
-        return std::pair(has_gap ? first_stored_row(seen, heads, bounds) : heads.first_row,
-                         static_cast<const LogCursor&>(log));
+        const RowRange found = may_have_gaps(heads.first_row, log.end)
+                                   ? bounds_among_gaps(seen, heads, read_log(seen.log, bounds))
+                                   : RowRange{heads.first_row, log.end};
+        return std::pair(found, static_cast<const LogCursor&>(log));
       });
   // Otherwise the frames may have been those of a later domain.
   if (store.log.exists()) source.last_bounds.set(cursor);
-  return {first, cursor.end};
+  return {rows, cursor.end};
 }
 
 void choose_columns(SnapshotData& snapshot, const Selection& selection) {
@@ -104,26 +123,8 @@ RowNumber out_of_gap(const Store& store, const Log& log, const Place& place, Row
   return first_row_from(store, log, place, row);
 }
 
-// Where a reader stands once it has read every row. A restore moves the log's end to a multiple of the grid,
-// and from there a reader could not tell which copy had been restored. So it stays on the near side of that
-// gap.
-RowNumber end_of_rows(const Store& store, const Heads& heads, const Log& log) {
-  if (log.end % kGapGrid != 0 || log.end <= heads.first_row) return log.end;
-  const Result<RowNumber> end = attempt([&] { return end_of_rows_before(store, log, heads, log.end); });
-  return end.is(Errc::corrupt) ? log.end : end.value();
-}
-
-// Whether that row's number ends the rows, and only a gap follows.
-bool is_before_last_gap(const DatasetSource& source, const Store& store, Time deadline, RowNumber row) {
-  return row == at_one_moment(source, store, deadline,
-                              [](const Store& seen, const Heads& heads, const Bounds& bounds) {
-                                return end_of_rows(seen, heads, read_log(seen.log, bounds));
-                              });
-}
-
 // A restore's jump ends at a multiple of the grid, so any other gap is of rows that it took out. A reader may
-// stand at the start of a jump, or at a multiple, which bounds() may have given though no row ever follows
-// it.
+// stand at the start of a jump, or at a multiple, where it was told to go on, though no row may follow it.
 void require_not_lost(const Store& store, const Heads& heads, const Log& log, RowNumber row) {
   const Place place = seek(store, log.manifest, heads, row);
   const RowNumber next = first_row_from(store, log, place, row);
@@ -179,7 +180,7 @@ const Schema& DatasetReader::schema() const noexcept { return source_->stored->s
 Result<RowRange> DatasetReader::bounds(Deadline deadline) const {
   return source_->maker.call([&] {
     const Time until = deadline.from(source_->platform.now());
-    return source_->read(until, [&](const Store& store) { return read_bounds(*source_, store, until); });
+    return source_->read(until, [&](const Store& store) { return read_bounds(*source_, store, until).rows; });
   });
 }
 
@@ -211,10 +212,9 @@ Result<RowRange> DatasetReader::wait(RowNumber row, Deadline deadline) const {
             row = meant_by(store, row);
             const LogCursor known = source_->last_bounds.get();
             if (known.end <= row && known.next == tail_of(store.log.read_cargo())) return {};
-            const RowRange range = read_bounds(*source_, store, until);
-            const bool idle = range.end > row && range.end % kGapGrid == 0 &&
-                              is_before_last_gap(*source_, store, until, row);
-            return idle ? std::nullopt : std::optional(range);
+            const auto [rows, next] = read_bounds(*source_, store, until);
+            // A row between the two ends was lost.
+            return row <= rows.end ? rows : RowRange{rows.first, next};
           });
       if (found && found->end > row) return *found;
       if (platform.expired(until)) fail(Errc::timeout, "the dataset has no row ", row, " yet");

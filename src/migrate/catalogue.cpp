@@ -4,13 +4,11 @@
 #include "catalogue/offer_space.hpp"
 #include "catalogue/rebuild.hpp"
 #include "lock/slot.hpp"
+#include "migrate/old_root.hpp"
 #include "migrate/steps.hpp"
 
 namespace fablock::detail {
 namespace {
-
-// Its first word is the floor of epochs. The log that follows only concerned lines that are now built anew.
-constexpr Address kOldRootLine = Layout::catalogue(0);
 
 // The first word of an entry. This format leaves it alone, so a second run finds it again.
 struct OldState {
@@ -143,7 +141,7 @@ void migrate_catalogue(Fabric& fabric, const Layout& layout) {
   change.prefetch(lines);
 
   // A deleter may have died before it raised the floor. The domain's epochs are then still in its record.
-  Root root{.epoch_floor = change.line(kOldRootLine)[0] & low_bits(kEpochBits), .version = 1};
+  Root root{.epoch_floor = epoch_floor_in(change.line(kOldRootLine)), .version = 1};
   for (DomainIndex index = 1; index <= highest; ++index) {
     const OldState state = true_state(change, index, highest);
     const auto entry = decode_name(layout, index, state.generation, change.line(name_line(layout, index)));

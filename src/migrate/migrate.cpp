@@ -15,6 +15,7 @@
 #include "fabric/access.hpp"
 #include "fabric/locate.hpp"
 #include "membership/join.hpp"
+#include "migrate/old_root.hpp"
 #include "migrate/steps.hpp"
 #include "migrate/users.hpp"
 #include "region/header.hpp"
@@ -64,14 +65,15 @@ void change_header(Pool& pool, Fabric& fabric, const Layout& layout, Format form
 }
 
 // Zeros if that cannot be told.
-RestoredTo floors_in_root(Fabric& fabric, const Layout& layout) {
+RestoredTo floors_in_root(Fabric& fabric, const Layout& layout, std::uint32_t version = kFormatVersion) {
+  if (version == 1) return {epoch_floor_in(read_line(fabric, kOldRootLine)), 0};
   const Result<Root> root = attempt([&] { return read_root(fabric, layout); });
   return root.is(Errc::corrupt) ? RestoredTo{} : RestoredTo{root->epoch_floor, root->position_floor};
 }
 
 void convert(Pool& pool, Fabric& fabric, const Layout& layout, Format from, Space space) {
   run_steps(fabric, layout, from, space, [&](Format next) {
-    // Format 1's restores told the file nothing, and its root can be read only now.
+    // The restores of formats 1 and 2 told the file nothing.
     if (next == Format::current && space == Space::arranged)
       note_table_in(pool, layout.salt(), floors_in_root(fabric, layout));
     change_header(pool, fabric, layout, next);
@@ -131,9 +133,10 @@ class Migration {
   }
 
   void try_once(std::span<const Revocation> revocations) {
-    // A mark of its table may have the file refused. Format 2's restores left their floors in the root alone.
-    const bool of_format_2 = version_of(read_header(*observer_, pool_.spec()).format) == 2;
-    note_table_in(pool_, layout_.salt(), of_format_2 ? floors_in_root(*observer_, layout_) : RestoredTo{});
+    // A mark of its table may have the file refused. Until format 3, floors were in the root alone.
+    const std::uint32_t version = version_of(read_header(*observer_, pool_.spec()).format);
+    note_table_in(pool_, layout_.salt(),
+                  version < 3 ? floors_in_root(*observer_, layout_, version) : RestoredTo{});
     const std::unique_ptr<Member> member = take_a_seat(revocations);
     if (!member) return;
     const Result<> led = attempt([&] {

@@ -74,6 +74,9 @@ struct Log : LogCursor {
 // A restore makes the log's positions jump past a multiple of kGapGrid that is above every row's number. Rows
 // from there on are numbered from that multiple, so no number is used twice. This gives it, or 0.
 RowNumber lowest_row_at(const DomainEntry& entry, Position at);
+// If the restore took out the last rows, the numbers go on this far past the multiple. So only a gap in which
+// nothing was taken out ends at one.
+inline constexpr RowNumber kAfterLostRows = 1;
 
 // Reads on from `known` if the log still has that position, or else from its head. It fails with
 // Errc::corrupt if a frame is damaged, or if there is no manifest.

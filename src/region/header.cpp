@@ -109,10 +109,7 @@ std::uint64_t table_id_in(const Line& header) {
   return attempt([&] { return format_of(header); }) ? header[kTableId] : 0;
 }
 
-Layout layout_in(const Line& header) {
-  if (version_of(format_of(header)) == 1) fail(Errc::bad_region, "the region has format version 1");
-  return Layout(decode(header));
-}
+Header header_in(const Line& header) { return {format_of(header), Layout(decode(header))}; }
 
 void erase_header(Fabric& fabric) {
   post_line(fabric, Layout::header(), {});

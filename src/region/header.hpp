@@ -28,8 +28,8 @@ Layout read_layout(Fabric& fabric, const PoolSpec& spec);
 
 // From the header's line alone, for whoever has no pool. 0 if that is no whole header.
 std::uint64_t table_id_in(const Line& header);
-// The same for its layout. It fails unless the table is whole, and past format 1.
-Layout layout_in(const Line& header);
+// The same for all of it. It fails unless that is a whole header.
+Header header_in(const Line& header);
 
 // The first step of formatting: from here on nobody can join.
 void erase_header(Fabric& fabric);

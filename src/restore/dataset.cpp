@@ -1,7 +1,9 @@
 #include "restore/dataset.hpp"
 
+#include "column/gaps.hpp"
 #include "column/scan.hpp"
 #include "packed/packer.hpp"
+#include "packed/seek.hpp"
 #include "packed/upkeep.hpp"
 #include "restore/blocks.hpp"
 #include "restore/mend.hpp"
@@ -19,6 +21,23 @@ bool is_copied_from(const Log& log, const Block& block) {
          std::ranges::any_of(log.loose, [&](const LooseFrame& frame) {
            return log.frames.rows[frame.index].position < block.commit && block.end_row() <= frame.end_row();
          });
+}
+
+// `end` is that of the blocks' rows.
+bool ends_with_lost_rows(const Log& log, RowNumber end) {
+  return log.loose.empty() && end < log.manifest.next_row && log.manifest.next_row % kGapGrid != 0;
+}
+
+RowNumber first_new_row(const Store& store, const Bounds& bounds, bool after_lost_rows) {
+  return lowest_row_at(store.log.entry, bounds.tail) + (after_lost_rows ? kAfterLostRows : 0);
+}
+
+// The log then has nothing else.
+void commit_manifest(Pool& pool, const Ring& log, Position tail, const Manifest& manifest,
+                     const MoveBounds& move) {
+  log.publish(tail, store_frame(log, tail, {}, encode_manifest(manifest)));
+  make_durable(pool, log.fabric);
+  move({tail, tail + kManifestLines});
 }
 
 // The heads fail their check from its first write until its last, so a second run comes back to it.
@@ -154,6 +173,12 @@ class Mender {
     return kept;
   }
 
+  bool may_lack_last_rows() const {
+    if (!log_.manifest_at || !damage_.empty()) return true;
+    const RowNumber end = std::max(kept_.empty() ? 0 : kept_.back().end_row(), first_row());
+    return ends_with_lost_rows(log_, end);
+  }
+
   // A row that may have had another number gets one that nobody has seen.
   void renumber_loose_rows() {
     std::erase_if(log_.loose,
@@ -162,7 +187,7 @@ class Mender {
                                    : damage_.empty() ? bounds_.tail
                                                      : damage_.front().head;
     const RowNumber seen = std::max({log_.end, kept_.empty() ? 0 : kept_.back().end_row(), first_row()});
-    log_.end = unseen_ = std::max(lowest_row_at(store_.log.entry, bounds_.tail), seen + 1);
+    log_.end = unseen_ = std::max(first_new_row(store_, bounds_, may_lack_last_rows()), seen + 1);
     for (LooseFrame& frame : log_.loose) {
       if (row_of(frame).position >= doubtful_from)
         frame.first_row = std::exchange(log_.end, log_.end + frame.rows);
@@ -219,9 +244,7 @@ class Mender {
   }
 
   void commit_at_tail(const Manifest& manifest) {
-    write_frame(bounds_.tail, encode_manifest(manifest));
-    make_durable(pool_, store_.log.fabric);
-    move_({bounds_.tail, bounds_.tail + kManifestLines});
+    commit_manifest(pool_, store_.log, bounds_.tail, manifest, move_);
   }
 
   // A full dataset's log is full too. So the manifest takes the place of the last one, and each damaged
@@ -267,7 +290,7 @@ class Mender {
     }
     losses_.name(store_.name(), "took out its latest rows, for want of room to pack them");
     losses_.keep();
-    manifest.next_row = log_.end;
+    manifest.next_row = std::max(log_.end, first_new_row(store_, bounds_, /*after_lost_rows=*/true));
     commit_at_tail(manifest);
   }
 
@@ -319,7 +342,16 @@ void mend_dataset(Pool& pool, const Ring& log, const Bounds& bounds, Losses& los
   const Store store(log, *stored);
   if (!store.has_both_copies_of_shape()) store.write_shape();
   if (!is_intact([&] { verify_dataset(log); })) return Mender(pool, store, bounds, losses, move).run();
-  take_out_blocks_past_tail(pool, store, read_log(log, bounds), losses);
+  const Log whole = read_log(log, bounds);
+  take_out_blocks_past_tail(pool, store, whole, losses);
+  // This restore's gap joins an earlier one's, and must not hide what that one took out.
+  Manifest manifest = whole.manifest;
+  const Heads heads = store.read_heads();
+  if (heads.first_row < manifest.next_row &&
+      ends_with_lost_rows(whole, end_of_rows_before(store, whole, heads, manifest.next_row))) {
+    manifest.next_row = first_new_row(store, bounds, /*after_lost_rows=*/true);
+    commit_manifest(pool, log, bounds.tail, manifest, move);
+  }
 }
 
 }  // namespace fablock::detail

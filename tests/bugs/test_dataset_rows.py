@@ -120,6 +120,7 @@ def test_dataset_reader_at_gap_skips_rows(scene, packed):
     go_back(scene, region, "monday")
     count, cursor = page(region, 0)
     assert count == rows and page(region, cursor) == (0, cursor)
+    promised(fablock.DatasetReader(region, "events").bounds() == (0, cursor), "the bounds end past the gap")
     with pytest.raises(TimeoutError):
         fablock.DatasetReader(region, "events").wait(cursor, timeout=0)
     go_back(scene, region, "tuesday")
@@ -131,8 +132,7 @@ def test_dataset_reader_at_gap_skips_rows(scene, packed):
     assert page(region, cursor) == (2, end)
 
 
-@pytest.mark.parametrize("lost", [0, 1])
-def test_dataset_reader_skips_lost_append(scene, lost):
+def restored_without_one_of_three_appends(scene, lost):
     region, rows = scene.region(size="16M", domains=4), [bytes([letter]) * 100_000 for letter in b"ABC"]
     with fablock.Table(region) as table:
         for row in rows:
@@ -141,8 +141,28 @@ def test_dataset_reader_skips_lost_append(scene, lost):
         file.seek(file.read().index(rows[lost][:1000]))
         file.write(b"!")
     scene.fablock("restore", "--accept-loss", region)
+    return region
+
+
+@pytest.mark.parametrize("lost", [0, 1])
+def test_dataset_reader_skips_lost_append(scene, lost):
+    region = restored_without_one_of_three_appends(scene, lost)
     promised(page(region, lost) is None, "the reader passed over a lost row")
     assert page(region, lost + 1) == (2 - lost, 3) and page(region, None) == (2, 3)
+
+
+@pytest.mark.parametrize("later_restores", [0, 2])
+def test_dataset_reader_skips_lost_last_append(scene, later_restores):
+    region = restored_without_one_of_three_appends(scene, 2)
+    for _ in range(later_restores):
+        scene.fablock("restore", region)
+    promised(page(region, 2) is None, "the reader was not told of the lost row")
+    _, end = fablock.DatasetReader(region, "events").bounds()
+    assert page(region, None) == (2, 2) and page(region, end) == (0, end)
+    with fablock.Table(region) as table:
+        table.dataset("events").append((b"D",))
+    assert page(region, 2) is None and page(region, end) == (1, end + 1)
+    scene.fablock("check", region)
 
 
 def test_emptied_column_says_out_of_range(scene):

@@ -117,16 +117,17 @@ def test_a_mirror_remembers_a_restore_that_another_led(scene, knows):
     assert scene.grant(mirrors.settle().url, "job")[0] > highest
 
 
-def restored_by_format_2(scene):
+def restored_by_format(scene, version):
     """Gives that file, and a copy from before its restore."""
-    archive = pathlib.Path(__file__).parents[1] / "server/version2/restored.tar.xz"
+    archive = pathlib.Path(__file__).parents[1] / f"server/version{version}/restored.tar.xz"
     subprocess.run(["tar", "-xf", archive, "--no-same-owner", "-C", scene.folder], check=True)
     return scene.folder / "restored/region", scene.folder / "original/region"
 
 
 @pytest.mark.parametrize("knows", [False, True], ids=["too low", "high enough"])
-def test_upgraded_place_forgets_its_restore(scene, knows):
-    region, backup = restored_by_format_2(scene)
+@pytest.mark.parametrize("version", [1, 2])
+def test_upgraded_place_forgets_its_restore(scene, version, knows):
+    region, backup = restored_by_format(scene, version)
     server = Server(scene, region).start()
     highest = max(scene.grant(server.url, "a")[0] for _ in range(30))
     server.process.end(signal.SIGTERM)
@@ -138,9 +139,21 @@ def test_upgraded_place_forgets_its_restore(scene, knows):
     assert scene.grant(server.url, "a")[0] > highest
 
 
-def test_upgraded_mirrors_forget_their_restore(scene):
+@pytest.mark.parametrize("knows", [False, True], ids=["too low", "high enough"])
+def test_upgraded_path_forgets_its_restore_of_format_1(scene, knows):
+    region, backup = restored_by_format(scene, 1)
+    highest = max(scene.grant(region, "a")[0] for _ in range(30))
+    Operator(scene, "visitor", "elsewhere").go_back(backup, region, highest if knows else 10)
+    if not knows:
+        promised("has had already" in scene.attempt("run", region, "a", "--", "true")[1], "it is used")
+        scene.restore_with_loss("--above", 10, region)
+    assert scene.grant(region, "a")[0] > highest
+
+
+@pytest.mark.parametrize("version", [1, 2])
+def test_upgraded_mirrors_forget_their_restore(scene, version):
     mirrors = Mirrors(scene)
-    mirrors.files[0], backup = restored_by_format_2(scene)
+    mirrors.files[0], backup = restored_by_format(scene, version)
     mirrors.start().settle()
     highest = max(scene.grant(mirrors.url, "a")[0] for _ in range(30))
     mirrors.stop()

@@ -38,7 +38,7 @@ bool is_made_of(const Ids& ids, const std::vector<Ids>& appends) {
 void expect_usable(const Rig& rig, const Ids& ids) {
   EXPECT_THAT(rig.faults(), IsEmpty());
   const Dataset dataset = events(rig);
-  const RowNumber end = dataset.bounds()->end;
+  const RowNumber end = rig.next_row_number(std::string(dataset.domain().name()));
   append_singly(dataset, 5000, 5020);
   EXPECT_EQ(ids_in(dataset), ids + ids_from(5000, 5020));
   dataset.drop_before(end + 1).value();

@@ -106,6 +106,7 @@ INSTANTIATE_TEST_SUITE_P(, CaughtUpReader,
 class CaughtUpDatasetReader : public testing::TestWithParam<sim::SampleId> {
  protected:
   Dataset events() const { return samples(rig.open(), 64 << 10); }
+  RowNumber next_number() const { return rig.next_row_number(std::string(events().domain().name())); }
   bool is_told_of_a_loss(RowNumber from) const {
     return events().snapshot({.from = from}).is(Errc::truncated);
   }
@@ -122,12 +123,13 @@ TEST_P(CaughtUpDatasetReader, GoesOnAndOthersAreToldOfTheirLoss) {
     append_singly(events(), 0, 1);
     rig.put_back(backup);
     rig.restore();
-    const RowNumber between = events().bounds()->end;
+    const RowNumber between = next_number();
     rig.restore();
-    const RowNumber first = events().bounds()->end;
+    const RowNumber first = next_number();
+    EXPECT_EQ(events().bounds()->end, cursor);
     if (new_rows != 0) append_samples(events(), 1000, new_rows).value();
     events().drop_before(first).value();
-    EXPECT_EQ(events().bounds()->first, first);
+    EXPECT_EQ(events().bounds()->first, new_rows != 0 ? first : cursor);
     append_samples(events(), 1000 + new_rows, 150).value();
     for (const RowNumber from : {cursor, between, first})
       EXPECT_EQ(ids_in(events(), {.from = from}), ids_from(1000, 1150 + new_rows));

@@ -8,6 +8,7 @@
 #include "catalogue/column_lines.hpp"
 #include "catalogue/lines.hpp"
 #include "inspect/check.hpp"
+#include "packed/upkeep.hpp"
 #include "platform/system.hpp"
 #include "restore/notes.hpp"
 #include "restore/rehearsal.hpp"
@@ -70,6 +71,12 @@ class Rig {
   detail::DomainEntry entry(const std::string& name) const {
     const inspect::Region region(path_);
     return find_domain(*region.fabric, layout, name).value();
+  }
+  // After a restore it is past the end of that dataset's bounds.
+  RowNumber next_row_number(const std::string& name) const {
+    const inspect::Region region(path_);
+    const detail::DomainEntry dataset = entry(name);
+    return read_live_log(detail::Ring{*region.fabric, layout, dataset, &*region.pool}).end;
   }
   Texts faults() const {
     Texts all;

@@ -53,9 +53,12 @@ std::vector<Testimony> hear_all(const Medium& medium, std::uint32_t stripes) {
 
 // A mark knows where its place's epochs began, and not how far they went. But positions rise in whole steps,
 // one for each restore that is below the epoch. So a restore that knew of the last one here is above in both.
+// Format 1's restores raised no position. There the epochs tell, since each restore adds over 2^39 of them.
 bool repeats(const RestoredTo& file, const RestoredTo& place) {
-  return file.epoch != 0 &&
-         (file.epoch <= place.epoch || (place.position != 0 && file.position <= place.position));
+  constexpr std::uint64_t kLeastStep = std::uint64_t{1} << 39;
+  if (file.epoch == 0) return false;
+  if (place.epoch >= kLeastStep && place.position < kLeastStep) return file.epoch <= place.epoch + kLeastStep;
+  return file.epoch <= place.epoch || (place.position != 0 && file.position <= place.position);
 }
 
 }  // namespace
