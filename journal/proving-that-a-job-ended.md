@@ -60,6 +60,23 @@ A model that had not written the rule broke it in four ways, and a fifth was kno
 | [A late joiner](bugs/late-joiner-wipes-dead-keepers-record.md) wiped the record, and no record meant no command | The fact that there was a record is in the occupant line, which has one writer. A wiped record counts as a doubt on every host. It costs one more read before the command starts, which was not timed | Having waiters write "no command" in the same line would make each wipe of theirs an operator's work. The beat has no spare bit |
 | [An outer run](bugs/nested-run-stuck-without-cgroup.md) killed both processes of an inner one | It has the kernel's word for the inner job too, so it leaves word for each keeper that it kills, whose token shows in the keeper's `RLIMIT_RSS` | Waiting for the inner keeper would put a clock into the kill. A token in the environment can be copied to work outside the tree. Our first try noted the tokens in memory, and failed 3 of 54 runs of the test with three levels: the middle keeper collected the innermost, and was killed before it left word. So a dead keeper now stays uncollected until then |
 
+## Work that cannot be frozen
+
+Another host takes over from a silent keeper with no proof, on one assumption: a keeper that is alive has frozen its job by then. That is false for work under `sudo` with no cgroup. It is also false for work that `pam_systemd` has moved
+out of the cgroup, which the known issue had missed. A keeper that is cut off can tell nobody, so it must speak beforehand. It now walks its tree at each confirmation, and sets a flag in its record at the first process that refuses signal 0 and
+is not in the job's cgroup. With that flag its silence proves nothing, and the rule above holds the lock.
+
+| Option | Verdict |
+|---|---|
+| Set the flag when such work is seen, for the rest of the job | Chosen |
+| Clear it when that work ends | A script that calls `sudo` in a loop would be unguarded between the calls |
+| Set it from the start for every job of an ordinary user | It is the only complete rule. But then no such job, with or without `sudo`, would be taken over from a dead machine, which is what `run` is for |
+| `PR_SET_NO_NEW_PRIVS`, or holding each `execve` by `ptrace` or seccomp until the flag has landed | For an ordinary user each of them makes `sudo` fail. `--pid-namespace` offers that already |
+
+One part cannot be fixed. Take two runs of a job that has shown no such work. In one the machine dies at some moment. In the other its link breaks at that moment, and the job calls `sudo` before the keeper can know. The region holds the same bytes in both for
+ever, so a peer that takes over in the first takes over in the second. The keeper could keep them apart only by holding up the job's `execve`, and Linux lets no ordinary user do that to a setuid program without taking its privilege away.
+The window runs from the keeper's last look before the cut until the freeze, which is at most five eighths of the lease.
+
 ## Cost
 
 These are medians of 100 runs of `fablock run pool job -- echo`, in milliseconds, on a region in memory with the variants taking turns. Each cell has three rounds, on a busy 32-core machine.

@@ -1,6 +1,6 @@
 # freeze-misses-work-of-another-user
 
-State: fixed where `run` can make a cgroup.
+State: fixed, but for work that the keeper first sees once it is cut off.
 
 Found by a model, by reading, while it gave jobs [a cgroup](../proving-that-a-job-ended.md).
 
@@ -10,6 +10,8 @@ Found by a model, by reading, while it gave jobs [a cgroup](../proving-that-a-jo
 
 **Fix.** If one is refused, the keeper freezes the job's cgroup as well. It kills through the cgroup too.
 
-**What is left.** With no cgroup nothing can stop such a process. A peer of its host then finds no proof and holds the lock, but another host takes over if there is none.
+With no cgroup, or outside it, nothing can stop such a process. So the keeper says in its seat that it has seen one, and other hosts then hold the lock however long it is silent.
 
-**Test.** `test_freeze_misses_work_of_another_user`.
+**What is left.** The keeper cannot tell of work that starts after the cut. [That cannot be fixed](../proving-that-a-job-ended.md#work-that-cannot-be-frozen) without sending every dead machine to an operator.
+
+**Tests.** `test_freeze_misses_work_of_another_user` and `test_work_that_cannot_be_frozen_keeps_the_lock`.

@@ -55,6 +55,7 @@ Json peer_json(const PeerReport& peer) {
                {"holds", peer.holds},
                {"waits", peer.waits},
                {"queued_threads", peer.queue.threads},
+               {"unfreezable_work", peer.unfreezable_work},
                {"revocation_held_up", unless_empty(peer.obstacle)}});
   return json;
 }

@@ -49,6 +49,7 @@ class JobLine {
   static constexpr Address kFirstSeatLine = 66;
   static constexpr Address kLinesInASeat = 5;
   static constexpr Address kOccupantLine = 3;
+  static constexpr std::uint32_t kUnfreezable = 1U << 31;  // Beside the number of the first process.
 
   enum Word : std::uint8_t { kClaim, kLifeAndInit, kStartAndToken, kGroup, kTop, kBoot, kChecksum, kDoubt };
 
@@ -89,15 +90,17 @@ inline std::uint64_t JobLine::checksum(Line line) const {
 
 inline JobNews JobLine::decode(const Line& line) const {
   JobNews news{.record = {}, .doubt = {}, .evicted = line[kClaim] == eviction_word()};
-  for (const JobFate doubt : {JobFate::lingers, JobFate::out_of_reach, JobFate::unproven, JobFate::inside}) {
+  for (const JobFate doubt :
+       {JobFate::lingers, JobFate::out_of_reach, JobFate::unproven, JobFate::inside, JobFate::unfrozen}) {
     if (line[kDoubt] == doubt_word(doubt)) news.doubt = doubt;
   }
   if (line[kChecksum] == checksum(line)) {
     news.record = JobRecord{.cgroup = {line[kGroup], line[kTop]},
-                            .init = low(line[kLifeAndInit]),
+                            .init = low(line[kLifeAndInit]) & ~kUnfreezable,
                             .init_started = high(line[kStartAndToken]),
                             .boot = line[kBoot],
-                            .token = low(line[kStartAndToken])};
+                            .token = low(line[kStartAndToken]),
+                            .unfreezable = (line[kLifeAndInit] & kUnfreezable) != 0};
   } else if (high(line[kLifeAndInit]) == life_ && line[kChecksum] != end_word()) {
     news.record = JobRecord{};
     news.damaged = true;
@@ -122,7 +125,7 @@ inline JobNews JobLine::read(Fabric& fabric) const {
 // The seal follows the record, or a keeper that was killed between the two would need an operator.
 inline void JobLine::post_record(Fabric& fabric, const JobRecord& record) const {
   Line line{};
-  line[kLifeAndInit] = pair(life_, record.init);
+  line[kLifeAndInit] = pair(life_, record.init | (record.unfreezable ? kUnfreezable : 0));
   line[kStartAndToken] = pair(record.init_started, record.token);
   line[kGroup] = record.cgroup.group;
   line[kTop] = record.cgroup.top;
@@ -164,6 +167,9 @@ inline std::string_view explain(JobFate doubt) {
       return "a part of its command still runs, and the peer that watches it may not kill that";
     case JobFate::inside:
       return "the only peer that saw its keeper die was a part of its command, and so could not see that end";
+    case JobFate::unfrozen:
+      return "its keeper is silent, and its command has had work that the keeper cannot freeze, as under "
+             "sudo";
     case JobFate::unproven:
     case JobFate::gone:
       break;

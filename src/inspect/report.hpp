@@ -15,7 +15,8 @@ struct PeerReport {
   Duration silence{};  // Since its beat was last seen to change, or else since the watch began.
   bool heard = false;  // If not, `silence` is only a lower bound.
   ThreadQueue queue{};
-  std::string obstacle{};  // Why its revocation is held up, if one is.
+  std::string obstacle{};         // Why its revocation is held up, if one is.
+  bool unfreezable_work = false;  // See JobRecord.
   std::size_t holds = 0;
   std::size_t waits = 0;
 };

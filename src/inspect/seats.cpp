@@ -51,10 +51,13 @@ std::vector<SeatView> view_seats(const Region& region) {
   return views;
 }
 
-std::string doubt_about_job(const Region& region, const SeatView& seat) {
+JobNews read_job_news(const Region& region, const SeatView& seat) {
   const Who who = seat.who(seat.state.life);
   if (!who.occupant || !JobName::is_shown_by(who.occupant->lifeline)) return {};
-  const JobNews news = JobLine(region.layout.salt(), who.seat, who.life).read(*region.fabric);
+  return JobLine(region.layout.salt(), who.seat, who.life).read(*region.fabric);
+}
+
+std::string doubt_about_job(const Who& who, const JobNews& news) {
   if (!news.doubt) return {};
   return text(explain(*news.doubt), "; once nothing of it runs on ", who.occupant->host,
               ", `fablock revoke REGION ", who.seat, " --life ", who.life, "` frees the lock");

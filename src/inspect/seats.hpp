@@ -1,6 +1,7 @@
 // Who sits in each seat, and how its last life ended.
 #pragma once
 
+#include "fabric/job_line.hpp"
 #include "inspect/region.hpp"
 #include "membership/seats.hpp"
 
@@ -29,8 +30,10 @@ struct SeatView {
 // One for each seat. `revocation` is read last, so it covers every life before those that the rest shows.
 std::vector<SeatView> view_seats(const Region& region);
 
-// Empty unless the seat's life is a `fablock run` whose revocation waits for proof that its job has ended.
-std::string doubt_about_job(const Region& region, const SeatView& seat);
+// Empty unless the seat's life is a `fablock run`.
+JobNews read_job_news(const Region& region, const SeatView& seat);
+// Empty unless its revocation waits for proof that its job has ended.
+std::string doubt_about_job(const Who& who, const JobNews& news);
 
 // One word, such as "silent", and a phrase that explains it.
 std::string_view name(Cause cause);

@@ -66,14 +66,16 @@ void Watch::add_seats(Report& report) const {
   for (const SeatView& seat : seats_) {
     const Pulse& pulse = pulses_[seat.seat];
     if (seat.state.live()) {
-      std::string obstacle = doubt_about_job(region_, seat);
+      const JobNews job = read_job_news(region_, seat);
+      std::string obstacle = doubt_about_job(seat.who(seat.state.life), job);
       if (obstacle.empty()) obstacle = region_.pool->revocation_obstacle(seat.seat);
       report.peers.push_back({.who = seat.who(seat.state.life),
                               .age = pulse.beat.count * beat_interval(pulse.beat.lease),
                               .silence = std::max(heard_at_ - pulse.since, Duration::zero()),
                               .heard = pulse.heard,
                               .queue = pulse.beat.life == seat.state.life ? pulse.beat.queue : ThreadQueue{},
-                              .obstacle = std::move(obstacle)});
+                              .obstacle = std::move(obstacle),
+                              .unfreezable_work = job.record && job.record->unfreezable});
     }
     const Revocation& revocation = seat.revocation;
     const bool of_a_repair_life = seat.state.live() && revocation.life > last_ended(seat.state.life - 1);

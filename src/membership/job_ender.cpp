@@ -74,14 +74,16 @@ bool JobEnder::has_ended(SeatedLife who, Ending& ending) {
   const JobNews news = JobLine(layout_.salt(), who.seat, who.life).read(fabric_);
   const bool here = ending.job->kernel() == platform_.process().kernel;
   ending.in_doubt = news.doubt.has_value();
-  // Only its host could say more. But what has wiped a record may have wiped a doubt.
-  if (!here && !news.doubt && !news.damaged) return true;
+  // A keeper that is only cut off has frozen its job, if it can. What has wiped a record may have wiped a
+  // doubt.
+  const bool may_run_on = news.damaged || (news.record && news.record->unfreezable);
+  if (!here && !news.doubt && !may_run_on) return true;
 
   if (ending.attempt && ending.attempt->had_record() != news.record.has_value()) ending.attempt.reset();
   if (ending.attempt) {
     const JobFate fate = *ending.attempt->fate();
     if (fate == JobFate::gone) return true;
-    if (here ? news.doubt != fate : news.damaged && !news.doubt) post_doubt(who, fate);
+    if (here ? news.doubt != fate : may_run_on && !news.doubt) post_doubt(who, fate);
     ending.in_doubt = true;
     ending.attempt.reset();
     ending.pause = std::clamp(2 * ending.pause, kFirstPause, kLongestPause);

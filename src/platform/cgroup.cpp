@@ -159,6 +159,12 @@ bool Cgroup::is_within_label(std::uint64_t label) const {
   return id().group != top_ && Cgroup(path_.substr(0, slash), top_).is_within_label(label);
 }
 
+// Its name is random, and so no other group's.
+bool Cgroup::includes(pid_t process) const {
+  return folder_ && file_contents(text("/proc/", process, "/cgroup")).find(path_.substr(path_.rfind('/'))) !=
+                        std::string::npos;
+}
+
 // The root has no such file, and nor has a group that has been removed.
 bool Cgroup::has_ended() const {
   if (!folder_ || id().group == kRootId) return false;

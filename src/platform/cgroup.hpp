@@ -42,6 +42,8 @@ class Cgroup {
   bool has_label(std::uint64_t label) const;
   bool is_within_label(std::uint64_t label) const;
 
+  // For a group from make_child(): whether that process is seen in it, or in a group inside it.
+  bool includes(pid_t process) const;
   // True only on the kernel's word that no process is in it, or in a group inside it.
   bool has_ended() const;
   // These reach the processes of every user. Each is false if the kernel refuses.

@@ -30,6 +30,7 @@ enum class JobFate : std::uint8_t {
   out_of_reach,  // Some of it runs on, and this user may not kill that, or cannot see it.
   unproven,      // Nothing of it shows any more, but the kernel cannot say that this is all.
   inside,        // The peer that kills it is a part of it, and so will not see its end.
+  unfrozen,      // Another host finds its keeper silent, which has said that it cannot freeze all of it.
 };
 
 class JobName {

@@ -85,7 +85,8 @@ JobFate end_job(const JobName& job, const std::optional<JobRecord>& record, Time
   if (job.kernel() != this_kernel()) {
     const bool gone =
         record && (surely([&] { return has_ended_elsewhere(*record); }) || has_left_word(job, *record));
-    return gone ? JobFate::gone : JobFate::unproven;
+    if (gone) return JobFate::gone;
+    return record && record->unfreezable ? JobFate::unfrozen : JobFate::unproven;
   }
   const Cgroup::Search found = Cgroup::find(record.value_or(JobRecord{}).cgroup);
   const auto proven = [&] {

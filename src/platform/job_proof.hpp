@@ -21,6 +21,9 @@ struct JobRecord {
   std::uint32_t init_started = 0;  // Zero if that is unknown.
   std::uint64_t boot = 0;
   std::uint32_t token = 0;  // Random. It names the word that the keeper or the front may leave.
+  // The keeper has seen work that it can neither signal nor freeze. So its silence is no sign that the job
+  // has stopped.
+  bool unfreezable = false;
 
   static JobRecord of(CgroupId cgroup, pid_t init, std::uint32_t token);
   bool operator==(const JobRecord&) const = default;

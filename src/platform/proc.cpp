@@ -69,10 +69,10 @@ std::optional<ProcessStat> parse_stat(const std::string& line) {
   return stat;
 }
 
-std::vector<pid_t> children_of(const std::vector<pid_t>& own_threads) {
+std::vector<pid_t> children_in(const std::string& tasks, const std::vector<pid_t>& threads) {
   std::vector<pid_t> children;
-  for (const pid_t thread : own_threads) {
-    const std::string list = file_contents(text("/proc/self/task/", thread, "/children"));
+  for (const pid_t thread : threads) {
+    const std::string list = file_contents(text(tasks, '/', thread, "/children"));
     for (std::size_t at = 0; const auto child = number_at<pid_t>(list, at); at = list.find(' ', at + 1))
       children.push_back(*child);
   }
@@ -181,12 +181,17 @@ pid_t newest_process() {
   return number_at<pid_t>(load, load.rfind(' ')).value_or(0);
 }
 
-std::vector<pid_t> own_children() { return children_of(numbers_in("/proc/self/task")); }
+std::vector<pid_t> own_children() { return children_in("/proc/self/task", numbers_in("/proc/self/task")); }
+
+std::vector<pid_t> children_of(pid_t process) {
+  const std::string tasks = text("/proc/", process, "/task");
+  return children_in(tasks, numbers_in(tasks));
+}
 
 std::vector<pid_t> children_of_later_threads() {
   std::vector<pid_t> threads = numbers_in("/proc/self/task");
   std::erase(threads, getpid());
-  return children_of(threads);
+  return children_in("/proc/self/task", threads);
 }
 
 std::vector<Process> family_of(const std::vector<pid_t>& roots) {

@@ -66,7 +66,9 @@ std::vector<pid_t> every_process();
 pid_t newest_process();
 // Those of this process, hidden or not. It may miss one that is being adopted.
 std::vector<pid_t> own_children();
-// Those of them that another thread than the first has started. Orphans go to the first.
+// The same, of a process that is not hidden.
+std::vector<pid_t> children_of(pid_t process);
+// Those of this process that another thread than the first has started. Orphans go to the first.
 std::vector<pid_t> children_of_later_threads();
 // The `roots` and their descendants, the descendants after their parents.
 std::vector<Process> family_of(const std::vector<pid_t>& roots);

@@ -61,6 +61,18 @@ def users_run(scene, *arguments, inside=()):
     return scene.start(*inside, *AS_USER, scene.shared_build() / "bin/fablock", "run", *arguments, cwd="/")
 
 
+def as_under_sudo(scene):
+    """The start of a command that becomes another user, whom USER may not signal."""
+    program = scene.folder / "setpriv"
+    program.write_bytes(pathlib.Path("/usr/bin/setpriv").read_bytes())
+    os.chown(program, USER + 1, USER)
+    program.chmod(0o4750)
+    other = program, "--reuid", USER + 1
+    if not works(*map(str, (*AS_USER, *other, "true"))):
+        pytest.skip("needs a folder that allows setuid programs")
+    return other
+
+
 def doubt(scene, region):
     return next(filter(None, (peer["revocation_held_up"] for peer in scene.status(region)["peers"])), None)
 
@@ -241,13 +253,7 @@ def test_delegated_cgroup_serves_an_ordinary_user(scene):
 def test_freeze_misses_work_of_another_user(scene):
     """As under sudo, the job has a process that the keeper may not signal."""
     relay = Relay(scene, Server(scene, shared_region(scene), "--memory").start())
-    service, program = Cgroup(scene, owner=USER), scene.folder / "setpriv"
-    program.write_bytes(pathlib.Path("/usr/bin/setpriv").read_bytes())
-    os.chown(program, USER + 1, USER)
-    program.chmod(0o4750)
-    other = program, "--reuid", USER + 1
-    if not works(*map(str, (*AS_USER, *other, "true"))):
-        pytest.skip("needs a folder that allows setuid programs")
+    service, other = Cgroup(scene, owner=USER), as_under_sudo(scene)
     job = users_run(scene, "--lease", 4, relay.url, "job", "--", *other, *WORK, inside=service.entry)
     worker = worker_of(scene, job)
 
@@ -260,6 +266,35 @@ def test_freeze_misses_work_of_another_user(scene):
     eventually(lambda: not is_frozen())
     job.kill()
     eventually(lambda: not is_running(worker))
+
+
+@needs_root
+@needs_namespaces
+@pytest.mark.parametrize("cgroup", ["none", pytest.param("left", marks=needs_cgroups)])
+def test_work_that_cannot_be_frozen_keeps_the_lock(scene, cgroup):
+    server = Server(scene, shared_region(scene), "--memory").start()
+    relay = Relay(scene, server)
+    job = users_run(scene, "--lease", LEASE, relay.url, "job", "--", "sh", "-c", '"$@"; true', "sh",
+                    *as_under_sudo(scene), *WORK,
+                    inside=Cgroup(scene, owner=USER).entry if cgroup == "left" else ())
+    worker = worker_of(scene, job)
+    if cgroup == "left":  # As pam_systemd moves it.
+        (Cgroup(scene).path / "cgroup.procs").write_text(str(worker))
+    promised(within(PATIENCE / 3, lambda: scene.status(server.url)["peers"][0].get("unfreezable_work", True)),
+             "the keeper does not tell of the worker")
+    elsewhere = Peer(scene, server.url, inside=CONTAINER)
+    relay.cut()
+
+    def is_held_up():
+        promised(not elsewhere.can_lock("job", 0.2), "the lock was granted beside the worker")
+        return doubt(scene, server.url)
+
+    assert "cannot freeze" in eventually(is_held_up)
+    relay.mend()
+    assert is_held_up() and is_running(worker)
+    os.kill(worker, signal.SIGKILL)
+    assert elsewhere.can_lock("job", PATIENCE / 2)
+    assert job.finish()[0] == os.EX_TEMPFAIL
 
 
 @needs_namespaces

@@ -20,7 +20,7 @@ using namespace detail;
 
 constexpr std::uint64_t kTable = 77;
 constexpr Life kLife = 32;
-constexpr JobRecord kRecord{{5, 1}, 1, 900, 11, 13};
+constexpr JobRecord kRecord{{5, 1}, 1, 900, 11, 13, true};
 
 class JobLines : public testing::Test {
  protected:

@@ -75,7 +75,8 @@ class Keeper {
       const std::optional<Ending> ending = supervisor_.wait_for_ending();
       // A command that was killed may have been killed by a revoker.
       if (ending && ending->status != 128 + SIGKILL) return release(*guard, *ending);
-      if (const Result<> held = confirm(*guard, news_seen_.exchange(false) || ending); !held)
+      note_unfreezable_work();
+      if (const Result<> held = confirm(*guard, news_seen_.exchange(false) || ending || !recorded_); !held)
         return lost(*guard, held.error());
       if (ending) return release(*guard, *ending);
     }
@@ -143,6 +144,13 @@ class Keeper {
   }
 
   bool front_is_stopped() const { return is_stopped(static_cast<pid_t>(front_.process.number)); }
+
+  // Other hosts must hear of it while they can. It holds for the rest of the job, which may well do so again.
+  void note_unfreezable_work() {
+    if (record_.unfreezable || !supervisor_.has_unfreezable_work()) return;
+    record_.unfreezable = true;
+    recorded_ = false;
+  }
 
   // Fails only if the lock is lost. If the region does not answer, the supervisor is just not told.
   // The heartbeat's word will do, unless it is to `ask` the region.
@@ -229,8 +237,8 @@ class Keeper {
   BeatTimes beat_times_{BeatTimes::Reading{}};
   KeeperPlatform platform_;
   const Table table_;
-  const detail::JobRecord record_ = detail::JobRecord::of(
-      (child_.has_cgroup() ? front_.cgroup : front_.home).id(), child_.init(), front_.token);
+  detail::JobRecord record_ = detail::JobRecord::of((child_.has_cgroup() ? front_.cgroup : front_.home).id(),
+                                                    child_.init(), front_.token);
   std::atomic<bool> recorded_ = false;
   std::atomic<bool> news_seen_ = false;
   detail::Cause ending_cause_ = detail::Cause::none;

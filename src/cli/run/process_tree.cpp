@@ -162,6 +162,19 @@ void ProcessTree::freeze(std::chrono::nanoseconds patience) {
   if (std::exchange(stop_refused_, false) && cgroup_.freeze(true)) cgroup_frozen_ = true;
 }
 
+// It reads only the tree's own files, since it is asked all through the job.
+bool ProcessTree::has_unfreezable() const {
+  const auto is_refused = [](pid_t process) { return ::kill(process, 0) != 0 && errno == EPERM; };
+  for (std::vector<pid_t> waiting = children(); !waiting.empty();) {
+    const pid_t process = waiting.back();
+    waiting.pop_back();
+    // One that has just been collected is in no cgroup either.
+    if (is_refused(process) && !cgroup_.includes(process) && is_refused(process)) return true;
+    std::ranges::copy(detail::children_of(process), std::back_inserter(waiting));
+  }
+  return false;
+}
+
 // The newest goes first, and each only once. A pass over the zombies would take longer than such a process
 // lives, and the next pass would have more of them.
 void ProcessTree::stop_new_children() {

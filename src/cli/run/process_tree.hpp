@@ -36,6 +36,9 @@ class ProcessTree {
   bool empty() const;
   // Stops every process that is running. For up to `patience` it lets parents stop before their children.
   void freeze(std::chrono::nanoseconds patience);
+  // Whether freeze() would miss a process, which this one may not signal and which is not in the cgroup. Any
+  // thread may ask.
+  bool has_unfreezable() const;
   // Continues those that freeze() stopped, and not those that somebody else did.
   void thaw();
   // script(1) learns after a thaw that its child was stopped, and then stops itself. So for a few seconds a

@@ -40,6 +40,7 @@ class Supervisor {
   std::optional<Ending> wait_for_ending();
   // Cuts that wait short. It does not wait for a scan of processes, so any thread may call it.
   void ask_for_confirmation();
+  bool has_unfreezable_work() const { return tree_.has_unfreezable(); }
   // Kills whatever still runs, and stops watching.
   void dismiss();
 
