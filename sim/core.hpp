@@ -45,6 +45,7 @@ struct WorldOptions {
   bool mixed_paths = false;                // Some processes may do so, and others not.
   std::optional<ServerOptions> servers{};  // With none, processes share the memory itself.
   Seat foreign_seats = 0;    // So many of the first seats belong to other hosts, as on real hardware.
+  bool office_seats = true;  // Without them a steward is an ordinary peer, as on real hardware.
   Duration longest_yield{};  // How long another thread may keep a core that was yielded.
   std::uint32_t idle_revoke_one_in = 0;  // Calls of revoke() that achieve nothing, and must be made again.
   // Each process finds that the memory has been started anew, and has a clock that may be wrong by years.
@@ -137,7 +138,7 @@ struct Core {
   Observers<Process&, const Step&> on_step;
   Observers<Process&, std::string_view, std::uint64_t> on_mark;
   Observers<const Landing&> on_landing;
-  Observers<Seat, const detail::Revocation&> on_revoked;
+  Observers<Seat, const detail::Revocation&> on_revoked, on_steward_revoked;
 
   struct ExitWatch {
     std::uint32_t process;

@@ -12,8 +12,8 @@ Device::Device(Core& core, const detail::PoolSpec& spec)
     : core_(core),
       spec_(spec),
       memory_(spec, core.chance.next(), core.options.servers.has_value()),
-      revocations_(spec.seats),
-      latest_requests_(spec.seats) {}
+      revocations_(spec.seat_limit()),
+      latest_requests_(spec.seat_limit()) {}
 
 HostCache& Device::cache_of(std::uint32_t host, std::uint32_t process) {
   return caches_.try_emplace(core_.options.shared_caches ? host : process, core_.options.cache_lines)
@@ -32,6 +32,9 @@ void Device::write(detail::CacheUser writer, Address line, WordMask words, const
     ++core_.hazards[static_cast<std::size_t>(Hazard::refused_write)];
     return;
   }
+  if (detail::is_office_seat(attachment.seat) &&
+      line / spec_.stripe_bytes != detail::stripe_of_office_seat(attachment.seat))
+    throw std::logic_error("a steward wrote outside its stripe");
   memory_.write(line, from, words);
   if (core_.timeline.enabled()) {
     core_.timeline.add(attachment.process, words == detail::kAllWords ? "wrote" : "wrote part of", line,
@@ -91,11 +94,11 @@ void Device::complete_revocation(Seat seat, const Revocation& revocation) {
     empty_cache(attachment, Fate::any);
     attachment.revoked = true;
   }
-  revocations_[seat] = revocation;
+  revocations_[seat] = {revocation.life, revocation.by_peer(), revocation.cause};
   if (core_.timeline.enabled()) {
     core_.timeline.add(Timeline::kNoProcess, detail::text("REVOKED seat ", seat, " life ", revocation.life));
   }
-  core_.on_revoked(seat, revocation);
+  (detail::is_office_seat(seat) ? core_.on_steward_revoked : core_.on_revoked)(seat, revocation);
 }
 
 void Device::empty_cache(const Attachment& attachment, Fate fate) {

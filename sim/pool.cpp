@@ -24,9 +24,11 @@ class SimulatedPool final : public detail::Pool {
 
   std::uint64_t start_name() const override { return core_.options.wild_starts ? process_.number() + 1 : 0; }
 
+  bool has_office_seats(std::uint32_t /*stripe*/) const override { return core_.options.office_seats; }
   std::unique_ptr<Fabric> attach(Seat seat, Life life) override {
+    spec().require_seats(seat);
     call(one_line(), [&] { process_.attached({seat, life}); });
-    if (seat < core_.options.foreign_seats) return nullptr;
+    if (seat < core_.options.foreign_seats || lacks(seat)) return nullptr;
     return make_fabric(core_, process_, Role::peer, {seat, life});
   }
   std::unique_ptr<Fabric> observe() override { return make_fabric(core_, process_, Role::observer); }

@@ -33,7 +33,7 @@ class Process {
   bool ever_remote() const { return ever_remote_ || core_.options.servers; }
   // Joins the World's table.
   Result<Table> open(const OpenOptions& options = {});
-  // The life that it attached as last.
+  // The peer's life that it attached as last.
   Identity identity() const { return identity_; }
 
   Thread& spawn(std::string_view name, Action body);
@@ -79,6 +79,7 @@ class Process {
   void mark(std::string_view branch, std::uint64_t subject);
   // A lower life of the same seat is only for repairs.
   void attached(Identity identity) {
+    if (detail::is_office_seat(identity.seat)) return;
     if (identity.seat != identity_.seat || identity.life > identity_.life) identity_ = identity;
   }
   // Keeps the calling thread busy.

@@ -134,6 +134,10 @@ void World::on_landing(std::function<void(const Landing&)> observer) {
   core_.on_landing.add(std::move(observer));
 }
 
+void World::on_steward_revoked(std::function<void(Seat, const detail::Revocation&)> observer) {
+  core_.on_steward_revoked.add(std::move(observer));
+}
+
 void World::on_revoked(std::function<void(Seat, const detail::Revocation&)> observer) {
   core_.on_revoked.add(std::move(observer));
 }

@@ -86,6 +86,8 @@ class World {
   void on_landing(std::function<void(const Landing&)> observer);
   // When a revocation completes.
   void on_revoked(std::function<void(Seat, const detail::Revocation&)> observer);
+  // The same for the offices' seats, which that one leaves out.
+  void on_steward_revoked(std::function<void(Seat, const detail::Revocation&)> observer);
 
   // A number below `bound`, from the seed.
   std::uint64_t random(std::uint64_t bound) { return core_.chance.below(bound); }

@@ -85,6 +85,7 @@ std::unique_ptr<detail::Fabric> ProbedPool::attach(detail::Seat seat, detail::Li
 
 void ProbedPool::note_request(detail::Seat seat, detail::Revocation revocation) {
   count(1);
+  if (detail::is_office_seat(seat)) return;
   seats_[seat].asked_at = std::chrono::steady_clock::now();
   seats_[seat].asked = revocation.life;
 }
@@ -103,6 +104,7 @@ void ProbedPool::post_revocation(detail::Seat seat, detail::Revocation revocatio
 void ProbedPool::read_revocations(detail::Seat first, std::span<detail::Revocation> into) {
   count(1);
   pool_->read_revocations(first, into);
+  if (detail::is_office_seat(first)) return;
   for (detail::Seat seat = first; const detail::Revocation& revocation : into) {
     SeatView& view = seats_[seat];
     if (revocation.life > view.revoked) {

@@ -27,12 +27,17 @@ class ProbedPool final : public detail::Pool {
     return pool_->next_written(within);
   }
   void persist() override { pool_->persist(); }
+  bool has_office_seats(std::uint32_t stripe) const override { return pool_->has_office_seats(stripe); }
   std::unique_ptr<detail::Fabric> attach(detail::Seat seat, detail::Life life) override;
   std::unique_ptr<detail::Fabric> observe() override { return pool_->observe(); }
   std::unique_ptr<detail::Fabric> administer() override { return pool_->administer(); }
   void revoke(detail::Seat seat, detail::Revocation revocation) override;
   void post_revocation(detail::Seat seat, detail::Revocation revocation) override;
   void read_revocations(detail::Seat first, std::span<detail::Revocation> into) override;
+  void read_revocations_on(std::uint32_t stripe, detail::Seat first,
+                           std::span<detail::Revocation> into) override {
+    pool_->read_revocations_on(stripe, first, into);
+  }
   std::string revocation_obstacle(detail::Seat seat) override { return pool_->revocation_obstacle(seat); }
 
  private:

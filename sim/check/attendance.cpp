@@ -5,7 +5,7 @@
 namespace fablock::sim {
 
 void Attendance::note_landing(const Landing& landing) {
-  if (landing.seat == detail::kNoSeat) return;
+  if (landing.seat >= kMaxPeers) return;
   const detail::SeatLines own = detail::Layout::seat(landing.seat);
   if (landing.line == own.identity()) {
     sitter(landing);  // From here on a neighbour may see its first beat, which has not landed.

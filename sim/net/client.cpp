@@ -193,9 +193,12 @@ class SteppedPool final : public detail::Pool, public std::enable_shared_from_th
   }
   Duration answering_for(std::uint32_t stripe) override { return pool_->answering_for(stripe); }
 
+  bool has_office_seats(std::uint32_t stripe) const override {
+    return core_.options.office_seats && pool_->has_office_seats(stripe);
+  }
   std::unique_ptr<Fabric> attach(Seat seat, Life life) override {
     call([&] { process_.attached({seat, life}); });
-    return seat < core_.options.foreign_seats ? nullptr : stepped(pool_->attach(seat, life));
+    return seat < core_.options.foreign_seats || lacks(seat) ? nullptr : stepped(pool_->attach(seat, life));
   }
   std::unique_ptr<Fabric> observe() override { return stepped(pool_->observe()); }
   std::unique_ptr<Fabric> administer() override { return stepped(pool_->administer()); }
@@ -212,6 +215,9 @@ class SteppedPool final : public detail::Pool, public std::enable_shared_from_th
   }
   void read_revocations(Seat first, std::span<Revocation> into) override {
     call([&] { pool_->read_revocations(first, into); });
+  }
+  void read_revocations_on(std::uint32_t stripe, Seat first, std::span<Revocation> into) override {
+    call([&] { pool_->read_revocations_on(stripe, first, into); });
   }
   std::string revocation_obstacle(Seat seat) override { return pool_->revocation_obstacle(seat); }
 

@@ -282,7 +282,7 @@ void Servers::fill_disks() {
   }
 }
 
-// Only stripe 0's revocations are complete.
+// Only stripe 0's revocations of peers are complete.
 void Servers::note_applied(const Server& server, const server::Entry& entry) {
   Stripe& stripe = stripes_[server.stripe_];
   if (history_) history_->note_entry(server.stripe_, entry);
@@ -292,7 +292,7 @@ void Servers::note_applied(const Server& server, const server::Entry& entry) {
   for (server::CommandReader commands(entry); !commands.done();) {
     const server::Command command = commands.take();
     if (const auto* const revoke = std::get_if<server::RevokeCommand>(&command);
-        revoke != nullptr && server.stripe_ == 0) {
+        revoke != nullptr && (server.stripe_ == 0 || detail::is_office_seat(revoke->seat))) {
       core_.device->complete_revocation(revoke->seat, revoke->ended.revocation());
     }
     const auto* const run = std::get_if<server::RunCommand>(&command);

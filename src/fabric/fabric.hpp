@@ -18,6 +18,7 @@ namespace fablock::detail {
 
 using Address = std::uint64_t;  // Bytes from the start of the region.
 using Seat = std::uint32_t;
+inline constexpr Seat kNoSeat = ~Seat{0};
 using Life = std::uint32_t;  // A seat's first life is 1.
 
 inline constexpr std::size_t kLineBytes = 64;
@@ -44,6 +45,16 @@ using Copies = std::span<const Copy>;
 using Stripes = std::uint64_t;  // A bit for each.
 inline constexpr Stripes kEveryStripe = ~Stripes{0};
 constexpr Stripes only_stripe(std::uint32_t stripe) { return Stripes{1} << stripe; }
+
+// Each office has a seat for its steward, beyond the peers'. It is valid on the office's stripe only.
+inline constexpr std::uint32_t kOfficeSeatsOfAStripe = 16;
+constexpr Seat office_seat(std::uint32_t stripe, std::uint32_t shard = 0) {
+  return kMaxPeers + stripe * kOfficeSeatsOfAStripe + shard;
+}
+constexpr bool is_office_seat(Seat seat) { return seat >= kMaxPeers && seat != kNoSeat; }
+constexpr std::uint32_t stripe_of_office_seat(Seat seat) {
+  return (seat - kMaxPeers) / kOfficeSeatsOfAStripe;
+}
 
 class BatchStream;
 // Over a network a stream answers in order. So the side one is for batches that must not wait behind the main
@@ -162,8 +173,16 @@ struct PoolSpec {
 
   std::uint64_t size() const { return stripes * stripe_bytes; }
   bool is_table(Address address) const { return address % stripe_bytes < table_bytes; }
+  // Above the number of every seat, whether a peer's or an office's.
+  Seat seat_limit() const { return office_seat(stripes); }
+  // Whether they are all peers' seats, or all of one stripe's offices.
+  bool has_seats(Seat first, std::size_t count = 1) const {
+    return first + count <= seats ||
+           (backend != Backend::direct && is_office_seat(first) && first < seat_limit() &&
+            first + count <= office_seat(stripe_of_office_seat(first) + 1));
+  }
   void require_seats(Seat first, std::size_t count = 1) const {
-    if (first + count > seats) {
+    if (!has_seats(first, count)) {
       fail(Errc::invalid_argument, "seat ", first + count - 1, " is not among the region's ", seats);
     }
   }
@@ -184,7 +203,6 @@ struct Costs {
 
 enum class Cause : std::uint8_t { none, left, silent, exited, link_lost, by_operator, reformatted, restored };
 
-inline constexpr Seat kNoSeat = ~Seat{0};
 // Revoking this life retires the seat, which a new format does to the pool that it replaces.
 inline constexpr Life kRetiredLife = ~Life{0};
 
@@ -193,6 +211,9 @@ struct Revocation {
   Life life = 0;
   Seat by = kNoSeat;  // `by` and `cause` are for people. They pick no winner.
   Cause cause = Cause::none;
+
+  // What is stored of `by`: a steward has no seat that people know.
+  constexpr Seat by_peer() const { return is_office_seat(by) ? kNoSeat : by; }
 };
 
 // How much later than one peer another may find a stripe's new server.
@@ -220,6 +241,10 @@ class Pool {
   virtual bool silent_for(std::uint32_t /*stripe*/, Duration /*length*/) const { return false; }
   virtual Duration answering_for(std::uint32_t /*stripe*/) { return {}; }
 
+  // Whether that stripe's offices have seats, which the calls below then take like any other. It never waits.
+  // They have none where a revocation would kill the process, or while a mirror is of an earlier release.
+  virtual bool has_office_seats(std::uint32_t /*stripe*/) const { return false; }
+
   // Access as that life. Several joiners may attach as the same one. Null if this process may never sit
   // there, or not now: real hardware gives seats to hosts.
   virtual std::unique_ptr<Fabric> attach(Seat seat, Life life) = 0;
@@ -245,9 +270,17 @@ class Pool {
   virtual void post_revocation(Seat seat, Revocation revocation) { revoke(seat, revocation); }
   // The completed revocations of seats `first` onward: no write of those lives can land any more.
   virtual void read_revocations(Seat first, std::span<Revocation> into) = 0;
+  // The same for writes to one stripe, and it needs no other. They may still land on the others.
+  virtual void read_revocations_on(std::uint32_t /*stripe*/, Seat first, std::span<Revocation> into) {
+    read_revocations(first, into);
+  }
   // Why a revocation of this seat has not completed, for an operator. Empty if none is held up.
   virtual std::string revocation_obstacle(Seat /*seat*/) { return {}; }
 
+  // Such a seat cannot be attached or revoked, and shows no revocation.
+  bool lacks(Seat seat) const {
+    return is_office_seat(seat) && !has_office_seats(stripe_of_office_seat(seat));
+  }
   Life revoked_through(Seat seat) {
     Revocation revocation;
     read_revocations(seat, {&revocation, 1});

@@ -35,19 +35,23 @@ class Overwritten final : public OldPool {
   }
 
   void empty() override {
-    std::vector<Life> lives(pool_->spec().seats);
-    for (Seat seat = 0; seat < lives.size(); ++seat) lives[seat] = pool_->last_attached(seat);
-    revoke(lives);
+    revoke([&](Seat seat) { return pool_->last_attached(seat); });
   }
-  void retire() override { revoke(std::vector(pool_->spec().seats, kRetiredLife)); }
+  void retire() override {
+    revoke([](Seat /*seat*/) { return kRetiredLife; });
+  }
 
  private:
-  void revoke(const std::vector<Life>& lives) {
+  void revoke(const std::function<Life(Seat)>& last_life) {
+    std::vector<std::pair<Seat, Life>> lives;
+    for (Seat seat = 0; seat < pool_->spec().seat_limit(); ++seat) {
+      if (pool_->spec().has_seats(seat) && !pool_->lacks(seat)) lives.emplace_back(seat, last_life(seat));
+    }
     std::string obstacle;
     const auto all_revoked = [&] {
       obstacle.clear();
-      for (Seat seat = 0; seat < lives.size(); ++seat) {
-        pool_->revoke(seat, {lives[seat], kNoSeat, Cause::reformatted});
+      for (const auto& [seat, life] : lives) {
+        pool_->revoke(seat, {life, kNoSeat, Cause::reformatted});
         if (obstacle.empty()) obstacle = pool_->revocation_obstacle(seat);
       }
       return obstacle.empty();
@@ -161,6 +165,7 @@ void create_pool(const std::string& region, const PoolSpec& spec, bool overwrite
       HostBoard::format(file, hosts);
     } else {
       ControlPlane(file).add_checks();
+      add_checks_to(office_controls(file));
     }
     fill(*pool_in(std::move(medium), label, {}));
   };
@@ -352,7 +357,7 @@ Takeover::Takeover(const Medium& medium, const Label& label, bool moved)
   if (!moved && !label.mirrored && may_be_backup(medium))
     fail_copied(medium, "; if it was made after the last peer had closed, serve it with --moved");
   file.visits()->require_latest(moved ? Visits::Vouched::yes : Visits::Vouched::no);
-  last_revocations();  // Damaged ones fail it before the mark is touched.
+  pool_->require_sound_revocations();  // Damaged ones fail it before the mark is touched.
   file.visits()->hand_over();
 }
 
@@ -361,7 +366,9 @@ void Takeover::require_no_peer() const {
   const auto is_open = [&](const SeatControl& seat) {
     return seat.last_attached > file.read(seat.completed).life;
   };
-  if (not_alone_ && std::ranges::any_of(ControlPlane(file).seats.first(file.spec().seats), is_open))
+  if (!not_alone_) return;
+  if (std::ranges::any_of(ControlPlane(file).seats.first(file.spec().seats), is_open) ||
+      (file.has_current_label() && std::ranges::any_of(office_controls(file), is_open)))
     throw Error(*not_alone_);
 }
 
@@ -369,6 +376,12 @@ std::vector<Revocation> Takeover::last_revocations() const {
   require_no_peer();
   std::vector<Revocation> revocations(pool_->spec().seats);
   pool_->read_revocations(0, revocations);
+  return revocations;
+}
+
+std::vector<Revocation> Takeover::last_office_revocations(std::uint32_t stripe) const {
+  std::vector<Revocation> revocations(kOfficeSeatsOfAStripe);
+  pool_->read_revocations(office_seat(stripe), revocations);
   return revocations;
 }
 

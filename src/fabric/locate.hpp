@@ -106,6 +106,7 @@ class Takeover {
 
   // Ask once the file is longer. It fails if a peer has joined meanwhile.
   std::vector<Revocation> last_revocations() const;
+  std::vector<Revocation> last_office_revocations(std::uint32_t stripe) const;
   // Returns once those who only look at the file would find it gone, and so cannot miss the server's writes.
   void outwait_lookers() const;
   // It is higher in a later copy, and 0 only if the file has been neither joined nor restored.

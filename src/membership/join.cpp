@@ -6,6 +6,7 @@
 #include "membership/evictor.hpp"
 #include "membership/patience.hpp"
 #include "membership/revocations.hpp"
+#include "membership/splitter.hpp"
 #include "membership/strain.hpp"
 #include "membership/swept.hpp"
 #include "platform/fail.hpp"
@@ -15,23 +16,16 @@
 namespace fablock::detail {
 namespace {
 
-// Lamport's splitter, stamped with the life: at most one contender wins it (I7). A loser's late writes are
-// harmless while that life lasts, and cannot land after it.
 bool win_life(Member& member, const std::function<bool(const Door&)>& is_open, const Revocation& last) {
-  Fabric& fabric = member.fabric;
-  const Address claim = Layout::seat(member.seat).claim();
-  const auto read_door = [&] {
-    return read_doors(fabric, member.layout, std::span(&member.seat, 1)).front();
+  Door door;
+  const auto finds_door_open = [&] {
+    door = read_doors(member.fabric, member.layout, std::span(&member.seat, 1)).front();
+    return is_open(door);
   };
-  if (!is_open(read_door())) return false;  // Spares an earlier contender a collision.
-  const std::uint64_t me = member.platform.random() | 1;
-  write_word(fabric, claim, me);
-  const Door door = read_door();
-  if (!is_open(door)) return false;
-  const RevocationCounts revocations = counted(door.revocations, last);
-  post_door(fabric, member.layout, member.seat, member.life, revocations);
-  fabric.fence();
-  return read_word(fabric, claim) == me;
+  return wins_splitter(
+      member.platform, member.fabric, Layout::seat(member.seat).claim(), finds_door_open, [&] {
+        post_door(member.fabric, member.layout, member.seat, member.life, counted(door.revocations, last));
+      });
 }
 
 // They held nothing, so a crowd's collisions need cost no sweeps. A long gap is a restore's, which may have

@@ -8,7 +8,8 @@ constexpr std::uint16_t kByNobody = 0xffff;
 }  // namespace
 
 Ended Ended::from(const Revocation& revocation) {
-  return {revocation.life, revocation.by == kNoSeat ? kByNobody : static_cast<std::uint16_t>(revocation.by),
+  return {revocation.life,
+          revocation.by_peer() == kNoSeat ? kByNobody : static_cast<std::uint16_t>(revocation.by),
           static_cast<std::uint16_t>(revocation.cause)};
 }
 

@@ -104,7 +104,10 @@ struct Welcome {
   std::uint64_t table_bytes = 0;
   std::uint64_t first_served = 0;  // Seconds since 1970.
   std::uint32_t seats = 0;
-  std::uint32_t profile = 0;
+  std::uint8_t profile = 0;
+  // kRegionFormat once the stripe has no mirror of an earlier release, and until then 0.
+  std::uint8_t format = 0;
+  std::uint16_t reserved = 0;
   // How much of kRecoverySpread is left since this server took over. Peers may still be looking for it.
   std::uint64_t settling_us = 0;
 

@@ -56,7 +56,13 @@ inline constexpr std::int64_t kPeerLockByte = kUseLockByte + 1;
 inline constexpr std::int64_t kFirstPunchLockByte = kPeerLockByte + 1;
 inline constexpr std::int64_t kPunchLocksOfASeat = 1024;
 inline constexpr std::int64_t kFirstPresenceLockByte = kFirstPunchLockByte + kMaxPeers * kPunchLocksOfASeat;
-static_assert(kFirstPresenceLockByte + std::int64_t{2} * kMaxPeers <= std::int64_t{kRegionOffset});
+// An office's seat has one for its presence, and the rest for punches.
+inline constexpr std::int64_t kLocksOfAnOfficeSeat = 256;
+constexpr std::int64_t first_lock_byte_of_office(Seat seat) {
+  return std::int64_t{kRegionOffset} - (office_seat(64) - seat) * kLocksOfAnOfficeSeat;
+}
+static_assert(kFirstPresenceLockByte + std::int64_t{2} * kMaxPeers <=
+              first_lock_byte_of_office(office_seat(0)));
 
 // Fails with `code`, naming the fault, unless a pool can have this spec.
 void check_spec(const PoolSpec& spec, Errc code, const std::string& path);

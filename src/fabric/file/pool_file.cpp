@@ -110,6 +110,7 @@ void PoolFile::raise_label(const std::function<void()>& add_checks) {
     // Later programs have the same control plane, and the region's migration fences them.
     const Format1LockedOut alone(medium_, stored.version);
     if (stored.version == 1) add_checks();
+    extend_();
     if (writers_) writers_->set_unfenced_version(stored.version);
     medium_.sync();
     stored.version = kLabelVersion;

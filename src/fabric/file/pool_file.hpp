@@ -85,8 +85,12 @@ class PoolFile {
   // As begin_writing(), and brings a label of version 1 up to date, once `add_checks` has done so for the
   // control plane. That fails while a program of that format has the file open.
   void upgrade(const std::function<void()>& add_checks);
-  // The same for a label of a later version, whose control plane needs nothing.
+  // The same for a label of a later version.
   void raise_label();
+  // Has `extend` add what format 4 has in the control plane, before either of those raises the label.
+  void before_raising_label(std::function<void()> extend) { extend_ = std::move(extend); }
+  // Whether this process or another has raised it.
+  bool has_current_label() const { return current_ || read_label(medium_).version == kLabelVersion; }
   // These fail with Errc::corrupt if the word is damaged.
   Revocation read(const RevocationWord& word) const { return decode(word.load()); }
   // Raises the word, and gives what it holds afterwards. The first revocation of a life stands.
@@ -146,6 +150,7 @@ class PoolFile {
   std::atomic<bool> checked_;
   std::atomic<bool> current_;  // The label's version is.
   std::mutex upgrading_;
+  std::function<void()> extend_ = [] {};
 
   mutable std::atomic<Duration> next_look_{};  // By the coarse clock. It stays due once the file has gone.
   mutable std::atomic<std::uint64_t> visits_seen_ = 0;

@@ -13,6 +13,7 @@ namespace fablock::detail {
 namespace {
 
 std::int64_t byte_of(Seat seat, Presence::At at) {
+  if (is_office_seat(seat)) return first_lock_byte_of_office(seat);
   return kFirstPresenceLockByte + (at == Presence::At::latch ? kMaxPeers : 0) + seat;
 }
 

@@ -24,7 +24,7 @@ constexpr std::uint64_t syndrome(std::uint64_t word) {
 constexpr std::uint64_t with_check(std::uint64_t word) { return word ^ syndrome(word) << 24; }
 
 constexpr std::uint64_t pack(const Revocation& revocation) {
-  const auto by = static_cast<std::uint16_t>(revocation.by + 1);
+  const auto by = static_cast<std::uint16_t>(revocation.by_peer() + 1);
   return with_check(std::uint64_t{revocation.life} << 32 | std::uint64_t{by} << 8 |
                     static_cast<unsigned>(revocation.cause));
 }

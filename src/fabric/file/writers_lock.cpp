@@ -18,7 +18,7 @@ constexpr std::uint32_t kNoneHeld = 0b1100;
 
 constexpr std::int64_t kFirstOwnByte = kFirstPresenceLockByte + std::int64_t{2} * kMaxPeers;
 constexpr std::int64_t kOwnBytes = 1 << 16;
-static_assert(kFirstOwnByte + kOwnBytes <= std::int64_t{kRegionOffset});
+static_assert(kFirstOwnByte + kOwnBytes <= first_lock_byte_of_office(office_seat(0)));
 
 std::uint32_t low_part(std::uint64_t identity, unsigned bits) {
   return static_cast<std::uint32_t>(identity % (1U << bits)) | 3;  // No flipped bit makes it 0.

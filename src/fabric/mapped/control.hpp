@@ -17,6 +17,21 @@ struct SeatControl {
   alignas(kLineBytes) std::array<std::atomic<std::uint64_t>, kHazardNames.size()> hazards;
 };
 
+inline void add_checks_to(std::span<SeatControl> seats) {
+  for (SeatControl& seat : seats) {
+    add_check(seat.requested);
+    add_check(seat.completed);
+  }
+}
+
+// They follow ControlPlane::seats, in the order of their numbers. Before the label's version 4 they are
+// zeros.
+inline std::span<SeatControl> office_controls(const PoolFile& file) {
+  return file.control<SeatControl>(
+      kMaxProcessors * sizeof(ProcessorSlot) + (file.spec().seats + 1) * sizeof(SeatControl),
+      file.spec().seat_limit() - office_seat(0));
+}
+
 struct ControlPlane {
   explicit ControlPlane(const PoolFile& file)
       : processors(file.control<ProcessorSlot>(0, kMaxProcessors)),
@@ -28,10 +43,7 @@ struct ControlPlane {
   }
   void add_checks() const {
     vacate_processors();
-    for (SeatControl& seat : seats) {
-      add_check(seat.requested);
-      add_check(seat.completed);
-    }
+    add_checks_to(seats);
   }
 
   ProcessorSlots processors;

@@ -17,13 +17,28 @@ void raise(std::atomic<Life>& highest, Life life) {
   for (Life seen = 0; seen < life && !highest.compare_exchange_weak(seen, life);) continue;
 }
 
+Life highest_sound_life(std::span<const SeatControl> seats) {
+  Life highest = 0;
+  for (const SeatControl& seat : seats) {
+    for (const std::uint64_t word : {seat.requested.load(), seat.completed.load()}) {
+      if (is_sound(word)) highest = std::max(highest, unpack_revocation(word).life);
+    }
+  }
+  return highest;
+}
+
 }  // namespace
 
 Costs MappedPool::costs() const { return costs_of(latency_of(spec().profile)); }
 
+SeatControl& MappedPool::control_of(Seat seat) const {
+  return is_office_seat(seat) ? office_controls(file_)[seat - office_seat(0)] : control_.seats[seat];
+}
+
 std::unique_ptr<Fabric> MappedPool::attach(Seat seat, Life life) {
   spec().require_seats(seat);
-  SeatControl& control = control_.seats[seat];
+  if (lacks(seat)) return nullptr;
+  SeatControl& control = control_of(seat);
   const WriteGate gate(control_.processors, control.requested, seat, life);
   upgrade();
   file_.admit(life, file_.read(control.requested).life);
@@ -48,8 +63,9 @@ std::unique_ptr<Fabric> MappedPool::administer() {
 // A revoker that dies here leaves nothing held. The next one does all three steps again.
 void MappedPool::revoke(Seat seat, Revocation revocation) {
   spec().require_seats(seat);
+  if (lacks(seat)) return;
   upgrade();
-  SeatControl& control = control_.seats[seat];
+  SeatControl& control = control_of(seat);
   const Revocation requested = file_.advance(control.requested, revocation);
   const Life completed = file_.read(control.completed).life;
   if (completed >= requested.life) return;
@@ -67,10 +83,11 @@ void MappedPool::revoke(Seat seat, Revocation revocation) {
 
 void MappedPool::read_revocations(Seat first, std::span<Revocation> into) {
   spec().require_seats(first, into.size());
+  if (lacks(first)) return std::fill(into.begin(), into.end(), Revocation{});
   Stopwatch stopwatch;
   stopwatch.start();
   for (Seat seat = first; Revocation & revocation : into) {
-    const SeatControl& control = control_.seats[seat++];
+    const SeatControl& control = control_of(seat++);
     revocation = file_.read(control.completed);
     if (file_.read(control.requested).life < revocation.life) file_.fail_damaged();
   }
@@ -79,8 +96,9 @@ void MappedPool::read_revocations(Seat first, std::span<Revocation> into) {
 
 std::string MappedPool::revocation_obstacle(Seat seat) {
   spec().require_seats(seat);
-  const Life requested = file_.read(control_.seats[seat].requested).life;
-  if (file_.read(control_.seats[seat].completed).life >= requested) return {};
+  if (lacks(seat)) return {};
+  const Life requested = file_.read(control_of(seat).requested).life;
+  if (file_.read(control_of(seat).completed).life >= requested) return {};
   if (may_be_punching(file_, seat)) return text("life ", requested, " is still giving back space");
   return text("life ", requested,
               " may be in the middle of a store: its revoker stopped, or is not allowed on ",
@@ -90,19 +108,21 @@ std::string MappedPool::revocation_obstacle(Seat seat) {
 void MappedPool::require_sound_revocations() {
   std::vector<Revocation> revocations(spec().seats);
   read_revocations(0, revocations);
+  revocations.resize(kOfficeSeatsOfAStripe);
+  for (std::uint32_t stripe = 0; stripe < spec().stripes; ++stripe)
+    read_revocations(office_seat(stripe), revocations);
 }
 
 // Every seat goes on from the highest life of any, which covers one whose words are damaged.
 void MappedPool::end_every_life() {
   upgrade();
   control_.vacate_processors();
+  const std::array groups{control_.seats, office_controls(file_)};
   Life highest = 0;
-  for (const SeatControl& seat : control_.seats) {
-    for (const std::uint64_t word : {seat.requested.load(), seat.completed.load()}) {
-      if (is_sound(word)) highest = std::max(highest, unpack_revocation(word).life);
-    }
+  for (const std::span<SeatControl> seats : groups) highest = std::max(highest, highest_sound_life(seats));
+  for (const std::span<SeatControl> seats : groups) {
+    for (SeatControl& seat : seats) seat.completed = seat.requested = pack(past_lost_lives(highest));
   }
-  for (SeatControl& seat : control_.seats) seat.completed = seat.requested = pack(past_lost_lives(highest));
 }
 
 HazardCounts MappedPool::hazard_counts() const {
@@ -117,7 +137,7 @@ HazardCounts MappedPool::hazard_counts() const {
 // nothing.
 bool MappedPool::is_deserted(Seat seat, Life completed) const {
   return read_label(file_.medium()).version >= 3 && !Presence::is_on_an_overlay(file_.medium()) &&
-         Presence::is_absent(file_.medium(), seat) && control_.seats[seat].last_unshown <= completed;
+         Presence::is_absent(file_.medium(), seat) && control_of(seat).last_unshown <= completed;
 }
 
 void MappedPool::upgrade() {

@@ -10,10 +10,13 @@ namespace fablock::detail {
 class MappedPool final : public FilePool {
  public:
   MappedPool(Medium medium, const Label& label, Use use = Use::shared)
-      : FilePool(std::move(medium), label, use), control_(file_) {}
+      : FilePool(std::move(medium), label, use), control_(file_) {
+    file_.before_raising_label([this] { add_checks_to(office_controls(file_)); });
+  }
 
   Costs costs() const override;
 
+  bool has_office_seats(std::uint32_t /*stripe*/) const override { return file_.has_current_label(); }
   std::unique_ptr<Fabric> attach(Seat seat, Life life) override;
   std::unique_ptr<Fabric> observe() override;
   std::unique_ptr<Fabric> administer() override;
@@ -32,6 +35,7 @@ class MappedPool final : public FilePool {
 
  private:
   void upgrade();
+  SeatControl& control_of(Seat seat) const;
   bool is_deserted(Seat seat, Life completed) const;
 
   ControlPlane control_;

@@ -68,6 +68,8 @@ class Remote {
   std::uint64_t term(std::uint32_t stripe) const { return stripes_[stripe].term; }
   void found_leader(std::uint32_t stripe, const Endpoint& endpoint, const Welcome& welcome,
                     std::uint64_t position);
+  // Whether a leader has said that none of the stripe's servers is of a release before format 4.
+  bool upgraded(std::uint32_t stripe) const { return stripes_[stripe].upgraded; }
   // As Pool::start_name().
   std::uint64_t start_name() const;
   void recovered(Time time) { raise_to(recovered_at_, time); }
@@ -91,6 +93,7 @@ class Remote {
     std::vector<std::string> heard_mirrors{};
     std::function<RequestTicket()> check{};  // It is set before any other thread has the pool.
     std::atomic<bool> checked{true};
+    std::atomic<bool> upgraded{false};
     Endpoint leader{};
     SavedPositions* saved = nullptr;
     std::uint64_t term_name = 0;

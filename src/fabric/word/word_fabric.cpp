@@ -270,7 +270,10 @@ std::shared_ptr<BatchStream> WordFabric::own_stream(std::uint32_t stripe, Stream
 
 Accesses& WordFabric::accesses() {
   Accesses& mine = entry_of(token_, this_caller(platform_).fabrics);
-  if (mine.runs.empty()) mine.runs.resize(spec_.stripes);
+  if (mine.runs.empty()) {
+    mine.runs.resize(spec_.stripes);
+    if (is_office_seat(attach_.seat)) mine.last_stripe = stripe_of_office_seat(attach_.seat);
+  }
   return mine;
 }
 

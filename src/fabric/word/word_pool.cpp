@@ -34,6 +34,9 @@ Attach control_of(std::uint32_t stripe) {
        " is not: serve the right file, or run `fablock restore`");
 }
 
+// The stripe that hears of a seat's revocation last, and so knows that it is complete.
+std::uint32_t home_of(Seat seat) { return is_office_seat(seat) ? stripe_of_office_seat(seat) : 0; }
+
 bool pending(const RequestTicket& ticket) { return ticket && !ticket->finished(); }
 
 }  // namespace
@@ -51,7 +54,7 @@ WordPool::WordPool(Platform& platform, Network& network, const std::string& url,
   if (spec_.seats > kMaxPeers || spec_.stripe_bytes == 0 || spec_.stripe_bytes % kLineBytes != 0) {
     fail(Errc::refused, url, " describes no region");
   }
-  revoked_ = std::vector<std::atomic<Life>>(spec_.seats);
+  revoked_ = std::vector<std::atomic<Life>>(spec_.seat_limit());
   region_ = {welcome.region.format, restoring ? 0 : welcome.region.restore};
   remote_.expect(region_);
   if (spec_.stripes > 1 && restoring) ask_all(greeting());
@@ -170,12 +173,13 @@ Costs WordPool::costs() const { return {true, true, kWordBytes, remote_.round_tr
 
 std::unique_ptr<Fabric> WordPool::attach(Seat seat, Life life) {
   spec_.require_seats(seat);
+  if (lacks(seat)) return nullptr;
   begin_first_use();
   Attach attach = attach_as(Role::peer);
   attach.seat = seat;
   attach.life = life;
   return std::make_unique<WordFabric>(remote_, spec_, attach, &revoked_[seat], [this, seat] {
-    take_up_revocation(seat);
+    if (!is_office_seat(seat)) take_up_revocation(seat);
     std::ignore = attempt([&] { room_watch_.ask_if_due(links_); });
   });
 }
@@ -223,9 +227,14 @@ void WordPool::revoke(Seat seat, Revocation revocation) {
 }
 
 void WordPool::await_revocation(Seat seat, Duration wait) {
-  for (const auto& link : links_) wait = link->waiting_for() > wait ? 0ns : wait;
+  const auto is_asked = [&](std::uint32_t stripe) {
+    return !is_office_seat(seat) || stripe == home_of(seat);
+  };
+  for (std::uint32_t stripe = 0; stripe < spec_.stripes; ++stripe)
+    wait = is_asked(stripe) && links_[stripe]->waiting_for() > wait ? 0ns : wait;
   const Time until = platform_.now() + wait;
   for (std::uint32_t stripe = spec_.stripes; stripe-- > 0;) {
+    if (!is_asked(stripe)) continue;
     std::unique_lock lock(mutex_);
     const RequestTicket ticket = revoking_[seat].asked[stripe];
     lock.unlock();
@@ -237,7 +246,7 @@ void WordPool::await_revocation(Seat seat, Duration wait) {
 // False if it is done or under way. If the last try was refused, this says so, and the next call tries again.
 bool WordPool::start_revoking(Seat seat, const Revocation& revocation) {
   spec_.require_seats(seat);
-  if (revoked_[seat] >= revocation.life) return false;
+  if (revoked_[seat] >= revocation.life || lacks(seat)) return false;
   const std::lock_guard lock(mutex_);
   Revoking& revoking = revoking_[seat];
   if (revoking.life >= revocation.life) {
@@ -249,7 +258,7 @@ bool WordPool::start_revoking(Seat seat, const Revocation& revocation) {
     return false;
   }
   revoking = {revocation.life, std::vector<RequestTicket>(spec_.stripes)};
-  for (std::uint32_t stripe = 1; stripe < spec_.stripes; ++stripe) {
+  for (std::uint32_t stripe = 1; stripe < spec_.stripes && !is_office_seat(seat); ++stripe) {
     revoking.asked[stripe] = links_[stripe]->call(message(Verb::revoke, seat, Ended::from(revocation)),
                                                   [this, seat, revocation](const LinkRequest&) {
                                                     const std::lock_guard later(mutex_);
@@ -260,16 +269,17 @@ bool WordPool::start_revoking(Seat seat, const Revocation& revocation) {
   return true;
 }
 
-// Asks stripe 0, if all the others have agreed. The caller holds the mutex.
+// Asks the seat's home, if all the others have agreed. The caller holds the mutex.
 void WordPool::continue_revoking(Seat seat, const Revocation& revocation) {
   Revoking& revoking = revoking_[seat];
   const auto agreed = [](const RequestTicket& ticket) { return ticket->finished() && !ticket->error; };
-  if (revoking.life != revocation.life || revoking.asked[0]) return;
-  if (!std::all_of(revoking.asked.begin() + 1, revoking.asked.end(), agreed)) return;
-  revoking.asked[0] = links_[0]->call(message(Verb::revoke, seat, Ended::from(revocation)),
-                                      [this, seat, life = revocation.life](const LinkRequest& request) {
-                                        if (!request.error) raise_to(revoked_[seat], life);
-                                      });
+  const std::uint32_t home = home_of(seat);
+  if (revoking.life != revocation.life || revoking.asked[home]) return;
+  if (!is_office_seat(seat) && !std::all_of(revoking.asked.begin() + 1, revoking.asked.end(), agreed)) return;
+  revoking.asked[home] = links_[home]->call(message(Verb::revoke, seat, Ended::from(revocation)),
+                                            [this, seat, life = revocation.life](const LinkRequest& request) {
+                                              if (!request.error) raise_to(revoked_[seat], life);
+                                            });
 }
 
 // A stripe that refuses, or is out, must not cost the seat its life on the others.
@@ -307,16 +317,23 @@ Duration WordPool::answering_for(std::uint32_t stripe) {
 }
 
 void WordPool::read_revocations(Seat first, std::span<Revocation> into) {
+  read_revocations_on(home_of(first), first, into);
+}
+
+void WordPool::read_revocations_on(std::uint32_t stripe, Seat first, std::span<Revocation> into) {
   spec_.require_seats(first, into.size());
-  const RequestTicket ticket = ask(0, message(Verb::read_revocations, first, static_cast<Seat>(into.size())));
+  if (lacks(first)) return std::fill(into.begin(), into.end(), Revocation{});
+  const RequestTicket ticket =
+      ask(stripe, message(Verb::read_revocations, first, static_cast<Seat>(into.size())));
   Reader answer(ticket->answer());
-  for (Revocation& revocation : into) {
+  for (Seat seat = first; Revocation & revocation : into) {
     revocation = answer.take<Ended>().revocation();
-    raise_to(revoked_[first++], revocation.life);
+    if (stripe == home_of(first)) raise_to(revoked_[seat++], revocation.life);
   }
 }
 
 std::string WordPool::revocation_obstacle(Seat seat) {
+  if (lacks(seat)) return text("a server of stripe ", home_of(seat), " is out of reach, or needs an upgrade");
   const std::lock_guard lock(mutex_);
   const std::vector<RequestTicket>& asked = revoking_[seat].asked;
   const auto waiting = std::ranges::find_if(asked, pending);
@@ -415,6 +432,18 @@ void WordPool::begin_restore(Cause cause) {
     revocations.push_back(message(Verb::revoke, seat, Ended::from(revocation)));
   }
   tell_all(revocations);
+  for (std::uint32_t stripe = 0; stripe < spec_.stripes; ++stripe) end_office_lives(stripe, cause);
+}
+
+// A seat that was never revoked has had no steward: see OfficeSeat.
+void WordPool::end_office_lives(std::uint32_t stripe, Cause cause) {
+  std::array<Revocation, kOfficeSeatsOfAStripe> newest;
+  read_revocations(office_seat(stripe), newest);
+  for (std::uint32_t shard = 0; shard < newest.size(); ++shard) {
+    if (const Life last = newest[shard].life; last != 0)
+      ask(stripe,
+          message(Verb::revoke, office_seat(stripe, shard), Ended::from({last + kLifeStep, kNoSeat, cause})));
+  }
 }
 
 void WordPool::end_restore() { tell_all({message(Verb::end_restore)}); }

@@ -3,7 +3,7 @@
 // A revocation goes to stripe 0 only after every other stripe has applied it. So stripe 0 alone knows which
 // are complete, and reading them costs one round trip whatever the other servers are doing. A revoker may
 // stop halfway, so each peer asks the other stripes about its own seat now and then, and finishes what it
-// finds.
+// finds. The revocation of an office's seat goes to that office's stripe alone.
 #pragma once
 
 #include <list>
@@ -31,6 +31,7 @@ class WordPool : public Pool {
     return links_[stripe]->silent(length);
   }
   Duration answering_for(std::uint32_t stripe) override;
+  bool has_office_seats(std::uint32_t stripe) const override { return remote_.upgraded(stripe); }
   std::unique_ptr<Fabric> attach(Seat seat, Life life) override;
   std::unique_ptr<Fabric> observe() override;
   std::unique_ptr<Fabric> administer() override;
@@ -41,6 +42,7 @@ class WordPool : public Pool {
   void revoke(Seat seat, Revocation revocation) override;
   void post_revocation(Seat seat, Revocation revocation) override { start_revoking(seat, revocation); }
   void read_revocations(Seat first, std::span<Revocation> into) override;
+  void read_revocations_on(std::uint32_t stripe, Seat first, std::span<Revocation> into) override;
   std::string revocation_obstacle(Seat seat) override;
 
   // These are for a restore that has yet to begin.
@@ -88,6 +90,7 @@ class WordPool : public Pool {
   void await(std::uint32_t stripe, const LinkRequest& request) { await(*links_[stripe], request); }
   void await(StripeLink& link, const LinkRequest& request);
   void tell_all(const std::vector<Bytes>& requests);
+  void end_office_lives(std::uint32_t stripe, Cause cause);
   void await_revocation(Seat seat, Duration wait);
   bool start_revoking(Seat seat, const Revocation& revocation);
   void continue_revoking(Seat seat, const Revocation& revocation);

@@ -2,9 +2,17 @@
 
 namespace fablock::detail::server {
 
+word::Ended AccessControl::newest(Seat seat) const {
+  if (!is_office_seat(seat)) return ended.at(seat);
+  return offices.empty() ? word::Ended{} : offices[seat % kOfficeSeatsOfAStripe];
+}
+
 void AccessControl::apply(const Command& command) {
   if (const auto* revoke = std::get_if<RevokeCommand>(&command)) {
-    if (revoke->ended.supersedes(ended.at(revoke->seat))) ended[revoke->seat] = revoke->ended;
+    const Seat seat = revoke->seat;
+    if (!revoke->ended.supersedes(newest(seat))) return;
+    if (is_office_seat(seat)) offices.resize(kOfficeSeatsOfAStripe);
+    (is_office_seat(seat) ? offices[seat % kOfficeSeatsOfAStripe] : ended[seat]) = revoke->ended;
   } else if (const auto* begin = std::get_if<BeginRestoreCommand>(&command)) {
     restoring |= begin->restore > restore;
     restore = std::max(restore, begin->restore);
@@ -20,7 +28,7 @@ std::optional<Error> AccessControl::objection(const word::Attach& client) const 
   if (restoring && client.restoring == 0) {
     return Error(Errc::refused, "it is being restored or formatted; if that was interrupted, run it again");
   }
-  if (client.role == word::Role::peer && client.life <= ended[client.seat].life) {
+  if (client.role == word::Role::peer && client.life <= newest(client.seat).life) {
     return Error(Errc::revoked, text("life ", client.life, " of seat ", client.seat, " is revoked"));
   }
   return std::nullopt;

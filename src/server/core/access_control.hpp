@@ -8,9 +8,13 @@
 namespace fablock::detail::server {
 
 struct AccessControl {
-  std::vector<word::Ended> ended;  // Each seat's newest revocation.
+  std::vector<word::Ended> ended;  // The newest revocation of each peer's seat.
   std::uint64_t restore = 0;
   bool restoring = false;
+  // The same for the stripe's offices. It is empty until one of them has had a revocation.
+  std::vector<word::Ended> offices{};
+
+  word::Ended newest(Seat seat) const;
 
   // A run changes nothing here, and neither does a command that is repeated.
   void apply(const Command& command);

@@ -53,8 +53,8 @@ bool has_seen_more(const word::Attach& client, const StripeView& stripe) {
          (client.restoring == 0 && !state.lineage.includes(client.seen.index, client.seen.term_name));
 }
 
-void answer(const word::Attach& client, const Request& request, const StripeView& stripe, Duration settling,
-            Bytes& reply) {
+void answer(const word::Attach& client, const Request& request, const StripeView& stripe,
+            const Greeting& greeting, Bytes& reply) {
   const State& state = stripe.state();
   // A restore greets before it begins, whichever came before it.
   const bool greets =
@@ -68,7 +68,9 @@ void answer(const word::Attach& client, const Request& request, const StripeView
   if (request.verb == Verb::run) {
     put_reads(client, request, stripe, reply);
   } else if (request.verb == Verb::read_revocations) {
-    word::put_bytes(reply, std::as_bytes(std::span(state.access.ended).subspan(begin, end - begin)));
+    if (!is_office_seat(begin))
+      return word::put_bytes(reply, std::as_bytes(std::span(state.access.ended).subspan(begin, end - begin)));
+    for (Seat seat = begin; seat < end; ++seat) word::put(reply, state.access.newest(seat));
   } else if (request.verb == Verb::next_written) {
     word::put(reply, stripe.words().next_written(request.range));
   } else if (request.verb == Verb::find_damage) {
@@ -79,10 +81,11 @@ void answer(const word::Attach& client, const Request& request, const StripeView
     word::put(reply, stripe.disk_use());
   } else if (request.verb == Verb::attach) {
     const PoolSpec& spec = stripe.label().spec;
-    word::put(reply, word::Welcome{client.region, stripe.applied().term, state.lineage.newest(),
-                                   spec.stripe_bytes, spec.table_bytes, state.first_served, spec.seats,
-                                   static_cast<std::uint32_t>(spec.profile),
-                                   static_cast<std::uint64_t>(settling / std::chrono::microseconds(1))});
+    word::put(reply,
+              word::Welcome{client.region, stripe.applied().term, state.lineage.newest(), spec.stripe_bytes,
+                            spec.table_bytes, state.first_served, spec.seats,
+                            static_cast<std::uint8_t>(spec.profile), greeting.format, 0,
+                            static_cast<std::uint64_t>(greeting.settling / std::chrono::microseconds(1))});
   }
 }
 

@@ -6,6 +6,12 @@
 
 namespace fablock::detail::server {
 
+// The fields of a Welcome that no store knows.
+struct Greeting {
+  Duration settling{};
+  std::uint8_t format = 0;
+};
+
 // Fails unless the client means this region, and fills in what it has yet to learn of it.
 void identify(word::Attach& client, const StripeView& stripe);
 
@@ -13,8 +19,8 @@ void identify(word::Attach& client, const StripeView& stripe);
 bool has_seen_more(const word::Attach& client, const StripeView& stripe);
 
 // Makes the whole reply. What the request logged, if anything, must have been applied. It fails if the client
-// has lost its access. `settling` is for a Welcome.
-void answer(const word::Attach& client, const Request& request, const StripeView& stripe, Duration settling,
-            Bytes& reply);
+// has lost its access.
+void answer(const word::Attach& client, const Request& request, const StripeView& stripe,
+            const Greeting& greeting, Bytes& reply);
 
 }  // namespace fablock::detail::server

@@ -47,6 +47,8 @@ class Consensus {
   virtual void note_peer() {}
   // Where the stripe's mirrors are now, if it has any.
   virtual std::span<const std::string> mirrors() const { return {}; }
+  // Whether every one of them has said that it knows this build's format.
+  virtual bool all_upgraded() const { return true; }
 
   // The whole reply for a client while it does not lead: a redirect, or a refusal.
   virtual Bytes turn_away() const = 0;

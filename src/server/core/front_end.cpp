@@ -104,6 +104,7 @@ void FrontEnd::take(Client& client, View message) {
                              verb == Verb::find_damage || verb == Verb::begin_restore;
   if (stripe == nullptr || (stripe_ == nullptr && !opens_restore)) return turn_away(client);
   if (verb == Verb::attach) identify(*client.attach, *stripe);
+  if (!upgraded_) require_upgrade_for(request);
 
   if (verb == Verb::run && shows_that_replies_arrive(client, request.head)) consensus_.note_peer();
 
@@ -117,6 +118,15 @@ void FrontEnd::take(Client& client, View message) {
   line_up(client);
   turn_soon();
   keep_saying_working();
+}
+
+// A mirror of format 3 refuses an entry that revokes an office's seat, and would then fall behind for good.
+void FrontEnd::require_upgrade_for(const Request& request) const {
+  const auto* revoke = request.control ? std::get_if<RevokeCommand>(&*request.control) : nullptr;
+  if (is_office_seat(revoke != nullptr ? revoke->seat : request.attach.seat)) {
+    fail(Errc::refused, "the offices of stripe ", options_.stripe,
+         " have no seats until all of its mirrors have been upgraded");
+  }
 }
 
 // A request alone shows only that one direction works. But a run says which writes' answers its client has
@@ -172,6 +182,7 @@ void FrontEnd::on_leading(const StripeView& stripe, Pipeline& pipeline) {
   pipeline_ = &pipeline;
   proposer_.emplace(stripe, pipeline);
   mirrors_.assign(consensus_.mirrors().begin(), consensus_.mirrors().end());
+  upgraded_ = consensus_.all_upgraded() || !stripe.state().access.offices.empty();
   settled_at_ = loop_.now() + (stripe.state().streams.empty() ? Duration{} : kRecoverySpread);
   pipeline.after_each_command([this] { after_command(); });
 }
@@ -215,21 +226,26 @@ void FrontEnd::turn_soon() {
   if (std::exchange(turn_posted_, true)) return;
   loop_.post([this] {
     turn_posted_ = false;
-    tell_of_moves();
+    tell_of_changes();
     turn();
   });
 }
 
-// A welcome says where the mirrors are, so after a move every client is made to ask for another.
-void FrontEnd::tell_of_moves() {
+// A welcome describes the mirrors, so after a move or the last upgrade every client is made to ask for
+// another.
+void FrontEnd::tell_of_changes() {
   const std::span<const std::string> now = consensus_.mirrors();
-  if (stripe_ == nullptr || std::ranges::equal(now, mirrors_)) return;
+  const bool newly_upgraded = !upgraded_ && consensus_.all_upgraded();
+  if (stripe_ == nullptr || (std::ranges::equal(now, mirrors_) && !newly_upgraded)) return;
+  upgraded_ |= newly_upgraded;
   mirrors_.assign(now.begin(), now.end());
   std::vector<ConnectionId> welcomed;
   for (const auto& [id, client] : clients_) {
     if (client.welcomed) welcomed.push_back(id);
   }
-  for (const ConnectionId id : welcomed) dismiss(clients_.at(id), not_now("a mirror has moved"));
+  for (const ConnectionId id : welcomed)
+    dismiss(clients_.at(id),
+            not_now(newly_upgraded ? "its mirrors have been upgraded" : "a mirror has moved"));
 }
 
 void FrontEnd::turn() {
@@ -365,9 +381,11 @@ void FrontEnd::make_reply(const Client& client) {
     fail(Errc::refused, "the server has format version ", int{word::kRegionFormat},
          ": restore or format the region with a newer program");
   }
-  answer(*client.attach, first.request, stripe,
-         first.request.verb == Verb::attach ? std::max(settled_at_ - loop_.now(), Duration{}) : Duration{},
-         reply_);
+  Greeting greeting;
+  if (first.request.verb == Verb::attach)
+    greeting = {std::max(settled_at_ - loop_.now(), Duration{}),
+                upgraded_ ? word::kRegionFormat : std::uint8_t{0}};
+  answer(*client.attach, first.request, stripe, greeting, reply_);
   add_what_no_store_knows(first.request);
 }
 

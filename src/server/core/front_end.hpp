@@ -76,6 +76,7 @@ class FrontEnd : private Network::Handler, private Consensus::Listener {
   void take_or_refuse(Client& client, View message);
   void take(Client& client, View message);
   void take_from_readers();
+  void require_upgrade_for(const Request& request) const;
   bool shows_that_replies_arrive(Client& client, const word::RunHead& head) const;
   void turn_away(Client& client);
   void refuse(Client& client, const Error& error);
@@ -83,7 +84,7 @@ class FrontEnd : private Network::Handler, private Consensus::Listener {
 
   void line_up(Client& client);
   void turn_soon();
-  void tell_of_moves();
+  void tell_of_changes();
   void turn();
   void fill_entry(std::deque<ConnectionId>& line);
   void judge(Client& client);
@@ -110,6 +111,7 @@ class FrontEnd : private Network::Handler, private Consensus::Listener {
   Pipeline* pipeline_ = nullptr;
   std::optional<Proposer> proposer_;
   std::vector<std::string> mirrors_;  // As its welcomes give them.
+  bool upgraded_ = false;             // No mirror is of an earlier release, as its welcomes say.
   Time settled_at_{};                 // By then the clients of the last leader have found this one.
   std::deque<ConnectionId> urgent_line_, ordinary_line_;  // They have requests to log.
   std::deque<ConnectionId>

@@ -41,7 +41,7 @@ bool Proposer::is_new(const word::Attach& client, const Request& run) const {
 
 bool Proposer::is_new(const Command& command) const {
   if (const auto* revoke = std::get_if<RevokeCommand>(&command)) {
-    return revoke->ended.supersedes(access_.ended[revoke->seat]);
+    return revoke->ended.supersedes(access_.newest(revoke->seat));
   }
   if (const auto* begin = std::get_if<BeginRestoreCommand>(&command)) {
     if (begin->restore < access_.restore) fail(Errc::refused, "a later restore has begun");

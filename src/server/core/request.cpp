@@ -132,7 +132,9 @@ class Parser {
   }
 
   void require_seats(Seat first, std::uint64_t count) const {
-    if (first + count > spec_.seats) fail(Errc::refused, "the region has only ", spec_.seats, " seats");
+    if (!spec_.has_seats(first, count)) fail(Errc::refused, "the region has only ", spec_.seats, " seats");
+    if (is_office_seat(first) && stripe_of_office_seat(first) != stripe_)
+      fail(Errc::refused, "seat ", first, " belongs to an office of stripe ", stripe_of_office_seat(first));
   }
 
   void require_inside(Address address, std::uint64_t size) const {

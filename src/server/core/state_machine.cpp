@@ -8,15 +8,19 @@ void State::note(const Entry& entry) {
   if (entry.has_commands()) last_write = {entry.position.index, lineage.newest()};
 }
 
+// The offices count among the seats, so that a mirror of format 3 refuses a copy that it would forget part
+// of.
 Bytes State::save() const {
   Bytes bytes;
   bytes.reserve(kBlockBytes);
   word::put(bytes, first_served, access.restore, std::uint32_t{access.restoring},
-            static_cast<Seat>(access.ended.size()));
+            static_cast<Seat>(access.ended.size() + access.offices.size()));
   word::put_bytes(bytes, std::as_bytes(std::span(access.ended)));
+  word::put_bytes(bytes, std::as_bytes(std::span(access.offices)));
   streams.save(bytes);
   lineage.save(bytes);
   word::put(bytes, last_write);
+  if (!access.offices.empty()) word::put(bytes, kOfficeSeatsOfAStripe);
   return bytes;
 }
 
@@ -32,6 +36,12 @@ State State::load(View bytes, Index applied) {
   state.lineage = Lineage::load(reader);
   // Formats 2 and 3 end here.
   state.last_write = reader.rest().empty() ? state.lineage.last_write(applied) : reader.take<WriteId>();
+  if (reader.rest().empty()) return state;
+  std::vector<word::Ended>& ended = state.access.ended;
+  if (reader.take<Seat>() != kOfficeSeatsOfAStripe || ended.size() <= kOfficeSeatsOfAStripe)
+    word::Reader::malformed("a state has an impossible number of offices");
+  state.access.offices.assign(ended.end() - kOfficeSeatsOfAStripe, ended.end());
+  ended.resize(ended.size() - kOfficeSeatsOfAStripe);
   return state;
 }
 

@@ -127,9 +127,11 @@ void StripeFile::adopt() {
   disk_.resize(label_.medium_bytes());
   const Takeover takeover(medium_, label_, moved_);
   const auto now = std::chrono::system_clock::now().time_since_epoch() / std::chrono::seconds(1);
-  create_areas([&](std::uint32_t /*stripe*/) {
+  create_areas([&](std::uint32_t stripe) {
     Origin origin{blank_state(label_)};
     std::ranges::transform(takeover.last_revocations(), origin.state.access.ended.begin(), word::Ended::from);
+    for (Seat seat = office_seat(stripe); const Revocation& last : takeover.last_office_revocations(stripe))
+      origin.state.access.apply(RevokeCommand{seat++, word::Ended::from(last)});
     origin.visits = takeover.visits();
     origin.state.last_write = {origin.visits, takeover.history_name()};
     origin.state.access.restore = restore_number(medium_);

@@ -87,7 +87,8 @@ struct Report {
   std::uint16_t has_history : 1 = 0;
   std::uint16_t has_floors : 1 = 0;
   std::uint16_t has_last_write : 1 = 0;
-  std::uint16_t reserved : 8 = 0;
+  std::uint16_t knows_format_4 : 1 = 0;  // So it takes entries that name an office's seat.
+  std::uint16_t reserved : 7 = 0;
 
   bool used() const { return written != 0 || mapped != 0; }
 };

@@ -46,6 +46,7 @@ class Mirror : public Consensus, private Committer, private Links::Listener, pri
   void confirm(Step confirmed) override;
   void note_peer() override { leader_->note_peer(); }
   std::span<const std::string> mirrors() const override { return addresses_; }
+  bool all_upgraded() const override { return startup_.others_upgraded(); }
   Bytes turn_away() const override;
   void note_turned_away(std::uint64_t stream) override { seekers_.note(stream, ticks_); }
   bool take_connection(ConnectionId connection, View first_message) override;

@@ -25,6 +25,7 @@ Report Mirror::report() const {
                     : replica_.state() != Replica::State::intact ? Standing::copying
                     : raft_->campaigning()                       ? Standing::candidate
                                                                  : Standing::follower;
+  report.knows_format_4 = 1;
   founding_.describe(report);
   recovery_.describe(report);
   report.fit = report.standing == Standing::follower && startup_.whole() && ticks_ >= calm_at_ &&

@@ -14,6 +14,11 @@ bool Startup::answered() const {
   return reports_[one] && reports_[other];  // rule: hearing both
 }
 
+bool Startup::others_upgraded() const {
+  const auto [one, other] = others(self_);
+  return latest_[one].knows_format_4 && latest_[other].knows_format_4;
+}
+
 GroupReports Startup::group_reports(const Report& own) const {
   std::array<Report, kMirrors> reports = latest_;
   reports[self_] = own;

@@ -29,6 +29,8 @@ class Startup {
   Position last_log(Number mirror) const { return latest_[mirror].last; }
 
   bool answered() const;
+  // Whether neither of them is of a release before format 4.
+  bool others_upgraded() const;
   GroupReports group_reports(const Report& own) const;
   Ballot adopt(const Report& own, Term least);
   Term adopted() const { return adopted_; }

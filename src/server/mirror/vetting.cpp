@@ -31,7 +31,9 @@ void vet_payload(std::uint32_t kind, View payload, const StoreOptions& store) {
     const Command command = commands.take();
     if (const auto* run = std::get_if<RunCommand>(&command)) vet_run(*run, store);
     if (const auto* revoke = std::get_if<RevokeCommand>(&command)) {
-      require(revoke->seat < store.label.spec.seats, "an entry revokes a seat that the region lacks");
+      require(revoke->seat < store.label.spec.seats ||
+                  (is_office_seat(revoke->seat) && stripe_of_office_seat(revoke->seat) == store.stripe),
+              "an entry revokes a seat that the region lacks");
     }
   }
 }

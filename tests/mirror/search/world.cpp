@@ -110,6 +110,7 @@ void Process::send(ConnectionId connection, View head, View body) {
   if (!socket) return;
   Bytes message(head.begin(), head.end());
   word::put_bytes(message, body);
+  if (world_.edit_message) world_.edit_message(machine_, message);
   socket->unsent_bytes += message.size();
   transmit(socket, std::move(message));
 }

@@ -41,6 +41,7 @@ class World {
   Duration latency = std::chrono::microseconds(500);
   Duration disk_time = std::chrono::milliseconds(1);
   std::uint64_t late_per_mille = 0;  // Of messages, which then hold up those behind them.
+  std::function<void(Machine from, Bytes& message)> edit_message;
 
  private:
   friend class Process;

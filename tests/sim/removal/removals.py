@@ -26,6 +26,7 @@ ACCESS_FILES = (
 DECISION_FILES = (
     "src/region/cell.cpp",
     "src/membership/join.cpp",
+    "src/membership/splitter.cpp",
     "src/lock/splitter.cpp",
     "src/lock/handover_lock.cpp",
     "src/lock/repair.cpp",
