@@ -13,10 +13,10 @@ constexpr std::uint32_t kMostRingBytes = 2 << 20;
 constexpr std::uint32_t kAmpleRingBytes = 256 << 10;
 // A leader keeps the rings in its own memory.
 constexpr std::uint32_t kMostBytesOfAllRings = 256 << 20;
-constexpr std::uint32_t kHeadBytes = 16;
 constexpr std::uint32_t kSeatsForEachOffice = 4;
 constexpr std::uint32_t kMostColumnsOfPass = 16'384;
-constexpr std::uint32_t kJournalBytesForEachColumn = 32;
+constexpr std::uint32_t kJournalBytesForEachColumn = 16;
+constexpr std::uint32_t kJournalBytesForEachParcel = 32;
 
 std::uint64_t round_up(std::uint64_t bytes, std::uint64_t unit) { return (bytes + unit - 1) / unit * unit; }
 
@@ -27,7 +27,7 @@ OfficeMap::OfficeMap(const Layout& layout, const OfficeSpace& space, const Costs
       space_(space),
       id_{static_cast<std::uint32_t>(space.start / layout.stripe_bytes())},
       shards_(costs.network || costs.remote_peers ? 1 : space.offices),
-      head_stride_(std::max(costs.store_granule, kHeadBytes)) {
+      granule_(costs.store_granule) {
   move_to(shard);
 }
 
@@ -36,8 +36,9 @@ void OfficeMap::size_for(std::uint32_t ring_bytes) {
                                           seats() * (ring_bytes / kJournalBytesForEachColumn)});
   const std::uint32_t parcels = seats() * std::min(2 * ring_bytes / kLeastRingBytes, kWindow);
   ring_bytes_ = ring_bytes;
-  journal_bytes_ =
-      round_up(std::uint64_t{columns} * kJournalBytesForEachColumn, kLineBytes) + (2 + parcels) * kLineBytes;
+  journal_bytes_ = round_up(2 * kLineBytes + std::uint64_t{columns} * kJournalBytesForEachColumn +
+                                std::uint64_t{parcels} * kJournalBytesForEachParcel,
+                            kLineBytes);
 }
 
 void OfficeMap::move_to(std::uint32_t shard) {

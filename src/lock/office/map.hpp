@@ -17,7 +17,7 @@ class OfficeMap {
   static constexpr std::uint32_t kMaxShards = 16;
   // How many parcels one sender can have undecided.
   static constexpr std::uint32_t kWindow = 16;
-  static constexpr std::uint32_t kJournalCopies = 2;
+  static constexpr std::uint32_t kHeadBytes = 16;
 
   OfficeMap(const Layout& layout, const OfficeSpace& space, const Costs& costs, std::uint32_t shard = 0);
 
@@ -32,6 +32,8 @@ class OfficeMap {
   const Layout& layout() const { return layout_; }
   std::uint32_t seats() const { return layout_.seats(); }
   std::uint64_t salt() const { return layout_.salt(); }
+  // Rounded up to what one store may rewrite.
+  std::size_t padded(std::size_t bytes) const { return (bytes + granule_ - 1) & ~std::size_t{granule_ - 1}; }
 
   // How many offices the stripe has, and how many of them this back end uses.
   std::uint32_t offices() const { return space_.offices; }
@@ -83,16 +85,18 @@ class OfficeMap {
     return cursor(0) + cursor_lines() * kLineBytes +
            (Address{sender} * kWindow + parcel % kWindow) * kLineBytes;
   }
-  // Each copy has two lines, 32 bytes for each column of a large pass, and a line for each of its parcels.
+  // It has two lines, 16 bytes for each column of a large pass, and 32 for each of its parcels.
   std::uint32_t journal_bytes() const { return journal_bytes_; }
-  Address journal(std::uint32_t copy = 0) const { return seal(seats(), 0) + Address{copy} * journal_bytes_; }
+  Address journal() const { return seal(seats(), 0); }
   // A power of two.
   std::uint32_t verdict_bytes() const { return std::max(ring_bytes_ / 4, kLeastRingBytes); }
-  Address verdicts(Seat sender) const { return journal(kJournalCopies) + Address{sender} * verdict_bytes(); }
+  Address verdicts(Seat sender) const {
+    return journal() + journal_bytes_ + Address{sender} * verdict_bytes();
+  }
 
   // The sender writes these. A head is two words over a network, and has a line to itself on memory.
-  std::uint32_t head_stride() const { return head_stride_; }
-  Address head(Seat sender) const { return verdicts(seats()) + Address{sender} * head_stride_; }
+  std::uint32_t head_stride() const { return padded(kHeadBytes); }
+  Address head(Seat sender) const { return verdicts(seats()) + Address{sender} * head_stride(); }
   // A power of two, from 1 KiB in the smallest regions to 2 MiB.
   std::uint32_t ring_bytes() const { return ring_bytes_; }
   Address ring(Seat sender) const {
@@ -112,7 +116,7 @@ class OfficeMap {
   OfficeSpace space_;
   OfficeId id_;
   std::uint32_t shards_;
-  std::uint32_t head_stride_;
+  std::uint32_t granule_;
   Address base_ = 0;
   std::uint32_t ring_bytes_ = 0;
   std::uint32_t journal_bytes_ = 0;

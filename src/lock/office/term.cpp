@@ -1,6 +1,7 @@
 #include "lock/office/term.hpp"
 
 #include "fabric/access.hpp"
+#include "lock/office/journal.hpp"
 #include "lock/office/term_flags.hpp"
 #include "lock/office/term_heartbeat.hpp"
 
@@ -89,7 +90,12 @@ bool Term::confirm(std::span<const Seat> damaged) {
   return true;
 }
 
+// The redo comes first, so that a sound term line says that every earlier term is whole.
 void Term::begin(const TermOptions& options) {
+  if (previous_.open) {
+    platform().mark("term.cut_short", map_.shard());
+    redo(*this);
+  }
   line_ = {.open = true,
            .id = platform().random() | 1,
            .number = previous_.number + 1,
@@ -99,8 +105,6 @@ void Term::begin(const TermOptions& options) {
            .shards = map_.shards()};
   post_term(fabric(), map_, line_);
   fabric().complete();
-  if (!previous_.open) return;
-  platform().mark("term.cut_short", map_.shard());
 }
 
 void Term::close() {

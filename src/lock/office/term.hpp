@@ -1,7 +1,7 @@
 // An office's own lock. A term is one hold of it. spec/term.pml is the model.
 //
 //   take    raise my seat's flag;  read every flag;  give way to that of any life which is not revoked
-//           write the term line;  if the last term was not closed, redo its journal
+//           if the last term was not closed, redo its journal;  write the term line
 //   close   write the term line as closed;  lower the flag
 //
 // Invariants:

@@ -1,6 +1,7 @@
 #include "lock/office/term_lines.hpp"
 
 #include "fabric/access.hpp"
+#include "lock/office/seal.hpp"
 #include "platform/hash.hpp"
 #include "region/checked_word.hpp"
 
@@ -96,6 +97,7 @@ Beat decode_heartbeat(const OfficeMap& map, const Line& line) {
 void post_new_office_lock(Fabric& fabric, const OfficeMap& map) {
   post_term(fabric, map, {});
   for (Seat seat = 0; seat <= map.seats(); ++seat) post_flag(fabric, map, seat, 0);
+  post_new_cursors(fabric, map);
 }
 
 }  // namespace fablock::detail

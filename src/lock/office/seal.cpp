@@ -1,0 +1,73 @@
+#include "lock/office/seal.hpp"
+
+#include "platform/hash.hpp"
+
+namespace fablock::detail {
+namespace {
+
+struct CursorFields {
+  Life life;
+  ParcelNumber next;
+};
+
+template <class Fields>
+struct WithCheck {
+  Fields fields;
+  std::uint64_t check;
+};
+static_assert(sizeof(WithCheck<Seal>) == Seal::kBytes);
+static_assert(sizeof(WithCheck<CursorFields>) == SenderCursor::kBytes);
+
+std::uint64_t check_of(const auto& fields, const OfficeMap& map, Address address) {
+  return hash(plain_bytes(fields), map.salt() + address);
+}
+
+WithCheck<CursorFields> encode(const OfficeMap& map, Seat sender, const SenderCursor& cursor) {
+  const CursorFields fields{cursor.life, cursor.next};
+  const std::uint64_t check = check_of(fields, map, map.cursor(sender));
+  return {fields, cursor.sealed ? ~check : check};
+}
+
+}  // namespace
+
+void write_seal(AccessBatch& batch, const OfficeMap& map, Seat sender, const Seal& seal) {
+  const Address address = map.seal(sender, seal.parcel.number);
+  const WithCheck<Seal> stored{seal, check_of(seal, map, address)};
+  std::ranges::copy(plain_bytes(stored), write_padded(batch, map, address, sizeof stored).begin());
+}
+
+std::optional<Seal> decode_seal(const OfficeMap& map, Seat sender, ParcelNumber place,
+                                std::span<const std::byte> bytes) {
+  const auto [seal, check] = load_plain<WithCheck<Seal>>(bytes);
+  if (check != check_of(seal, map, map.seal(sender, place))) return std::nullopt;
+  return seal;
+}
+
+void write_cursor(AccessBatch& batch, const OfficeMap& map, Seat sender, const SenderCursor& cursor) {
+  batch.write(map.cursor(sender), plain_bytes(encode(map, sender, cursor)));
+}
+
+void post_new_cursors(Fabric& fabric, const OfficeMap& map) {
+  std::vector<WithCheck<CursorFields>> cursors;
+  while (cursors.size() < map.seats() || cursors.size() * SenderCursor::kBytes % kLineBytes != 0)
+    cursors.push_back(encode(map, cursors.size(), {}));
+  fabric.store(map.cursor(0), std::as_bytes(std::span(cursors)));
+  fabric.flush(map.cursor(0), cursors.size() * SenderCursor::kBytes);
+}
+
+std::optional<SenderCursor> decode_cursor(const OfficeMap& map, Seat sender,
+                                          std::span<const std::byte> bytes) {
+  const auto [fields, check] = load_plain<WithCheck<CursorFields>>(bytes);
+  const std::uint64_t expected = check_of(fields, map, map.cursor(sender));
+  if (check != expected && check != ~expected) return std::nullopt;
+  return SenderCursor{fields.life, fields.next, check != expected};
+}
+
+std::span<std::byte> write_padded(AccessBatch& batch, const OfficeMap& map, Address address,
+                                  std::size_t size) {
+  const std::span<std::byte> whole = batch.write(address, map.padded(size));
+  std::ranges::fill(whole.subspan(size), std::byte{0});
+  return whole.first(size);
+}
+
+}  // namespace fablock::detail

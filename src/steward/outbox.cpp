@@ -1,0 +1,198 @@
+#include "steward/outbox.hpp"
+
+namespace fablock::detail {
+namespace {
+
+// A resend is for a write that was lost unnoticed, which is rare, and it adds to any overload.
+constexpr Duration kLeastPatience = std::chrono::milliseconds(50);
+constexpr int kRoundTripsOfPatience = 8;
+constexpr std::uint32_t kMostDoublings = 3;
+
+std::uint32_t next_lap(std::uint32_t offset, std::uint32_t ring) { return (offset + ring - 1) & ~(ring - 1); }
+
+}  // namespace
+
+OfficeOutbox::OfficeOutbox(const OfficeMap& map, Seat seat, Life life, Epoch floor, const Costs& costs)
+    : map_(map), limits_(map), seat_(seat), life_(life), floor_(floor), reads_ahead_(costs.network) {}
+
+std::size_t OfficeOutbox::room() const {
+  if (dismissed_ || undecided() == OfficeMap::kWindow) return 0;
+  const bool empty = undecided() == 0;
+  const std::uint32_t verdicts = limits_.verdicts - (empty ? 0 : verdicts_end_ - kept(oldest_).first_verdict);
+  if (open_.runs >= std::min(verdicts, limits_.runs)) return 0;
+  const std::uint32_t free = map_.ring_bytes() - (empty ? 0 : end_ - kept(oldest_).offset);
+  const std::size_t most = std::min(free, limits_.parcel_bytes);
+  const std::size_t used = std::max(open_.bytes.size(), sizeof(ParcelCover)) + RunHeader::kMostBytes;
+  return used >= most ? 0 : std::min(most - used, largest_run());
+}
+
+void OfficeOutbox::begin_run(const RunHeader& run) {
+  if (room() == 0) fail(Errc::invalid_argument, "the parcel has no room for another run");
+  run_ = run;
+  run_.bytes = 0;
+  run_.has_origin = run.origin != 0;
+  run_at_ = std::max(open_.bytes.size(), sizeof(ParcelCover));
+  open_.bytes.resize(run_at_ + run_.stored_bytes());
+  run_.store(&open_.bytes[run_at_]);
+  ++open_.runs;
+}
+
+void OfficeOutbox::add_rows(PackedRows rows) {
+  open_.bytes.insert(open_.bytes.end(), rows.begin(), rows.end());
+  run_.bytes += rows.size();
+  run_.store(&open_.bytes[run_at_]);
+}
+
+void OfficeOutbox::add_row(std::span<const std::byte> row) {
+  add_rows(plain_bytes(static_cast<RowSize>(row.size())));
+  add_rows(row);
+}
+
+std::optional<ParcelId> OfficeOutbox::cut(Time now) {
+  if (open_.runs == 0) return std::nullopt;
+  // A sender that keeps up uses only the first pages of its rings.
+  if (undecided() == 0) {
+    end_ = next_lap(end_, map_.ring_bytes());
+    verdicts_end_ = next_lap(verdicts_end_, limits_.verdicts);
+    waiting_since_ = now;
+  }
+  const std::uint32_t begin = undecided() == 0 ? end_ : kept(oldest_).offset;
+  if (open_.bytes.size() > std::min(limits_.parcel_bytes, map_.ring_bytes() - (end_ - begin)))
+    fail(Errc::invalid_argument, "a parcel was given more rows than it had room for");
+
+  ParcelCover cover{.life = life_,
+                    .number = next_,
+                    .floor = floor_,
+                    .undecided = undecided(),
+                    .bytes = static_cast<std::uint32_t>(open_.bytes.size()),
+                    .runs = open_.runs,
+                    .first_verdict = static_cast<std::uint16_t>(verdicts_end_ % limits_.verdicts)};
+  std::memcpy(open_.bytes.data(), &cover, sizeof cover);
+  cover.checksum = parcel_checksum(map_, seat_, open_.bytes);
+  std::memcpy(open_.bytes.data(), &cover, sizeof cover);
+  open_.id = cover.id();
+  open_.bytes.resize(map_.padded(cover.bytes));
+  open_.offset = std::exchange(end_, end_ + open_.bytes.size());
+  open_.first_verdict = verdicts_end_;
+  verdicts_end_ += map_.padded(open_.runs * RunVerdict::kBytes) / RunVerdict::kBytes;
+  used_bytes_ = std::clamp<std::size_t>(open_.offset % map_.ring_bytes() + open_.bytes.size(), used_bytes_,
+                                        map_.ring_bytes());
+
+  std::swap(open_, kept(next_++));
+  open_.bytes.clear();
+  open_.runs = 0;
+  return cover.id();
+}
+
+bool OfficeOutbox::resend_if_due(Time now, Time recovered_at, Duration round_trip) {
+  const bool server_is_new = std::exchange(recovered_at_, recovered_at) != recovered_at;
+  if (unsent_ == oldest_) return false;
+  const Duration patience = std::max(kLeastPatience, kRoundTripsOfPatience * round_trip);
+  const bool is_overdue = now - waiting_since_ >= patience * (1 << std::min(resends_, kMostDoublings));
+  if (!server_is_new && !is_overdue) return false;
+  unsent_ = oldest_;
+  waiting_since_ = now;
+  ++resends_;
+  strict_poll_is_due_ = true;
+  return true;
+}
+
+void OfficeOutbox::add_writes(AccessBatch& batch) {
+  if (!has_writes()) return;
+  for (; unsent_ != next_; ++unsent_) {
+    const Kept& parcel = kept(unsent_);
+    for_each_piece(parcel_ring(map_, seat_), parcel.offset, parcel.bytes.size(),
+                   [&](Address address, std::size_t offset, std::size_t size) {
+                     batch.write_volatile(address, std::span(parcel.bytes).subspan(offset, size));
+                   });
+  }
+  batch.fence();
+  write_head(batch);
+}
+
+void OfficeOutbox::write_head(AccessBatch& batch) {
+  const auto resends = static_cast<std::uint8_t>(resends_ == 0 ? 0 : 1 + (resends_ - 1) % 255);
+  const RingHead head{life_, undecided() == 0 ? end_ : kept(oldest_).offset, end_, resends};
+  head.store(map_, seat_, batch.write_volatile(map_.head(seat_), map_.head_stride()));
+}
+
+std::optional<OutboxPoll> OfficeOutbox::add_poll(AccessBatch& batch) {
+  if (!may_poll()) return std::nullopt;
+  ++polls_;
+  OutboxPoll poll;
+  add_reads(batch, poll);
+  return poll;
+}
+
+OutboxPoll OfficeOutbox::add_strict_poll(AccessBatch& batch) {
+  strict_poll_is_due_ = false;
+  strict_poll_is_out_ = true;
+  OutboxPoll poll{.cursor = batch.read(map_.cursor(seat_), SenderCursor::kBytes)};
+  batch.fence();
+  add_reads(batch, poll);
+  return poll;
+}
+
+void OfficeOutbox::add_reads(AccessBatch& batch, OutboxPoll& poll) const {
+  const auto read = [&](Address address, std::size_t size) {
+    return poll.is_strict() ? batch.read(address, size) : batch.read_relaxed(address, size);
+  };
+  poll.first = oldest_;
+  poll.parcels = undecided();
+  for (std::uint32_t i = 0; i < poll.parcels; ++i)
+    poll.seals[i] = read(map_.seal(seat_, oldest_ + i), Seal::kBytes);
+  batch.fence();
+  for (std::uint32_t i = 0; i < (poll.is_strict() || reads_ahead_ ? poll.parcels : sealed_ - oldest_); ++i) {
+    const Kept& parcel = kept(oldest_ + i);
+    poll.verdicts[i] =
+        read_verdicts(verdict_ring(map_, limits_, seat_), parcel.first_verdict, parcel.runs, read);
+  }
+}
+
+std::optional<Seal> OfficeOutbox::seal_in(AccessBatch& batch, const OutboxPoll& poll,
+                                          ParcelNumber number) const {
+  if (number - poll.first >= poll.parcels) return std::nullopt;
+  const auto seal = decode_seal(map_, seat_, number, batch.result(poll.seals[number - poll.first]));
+  return seal && seal->parcel == kept(number).id ? seal : std::nullopt;
+}
+
+bool OfficeOutbox::find_verdicts(AccessBatch& batch, const OutboxPoll& poll) {
+  if (oldest_ - poll.first >= poll.parcels) return false;
+  verdicts_.resize(kept(oldest_).runs);
+  const std::optional<Seal> seal = seal_in(batch, poll, oldest_);
+  if (seal && decode_verdicts(*seal, batch.result(poll.verdicts[oldest_ - poll.first]), verdicts_))
+    return true;
+
+  if (!poll.is_strict()) return false;
+  if (!seal) {
+    const auto cursor = decode_cursor(map_, seat_, batch.result(poll.cursor));
+    if (!cursor || !cursor->sealed || !cursor->has_passed(life_, oldest_)) return false;
+    dismissed_ = cursor->life != life_;
+  }
+  std::ranges::fill(verdicts_, RunVerdict{RunVerdict::in_doubt});
+  return true;
+}
+
+std::span<const RunVerdict> OfficeOutbox::decide(AccessBatch& batch, const OutboxPoll& poll, Time now) {
+  if (!find_verdicts(batch, poll)) {
+    while (!reads_ahead_ && seal_in(batch, poll, sealed_)) ++sealed_;
+    poll.is_strict() ? void(strict_poll_is_out_ = false) : void(--polls_);
+    return {};
+  }
+  if (sealed_ == oldest_) ++sealed_;
+  if (unsent_ == oldest_) ++unsent_;
+  ++oldest_;
+  waiting_since_ = now;
+  resends_ = 0;
+  return verdicts_;
+}
+
+void OfficeOutbox::add_wipe(AccessBatch& batch) {
+  if (!needs_wipe()) return;
+  write_head(batch);
+  std::ranges::fill(batch.write_volatile(map_.ring(seat_), std::exchange(used_bytes_, 0)), std::byte{0});
+  batch.fence();
+  parcels_ = {};
+}
+
+}  // namespace fablock::detail

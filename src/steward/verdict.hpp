@@ -1,0 +1,68 @@
+// What a steward says of each run of a parcel. Verdicts count only under the parcel's seal: a steward may
+// have written them and died, and its successor may judge the parcel otherwise.
+#pragma once
+
+#include "steward/parcel.hpp"
+
+namespace fablock::detail {
+
+struct RunVerdict {
+  static constexpr std::size_t kBytes = 16;
+
+  // All but the first and the last are bounces: the run has not been committed, and never will be.
+  enum Kind : std::uint8_t {
+    committed,
+    send_again,  // Somebody else has the column, or the run before it was not committed in this term.
+    take_lock,   // The office does not carry this run.
+    full,
+    deleted,
+    // Damage has destroyed the verdict. The run is in the column whole, under its run_name(), or never will
+    // be.
+    in_doubt
+  };
+
+  Kind kind = in_doubt;
+  std::uint64_t position = 0;  // Of its first row.
+  Epoch epoch = 0;
+  bool dirty = false;
+
+  bool operator==(const RunVerdict&) const = default;
+
+  static void fields(auto& self, auto&& field) {
+    field(self.position, 60);
+    field(self.kind, 4);
+    field(self.epoch, kEpochBits);
+    field(self.dirty, 1);
+  }
+};
+
+inline Extent verdict_ring(const OfficeMap& map, const ParcelLimits& limits, Seat sender) {
+  return {map.verdicts(sender), limits.verdicts * RunVerdict::kBytes};
+}
+
+// It sends all of the parcel's rows to the lock.
+inline Seal seal_without_verdicts(const ParcelCover& parcel) {
+  return {.parcel = parcel.id(),
+          .first_verdict = parcel.first_verdict,
+          .undecided = static_cast<std::uint32_t>(parcel.undecided)};
+}
+
+// Writes the verdicts of all of a parcel's runs, and gives the seal that vouches for them. `scratch` is
+// reused.
+Seal write_verdicts(AccessBatch& batch, const OfficeMap& map, Extent ring, const ParcelCover& parcel,
+                    std::span<const RunVerdict> verdicts, std::vector<std::byte>& scratch);
+
+// Reads so many verdicts from that place on. `read(address, size)` is the kind of read, and gives a ReadSlot.
+ReadSlot read_verdicts(Extent ring, std::uint32_t first, std::uint32_t count, auto&& read) {
+  ReadSlot whole{.size = count * RunVerdict::kBytes};
+  for_each_piece(ring, first * RunVerdict::kBytes, whole.size,
+                 [&](Address address, std::size_t offset, std::size_t size) {
+                   whole.offset = read(address, size).offset - offset;
+                 });
+  return whole;
+}
+
+// Fills `into` with a verdict for each of the sealed parcel's runs. False unless `stored` are the seal's own.
+bool decode_verdicts(const Seal& seal, std::span<const std::byte> stored, std::span<RunVerdict> into);
+
+}  // namespace fablock::detail
