@@ -3,6 +3,7 @@
 #include "capacity/copy.hpp"
 #include "catalogue/erase.hpp"
 #include "catalogue/lines.hpp"
+#include "catalogue/offices.hpp"
 #include "catalogue/redo_space.hpp"
 #include "column/gaps.hpp"
 #include "column/promise.hpp"
@@ -42,6 +43,16 @@ std::vector<AddressRange> ranges_in(const Ring& ring, Position from, Position to
 }
 
 }  // namespace
+
+// The source's offices may lie elsewhere than those of a new table. The restore fills them in.
+Copier::Copier(Pool& pool, MendedEntries& source, const Layout& layout, Pool& target_pool, Fabric& target)
+    : pool_(pool), source_(source), layout_(layout), target_pool_(target_pool), target_(target) {
+  for (std::uint32_t stripe = 0; stripe < layout.geometry().stripes; ++stripe) {
+    const Extent offices = office_extent(target, layout, stripe);
+    if (offices.size != 0) erase(target_pool, target, first_pages(offices, offices.size));
+  }
+  target.complete();
+}
 
 void Copier::track(std::span<const DomainEntry> entries) {
   std::map<DomainIndex, Progress> earlier = std::exchange(progress_, {});

@@ -19,8 +19,7 @@ namespace fablock::detail {
 class Copier {
  public:
   // The target has an empty table of the same layout, and zeros for data.
-  Copier(Pool& pool, MendedEntries& source, const Layout& layout, Pool& target_pool, Fabric& target)
-      : pool_(pool), source_(source), layout_(layout), target_pool_(target_pool), target_(target) {}
+  Copier(Pool& pool, MendedEntries& source, const Layout& layout, Pool& target_pool, Fabric& target);
 
   // Makes ready for just these domains, and erases what was copied of any other.
   void track(std::span<const DomainEntry> entries);

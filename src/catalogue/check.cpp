@@ -5,6 +5,7 @@
 #include "catalogue/clock_floor.hpp"
 #include "catalogue/extent_allocator.hpp"
 #include "catalogue/offer_space.hpp"
+#include "catalogue/offices.hpp"
 
 namespace fablock::detail {
 namespace {
@@ -33,8 +34,14 @@ void check_words(Change& view, DomainIndex highest, Faults& faults) {
   }
   note_damage(faults, [&] { check_clock_floor(view.fabric(), layout); });
   note_damage(faults, [&] { default_domain_bytes(view.fabric(), layout); });
-  for (std::uint32_t stripe = 0; stripe < layout.geometry().stripes; ++stripe)
+  for (std::uint32_t stripe = 0; stripe < layout.geometry().stripes; ++stripe) {
     note_damage(faults, [&] { reserved_on(view.fabric(), layout, stripe); });
+    note_damage(faults, [&] {
+      const Line& line = view.line(office_space_line(layout, stripe));
+      if (line != encode_office_space(layout, stripe, decode_office_space(layout, stripe, line)))
+        fail_damaged_line(office_space_line(layout, stripe));
+    });
+  }
 }
 
 // These agree with each other only between changes.
@@ -47,9 +54,7 @@ void check_structure(Change& view, std::span<const DomainEntry> domains, Faults&
     });
   }
   for (std::uint32_t stripe = 0; stripe < view.layout().geometry().stripes; ++stripe) {
-    note_damage(faults, [&] {
-      ExtentAllocator(view, stripe).audit(domains, reserved_on(view.fabric(), view.layout(), stripe));
-    });
+    note_damage(faults, [&] { ExtentAllocator(view, stripe).audit(domains); });
   }
 }
 

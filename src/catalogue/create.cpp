@@ -2,6 +2,7 @@
 
 #include "catalogue/column_lines.hpp"
 #include "catalogue/offer_space.hpp"
+#include "catalogue/offices.hpp"
 #include "catalogue/plan.hpp"
 #include "catalogue/side_by_side.hpp"
 #include "catalogue/writer.hpp"
@@ -159,6 +160,7 @@ class Creator {
     }
     for (DomainIndex index = highest_ + 1; index <= highest; ++index) {
       member_.fabric.catch_up(layout_.domain(index).record());
+      post_new_office_slot(member_.fabric, locks_.office_spaces(), index);
       locks_.protocol().post_new_domain(
           member_.fabric, layout_, index,
           {.epoch = plan.root.epoch_floor, .cargo = cargoes[index - highest_ - 1]});

@@ -35,4 +35,19 @@ AddressRange first_pages(const Extent& extent, std::uint64_t bytes) {
   return {extent.address, extent.address + pages * Layout::kPageBytes};
 }
 
+std::vector<Extent> pages_outside(const Layout& layout, std::uint32_t stripe, std::vector<Extent> extents) {
+  std::ranges::sort(extents, {}, &Extent::address);
+  const Extent data = layout.data(stripe);
+  const Address end = data.address + data.size;
+  std::vector<Extent> runs;
+  Address from = data.address;
+  for (const Extent& extent : extents) {
+    if (extent.size == 0 || extent.address >= end) continue;
+    if (from < extent.address) runs.push_back({from, extent.address - from});
+    from = std::max(from, first_pages(extent, extent.size).end);
+  }
+  if (from < end) runs.push_back({from, end - from});
+  return runs;
+}
+
 }  // namespace fablock::detail

@@ -15,4 +15,7 @@ void erase(Pool& pool, Fabric& fabric, AddressRange range);
 // The pages that hold the first `bytes` of the extent.
 AddressRange first_pages(const Extent& extent, std::uint64_t bytes);
 
+// The runs of pages in the stripe's data that none of those extents has.
+std::vector<Extent> pages_outside(const Layout& layout, std::uint32_t stripe, std::vector<Extent> extents);
+
 }  // namespace fablock::detail

@@ -4,6 +4,8 @@
 #include <set>
 
 #include "catalogue/lines.hpp"
+#include "catalogue/offer_space.hpp"
+#include "catalogue/offices.hpp"
 #include "platform/fail.hpp"
 
 namespace fablock::detail {
@@ -26,6 +28,7 @@ Address ExtentAllocator::class_line(std::size_t size_class) const {
 
 Address ExtentAllocator::line_of(Node node) const {
   if (node == kOffers) return offers_line(layout_, stripe_) + kLineBytes;
+  if (node == kOffices) return office_space_line(layout_, stripe_) + kLineBytes;
   return node == kOrigin ? indices_line() + kLineBytes : neighbours_line(layout_, node);
 }
 
@@ -165,11 +168,13 @@ void ExtentAllocator::require(bool holds, std::string_view otherwise) const {
 }
 
 // Everything that takes space in the stripe, by address.
-std::vector<DomainEntry> ExtentAllocator::in_order(std::span<const DomainEntry> domains,
-                                                   const Extent& offers) const {
+std::vector<DomainEntry> ExtentAllocator::in_order(std::span<const DomainEntry> domains) const {
   std::vector<DomainEntry> extents{
       {.name = {}, .index = kOrigin, .extent = {layout_.data(stripe_).address, 0}}};
-  if (offers.size != 0) extents.push_back({.name = "(offers)", .index = kOffers, .extent = offers});
+  if (const Extent offers = reserved_on(change_.fabric(), layout_, stripe_); offers.size != 0)
+    extents.push_back({.name = "(offers)", .index = kOffers, .extent = offers});
+  if (const Extent offices = office_extent(change_.fabric(), layout_, stripe_); offices.size != 0)
+    extents.push_back({.name = "(offices)", .index = kOffices, .extent = offices});
   std::ranges::copy_if(domains, std::back_inserter(extents),
                        [&](const DomainEntry& entry) { return layout_.stripe_of(entry.index) == stripe_; });
   std::stable_sort(extents.begin(), extents.end(), [](const auto& one, const auto& other) {
@@ -178,11 +183,10 @@ std::vector<DomainEntry> ExtentAllocator::in_order(std::span<const DomainEntry> 
   return extents;
 }
 
-void ExtentAllocator::rebuild(std::span<const DomainEntry> domains, const Extent& offers,
-                              DomainIndex highest) {
+void ExtentAllocator::rebuild(std::span<const DomainEntry> domains, DomainIndex highest) {
   for (std::size_t first = 0; first < kClasses; first += kClassesPerLine)
     change_.put(class_line(first), ClassLine{});
-  const std::vector<DomainEntry> extents = in_order(domains, offers);
+  const std::vector<DomainEntry> extents = in_order(domains);
   const Address end = layout_.data(stripe_).address + layout_.data(stripe_).size;
   std::set<Node> taken;
   for (std::size_t rank = 0; rank < extents.size(); ++rank) {
@@ -208,8 +212,8 @@ void ExtentAllocator::rebuild(std::span<const DomainEntry> domains, const Extent
   change_.put(indices_line(), indices);
 }
 
-void ExtentAllocator::audit(std::span<const DomainEntry> domains, const Extent& offers) {
-  const std::vector<DomainEntry> extents = in_order(domains, offers);
+void ExtentAllocator::audit(std::span<const DomainEntry> domains) {
+  const std::vector<DomainEntry> extents = in_order(domains);
   change_.prefetch(lines());
 
   std::set<Node> gaps;
@@ -235,7 +239,8 @@ void ExtentAllocator::audit(std::span<const DomainEntry> domains, const Extent& 
   require(gaps.empty(), "has lost a gap");
 
   const auto indices = change_.get<Indices>(indices_line());
-  std::uint64_t known = extents.size() - (offers.size != 0 ? 2 : 1);
+  std::uint64_t known =
+      std::ranges::count_if(extents, [](const DomainEntry& entry) { return entry.index < kOrigin; });
   for (Node node = indices.first_free; node != 0 && known <= indices.used; node = links(node).next_free)
     ++known;
   require(known == indices.used, "has lost or shared an index");

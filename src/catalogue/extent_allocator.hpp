@@ -14,9 +14,10 @@ inline std::uint64_t pages_for(std::uint64_t bytes) {
 
 class ExtentAllocator {
  public:
-  // An extent's place in the lists: a domain's index, kOrigin, kOffers, or 0 for none.
+  // An extent's place in the lists: a domain's index, kOrigin, kOffers, kOffices, or 0 for none.
   using Node = std::uint64_t;
   static constexpr Node kOffers = kMaxDomains + 2;
+  static constexpr Node kOffices = kMaxDomains + 3;
 
   // It leaves the `avoided` indices free.
   ExtentAllocator(Change& change, std::uint32_t stripe, std::span<const DomainIndex> avoided = {})
@@ -43,9 +44,9 @@ class ExtentAllocator {
   std::optional<Address> enlarge(const DomainEntry& entry, std::uint64_t pages, bool may_stay);
 
   // Makes the lists anew, whatever they held. No index above `highest` has had a domain.
-  void rebuild(std::span<const DomainEntry> domains, const Extent& offers, DomainIndex highest);
+  void rebuild(std::span<const DomainEntry> domains, DomainIndex highest);
   // Fails with Errc::corrupt unless the lists and these domains account for every index and page.
-  void audit(std::span<const DomainEntry> domains, const Extent& offers);
+  void audit(std::span<const DomainEntry> domains);
 
  private:
   static constexpr Node kOrigin = kMaxDomains + 1;  // An empty extent at the start of the stripe's data.
@@ -81,7 +82,7 @@ class ExtentAllocator {
   // The first free index that is not avoided, or 0, and the one before it in the list.
   std::pair<Node, Node> find_free();
   DomainIndex take_index();
-  std::vector<DomainEntry> in_order(std::span<const DomainEntry> domains, const Extent& offers) const;
+  std::vector<DomainEntry> in_order(std::span<const DomainEntry> domains) const;
   void insert(Node node, Node host, Address address, std::uint64_t pages);
   void remove(const DomainEntry& entry);
   void resize_gap(Node node, std::uint64_t pages);

@@ -113,6 +113,10 @@ std::uint64_t default_domain_bytes(Fabric& fabric, const Layout& layout) {
   return pages == 0 ? layout.default_extent_bytes() : pages * Layout::kPageBytes;
 }
 
+void write_default_domain_pages(Fabric& fabric, const Layout& layout, std::uint64_t pages) {
+  write_word(fabric, kShareLine, pages_in(layout, kShareLine).encode(pages));
+}
+
 void post_no_offer_space(Fabric& fabric, const Layout& layout) {
   std::vector<std::uint32_t> stripes(layout.geometry().stripes);
   std::iota(stripes.begin(), stripes.end(), 0);
@@ -152,7 +156,7 @@ void reserve_offer_space(Fabric& fabric, const Layout& layout) {
   }
   Root root = read_root(fabric, layout);
   while_changing(fabric, layout, root, [&] { change.write(); });
-  write_word(fabric, kShareLine, pages_in(layout, kShareLine).encode(share));
+  write_default_domain_pages(fabric, layout, share);
 }
 
 }  // namespace fablock::detail

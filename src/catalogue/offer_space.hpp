@@ -30,6 +30,7 @@ std::uint64_t default_domain_bytes(Fabric& fabric, const Layout& layout);
 
 // The rest is for the catalogue's owner.
 
+void write_default_domain_pages(Fabric& fabric, const Layout& layout, std::uint64_t pages);
 // Starts the writes that say that nothing has been set aside.
 void post_no_offer_space(Fabric& fabric, const Layout& layout);
 // The same for some stripes. reserve_offer_space() then leaves the others' where it is.

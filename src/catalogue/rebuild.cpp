@@ -4,6 +4,7 @@
 #include "catalogue/extent_allocator.hpp"
 #include "catalogue/growth.hpp"
 #include "catalogue/offer_space.hpp"
+#include "catalogue/offices.hpp"
 #include "catalogue/redo_space.hpp"
 #include "catalogue/truncation.hpp"
 
@@ -48,10 +49,8 @@ void rebuild_chains(Change& change, std::span<const DomainEntry> entries, Domain
 std::vector<DomainEntry> plan_rebuilding(Change& change, DomainIndex highest) {
   std::vector<DomainEntry> entries = live_entries(change, highest);
   rebuild_chains(change, entries, highest);
-  for (std::uint32_t stripe = 0; stripe < change.layout().geometry().stripes; ++stripe) {
-    ExtentAllocator(change, stripe)
-        .rebuild(entries, reserved_on(change.fabric(), change.layout(), stripe), highest);
-  }
+  for (std::uint32_t stripe = 0; stripe < change.layout().geometry().stripes; ++stripe)
+    ExtentAllocator(change, stripe).rebuild(entries, highest);
   return entries;
 }
 
@@ -74,9 +73,13 @@ void finish_erasing(Pool& pool, Change& change, DomainIndex index) {
 
 void format_catalogue(Fabric& fabric, const Layout& layout, const Floors& floors) {
   post_no_offer_space(fabric, layout);
+  for (std::uint32_t stripe = 0; stripe < layout.geometry().stripes; ++stripe)
+    post_office_space(fabric, layout, stripe, {});
   write_root(fabric, layout, {.epoch_floor = floors.epoch, .position_floor = floors.position});
   rebuild_catalogue(fabric, layout, 0);
   reserve_offer_space(fabric, layout);
+  place_offices(fabric, layout, 0);
+  wipe_offices(fabric, layout, 0);
 }
 
 void rebuild_catalogue(Fabric& fabric, const Layout& layout, DomainIndex highest) {

@@ -2,6 +2,7 @@
 
 #include "catalogue/erase.hpp"
 #include "catalogue/offer_space.hpp"
+#include "catalogue/offices.hpp"
 
 namespace fablock::inspect {
 
@@ -11,8 +12,10 @@ Space measure_space(const Region& region, std::span<const DomainEntry> entries) 
   for (const DomainEntry& entry : entries) taken.push_back(first_pages(entry.extent, entry.extent.size));
   for (std::uint32_t stripe = 0; stripe < layout.geometry().stripes; ++stripe) {
     taken.push_back({stripe * layout.stripe_bytes(), layout.data(stripe).address});
-    const Result<Extent> reserved = attempt([&] { return reserved_on(*region.fabric, layout, stripe); });
-    if (!reserved.is(Errc::corrupt)) taken.push_back(first_pages(*reserved, reserved->size));
+    for (const auto set_aside : {reserved_on, office_extent}) {
+      const Result<Extent> reserved = attempt([&] { return set_aside(*region.fabric, layout, stripe); });
+      if (!reserved.is(Errc::corrupt)) taken.push_back(first_pages(*reserved, reserved->size));
+    }
   }
   std::ranges::sort(taken, {}, &AddressRange::begin);
 

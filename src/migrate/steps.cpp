@@ -10,6 +10,8 @@ struct Conversion {
   std::uint32_t from;  // The version whose lines it converts.
   Step step;
   bool needs_whole_catalogue = false;
+  // It fills pages that were free. A restore would take them for a lost domain's, if the disk had only those.
+  bool after_sync = false;
 };
 
 // Each version's steps run in this order.
@@ -17,10 +19,14 @@ constexpr auto kConversions = std::to_array<Conversion>({
     {1, migrate_seats},
     {1, post_new_baton},
     {1, migrate_catalogue},
+    {1, settle_office_spaces},
     {1, arrange_space, true},
     {2, copy_extents},
     {2, clear_mailboxes},
     {3, post_missing_deeds, true},
+    {3, settle_office_spaces},
+    {3, find_room_for_offices, true},
+    {3, furnish_offices, true, true},
 });
 
 }  // namespace
@@ -31,6 +37,7 @@ void run_steps(Fabric& fabric, const Layout& layout, Format from, Space space,
     for (const Conversion& conversion : kConversions) {
       if (conversion.from != version) continue;
       if (conversion.needs_whole_catalogue && space == Space::left_to_restore) continue;
+      if (conversion.after_sync) reached(leaving(version));
       conversion.step(fabric, layout);
       fabric.complete();
     }

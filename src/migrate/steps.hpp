@@ -19,6 +19,10 @@ void arrange_space(Fabric& fabric, const Layout& layout);
 // From version 2.
 void copy_extents(Fabric& fabric, const Layout& layout);
 void clear_mailboxes(Fabric& fabric, const Layout& layout);
+// From version 3.
+void settle_office_spaces(Fabric& fabric, const Layout& layout);
+void find_room_for_offices(Fabric& fabric, const Layout& layout);
+void furnish_offices(Fabric& fabric, const Layout& layout);
 // To add a step, declare it here and name it in the list of steps.cpp.
 
 // Before a restore, the catalogue may not know of every domain, and so not which space is free or whose

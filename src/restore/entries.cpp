@@ -6,6 +6,7 @@
 #include "catalogue/change.hpp"
 #include "catalogue/erase.hpp"
 #include "catalogue/offer_space.hpp"
+#include "catalogue/offices.hpp"
 #include "restore/extents.hpp"
 #include "restore/mend.hpp"
 #include "restore/records.hpp"
@@ -69,6 +70,7 @@ class Salvager {
     find_leftovers();
     drop_conflicts();
     keep_sound_offers();
+    keep_sound_offices();
     spare_reused_pages();
     name_unread_stripes();
     return std::move(found_);
@@ -252,6 +254,17 @@ class Salvager {
         found_.stripes_without_offers.push_back(stripe);
     }
     found_.offers_intact = !ready.is(Errc::corrupt) && *ready && found_.stripes_without_offers.empty();
+  }
+
+  // What they hold is no loss, so those whose line is past reading are looked for where a format puts them.
+  void keep_sound_offices() {
+    for (std::uint32_t stripe = 0; stripe < layout_.geometry().stripes; ++stripe) {
+      const Result<OfficeSpace> named = attempt([&] { return read_office_space(fabric_, layout_, stripe); });
+      const OfficeSpace space =
+          named.is(Errc::corrupt) ? find_unnamed_offices(fabric_, layout_, stripe) : named.value();
+      found_.offices.push_back(space && take_pages(extent_of(layout_, space), stripe) ? space
+                                                                                      : OfficeSpace{});
+    }
   }
 
   // An old entry may show a deletion under way, of pages that a newer domain has.

@@ -3,6 +3,7 @@
 #pragma once
 
 #include "catalogue/lines.hpp"
+#include "region/office_space.hpp"
 #include "restore/bounds.hpp"
 
 namespace fablock::detail {
@@ -29,6 +30,7 @@ struct Salvage {
   std::vector<Extent> leftovers;  // A growth that was cut short may have left a copy in these.
   bool offers_intact = false;
   std::vector<std::uint32_t> stripes_without_offers;
+  std::vector<OfficeSpace> offices;  // By stripe.
 };
 
 // These write nothing.

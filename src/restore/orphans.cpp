@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "catalogue/erase.hpp"
 #include "restore/unowned.hpp"
 
 namespace fablock::detail {

@@ -18,6 +18,7 @@
 #include "catalogue/deeds.hpp"
 #include "catalogue/erase.hpp"
 #include "catalogue/offer_space.hpp"
+#include "catalogue/offices.hpp"
 #include "catalogue/rebuild.hpp"
 #include "catalogue/side_by_side.hpp"
 #include "migrate/migrate.hpp"
@@ -93,6 +94,7 @@ class Restorer {
     pass([&](RestoredColumn& column) { column.end_phase(floors_.epoch); });
     for (const Extent& run : unowned_) erase(pool_, *fabric_, first_pages(run, run.size));
     pass([&](RestoredColumn& column) { column.take_out_rows(floors_.epoch); });
+    renew_offices();
     jump();
     pass([&](RestoredColumn& column) { column.mend_if_dataset(floors_.epoch); });
     return {floors_, columns_.size(), std::move(losses_).all(), layout_.salt()};
@@ -160,6 +162,8 @@ class Restorer {
     post_no_clock_floor(*fabric_);
     reset_lock(*fabric_, layout_, kCatalogueIndex, floors_.epoch, {.value = salvage_.highest});
     if (!salvage_.offers_intact) post_no_offer_space(*fabric_, layout_, salvage_.stripes_without_offers);
+    for (std::uint32_t stripe = 0; stripe < salvage_.offices.size(); ++stripe)
+      post_office_space(*fabric_, layout_, stripe, salvage_.offices[stripe]);
     Root root = salvage_.root.value_or(Root{.position_floor = floors_.position});
     root.epoch_floor = floors_.epoch;
     write_root(*fabric_, layout_, root);
@@ -191,6 +195,16 @@ class Restorer {
     take_orphaned_rows(pool_, scanned, losses_);
     unowned_ = find_unowned_contents(pool_, *fabric_, layout_, std::move(owned), salvage_.leftovers, losses_);
     losses_.keep();
+  }
+
+  // No record is delegated any more. A row that only a journal has was never confirmed, so none is redone.
+  // It ends with the next pass.
+  void renew_offices() {
+    if (std::ranges::count(salvage_.offices, OfficeSpace{}) != 0) {
+      place_offices(*fabric_, layout_, salvage_.highest);
+      make_durable(pool_, *fabric_);
+    }
+    wipe_offices(*fabric_, layout_, salvage_.highest);
   }
 
   void jump() {

@@ -2,6 +2,7 @@
 
 #include "catalogue/erase.hpp"
 #include "catalogue/offer_space.hpp"
+#include "catalogue/offices.hpp"
 
 namespace fablock::detail {
 namespace {
@@ -35,27 +36,12 @@ bool is_erased(Pool& pool, Fabric& fabric, const Extent& extent) {
   return erased;
 }
 
-std::vector<Extent> pages_outside(const Layout& layout, std::uint32_t stripe, std::vector<Extent> extents) {
-  std::ranges::sort(extents, {}, &Extent::address);
-  const Extent data = layout.data(stripe);
-  const Address end = data.address + data.size;
-  std::vector<Extent> runs;
-  Address from = data.address;
-  for (const Extent& extent : extents) {
-    if (extent.size == 0 || extent.address >= end) continue;
-    if (from < extent.address) runs.push_back({from, extent.address - from});
-    from = std::max(from, first_pages(extent, extent.size).end);
-  }
-  if (from < end) runs.push_back({from, end - from});
-  return runs;
-}
-
 std::vector<Extent> find_unowned_contents(Pool& pool, Fabric& fabric, const Layout& layout,
                                           std::vector<Extent> owned, std::span<const Extent> leftovers,
                                           Losses& losses) {
   const std::uint32_t stripes = layout.geometry().stripes;
   for (std::uint32_t stripe = 0; stripe < stripes; ++stripe)
-    owned.push_back(reserved_on(fabric, layout, stripe));
+    owned.insert(owned.end(), {reserved_on(fabric, layout, stripe), office_extent(fabric, layout, stripe)});
   const auto is_left_over = [&](Address page) {
     return std::ranges::any_of(leftovers, [&](const Extent& one) { return page - one.address < one.size; });
   };

@@ -9,9 +9,6 @@ namespace fablock::detail {
 // Whether its pages have only zeros.
 bool is_erased(Pool& pool, Fabric& fabric, const Extent& extent);
 
-// The runs of pages in the stripe's data that none of those extents has.
-std::vector<Extent> pages_outside(const Layout& layout, std::uint32_t stripe, std::vector<Extent> extents);
-
 // Gives the unowned runs that are to be erased. Contents there are a loss, unless they lie in `leftovers`.
 // It writes nothing.
 std::vector<Extent> find_unowned_contents(Pool& pool, Fabric& fabric, const Layout& layout,

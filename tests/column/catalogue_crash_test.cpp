@@ -1,4 +1,5 @@
 #include "catalogue/offer_space.hpp"
+#include "catalogue/offices.hpp"
 #include "catalogue/rebuild.hpp"
 #include "fabric/access.hpp"
 #include "tests/column/scene.hpp"
@@ -27,8 +28,9 @@ void expect_nothing_lost(Scene& scene, const Peer& peer) {
     peer.table.remove(entry.name).value();
   }
   const detail::Layout& layout = scene.world.layout();
-  EXPECT_TRUE(
-      peer.table.domain("all", layout.data(0).size - reserved_on(scene.world.memory(), layout, 0).size));
+  EXPECT_TRUE(peer.table.domain("all", layout.data(0).size -
+                                           reserved_on(scene.world.memory(), layout, 0).size -
+                                           office_extent(scene.world.memory(), layout, 0).size));
   EXPECT_THAT(scene.faults(), IsEmpty());
 }
 
@@ -162,6 +164,7 @@ TEST(CatalogueCrash, DeletionsMakeRoomForOffersAndEveryDefaultDomainStillFits) {
     detail::Fabric& memory = scene.world.memory();
     const detail::Layout& layout = scene.world.layout();
     post_no_offer_space(memory, layout);
+    for (const std::uint32_t stripe : {0, 1}) post_office_space(memory, layout, stripe, {});
     rebuild_catalogue(memory, layout, 0);
     Peer& victim = scene.join();
     const Peer& survivor = scene.join();

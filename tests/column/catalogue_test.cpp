@@ -2,6 +2,7 @@
 
 #include "catalogue/lines.hpp"
 #include "catalogue/offer_space.hpp"
+#include "catalogue/offices.hpp"
 #include "tests/column/scene.hpp"
 
 namespace fablock::test {
@@ -73,7 +74,8 @@ TEST(Catalogue, FreedNeighboursMergeIntoOneExtent) {
   Scene scene;
   const Table& table = scene.join().table;
   const detail::Layout& layout = scene.world.layout();
-  const std::uint64_t pool = layout.data(0).size - reserved_on(scene.world.memory(), layout, 0).size;
+  const std::uint64_t pool = layout.data(0).size - reserved_on(scene.world.memory(), layout, 0).size -
+                             office_extent(scene.world.memory(), layout, 0).size;
   EXPECT_TRUE(table.domain("huge", ~std::uint64_t{0}).is(Errc::pool_full));
   for (const char* name : {"a", "b", "c"}) table.domain(name, 10 * kPage).value();
   table.domain("rest", pool - 30 * kPage).value();
@@ -90,7 +92,8 @@ TEST(Catalogue, RandomChurnFailsOnlyWhenNoGapFits) {
   const Table& table = scene.join().table;
   const detail::Extent pool = scene.world.layout().data(0);
   std::map<std::string, detail::Extent> live{
-      {"(reserved)", detail::reserved_on(scene.world.memory(), scene.world.layout(), 0)}};
+      {"(reserved)", detail::reserved_on(scene.world.memory(), scene.world.layout(), 0)},
+      {"(offices)", detail::office_extent(scene.world.memory(), scene.world.layout(), 0)}};
   const auto largest_gap = [&] {
     std::map<std::uint64_t, std::uint64_t> taken{{pool.address + pool.size, 0}};
     for (const auto& entry : live) taken[entry.second.address] = entry.second.size;

@@ -3,6 +3,8 @@
 #include "catalogue/column_lines.hpp"
 #include "catalogue/lines.hpp"
 #include "catalogue/offer_space.hpp"
+#include "catalogue/offices.hpp"
+#include "lock/office/map.hpp"
 #include "offer/mailbox_map.hpp"
 
 namespace fablock::test {
@@ -12,6 +14,9 @@ using namespace detail;
 LineKinds::LineKinds(Fabric& memory, const Layout& layout) {
   add_table(layout);
   for (const Extent space : offer_spaces(memory, layout)) add_mailboxes(layout, space);
+  for (std::uint32_t stripe = 0; stripe < layout.geometry().stripes; ++stripe) {
+    if (const OfficeSpace space = read_office_space(memory, layout, stripe)) add_offices(layout, space);
+  }
   add(0, layout.geometry().size, kData, "data");
 }
 
@@ -45,6 +50,16 @@ void LineKinds::add_table(const Layout& layout) {
   }
   for (std::uint32_t stripe = 0; stripe < layout.geometry().stripes; ++stripe)
     add(stripe * layout.stripe_bytes(), layout.table_bytes(), kOtherTableLine, "a line of the table");
+}
+
+void LineKinds::add_offices(const Layout& layout, const OfficeSpace& space) {
+  add(space.start, OfficeMap(layout, space, {}).term() - space.start, kOfficeSlot, "an office slot");
+  for (std::uint32_t shard = 0; shard < space.offices; ++shard) {
+    const OfficeMap map(layout, space, {}, shard);
+    add(map.term(), kLineBytes, kTerm, "a term");
+    add(map.flag(0), (layout.seats() + 1) * kLineBytes, kOfficeFlag, "an office's flag");
+  }
+  add(space.start, extent_of(layout, space).size, kOtherOfficeLine, "a line of an office");
 }
 
 void LineKinds::add_mailboxes(const Layout& layout, Extent space) {

@@ -4,7 +4,7 @@
 #include <string_view>
 #include <vector>
 
-#include "region/layout.hpp"
+#include "region/office_space.hpp"
 
 namespace fablock::test {
 
@@ -30,6 +30,10 @@ enum LineKind : std::uint32_t {
   kKeptVerdicts = 1U << 17,
   kKeptCount = 1U << 18,
   kSlot = 1U << 19,
+  kOfficeSlot = 1U << 20,
+  kTerm = 1U << 21,
+  kOfficeFlag = 1U << 22,
+  kOtherOfficeLine = 1U << 23,
 };
 
 class LineKinds {
@@ -49,6 +53,7 @@ class LineKinds {
   void add(detail::Address begin, std::uint64_t size, LineKind kind, std::string_view name,
            detail::DomainIndex index = 0);
   void add_table(const detail::Layout& layout);
+  void add_offices(const detail::Layout& layout, const detail::OfficeSpace& space);
   void add_mailboxes(const detail::Layout& layout, detail::Extent space);
 
   std::vector<Part> parts_;  // The first that has an address counts.

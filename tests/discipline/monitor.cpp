@@ -32,7 +32,8 @@ struct Order {
 constexpr auto kOrders = std::to_array<Order>({
     {kData | kHeadLine | kDeliveries | kVerdicts, kRecord, "a record commits what came before it"},
     {kRecord, kData | kHeadLine | kVerdicts, "what follows a commit must not overtake it"},
-    {kRecord | kEntryState, kCatalogueRecord, "the catalogue's record says which entries exist"},
+    {kRecord | kEntryState | kOfficeSlot, kCatalogueRecord,
+     "the catalogue's record says which entries exist"},
     {~std::uint32_t{0}, kRoot, "the root says that a change is whole"},
     {kData, kDeliveries, "the count of blank lines says that those before them have been cleared"},
     {kData, kEntryState, "an entry says that its extent has been copied or erased"},
@@ -44,6 +45,8 @@ constexpr auto kOrders = std::to_array<Order>({
     {kVerdicts, kFarewells, "a farewell makes the verdicts final, and a ruling says that none is blank"},
     {kKeptVerdicts, kKeptCount, "the count covers only lines that are there"},
     {kParcels, kSeatLine, "a life is swept only once its parcels have been erased"},
+    {kData | kRecord | kOfficeSlot | kOtherOfficeLine, kTerm, "a closed term has left nothing to redo"},
+    {kData | kRecord | kOfficeSlot | kTerm, kOfficeFlag, "a lowered flag lets the next holder in"},
 });
 
 // What one thread has begun through one fabric.

@@ -1,0 +1,136 @@
+#include "catalogue/offices.hpp"
+
+#include "catalogue/erase.hpp"
+#include "catalogue/extent_allocator.hpp"
+#include "catalogue/offer_space.hpp"
+#include "catalogue/rebuild.hpp"
+#include "lock/office/term_lines.hpp"
+
+namespace fablock::detail {
+namespace {
+
+constexpr std::uint64_t kLargestShareOfStripe = 32;
+constexpr std::uint64_t kLargestShareOfGap = 4;
+constexpr std::uint64_t kLargestShareOfDomain = 8;
+
+struct Room {
+  Extent gap;  // The largest.
+  std::uint64_t free_indices = 0;
+};
+
+// It goes by the entries, since the lists of free space may be those of a change that was cut short. The
+// pages that such a change has yet to erase are not free.
+std::vector<Room> find_room(Fabric& fabric, const Layout& layout, DomainIndex highest) {
+  const Geometry& geometry = layout.geometry();
+  std::vector<Room> rooms(geometry.stripes);
+  std::vector<std::vector<Extent>> taken(geometry.stripes);
+  for (std::uint32_t stripe = 0; stripe < geometry.stripes; ++stripe) {
+    const bool has_one_more = stripe != 0 && stripe <= geometry.domains % geometry.stripes;
+    rooms[stripe].free_indices = geometry.domains / geometry.stripes + (has_one_more ? 1 : 0);
+    taken[stripe] = {reserved_on(fabric, layout, stripe), office_extent(fabric, layout, stripe)};
+  }
+  Change view(fabric, layout);
+  view.prefetch_entries(highest);
+  for (DomainIndex index = 1; index <= highest; ++index) {
+    const Line first = view.line(state_line(layout, index)), name = view.line(name_line(layout, index));
+    const EntryState state = decode_state(layout, index, first);
+    if (decode_entry(layout, index, first, name)) --rooms[layout.stripe_of(index)].free_indices;
+    if (!state.live && !state.erasing) continue;
+    for (const Line& line : {name, state.erasing || state.moved ? with_staged_extent(first, name) : name}) {
+      if (const auto entry = decode_name(layout, index, state.generation, line))
+        taken[layout.stripe_of(index)].push_back(entry->extent);
+    }
+  }
+  for (std::uint32_t stripe = 0; stripe < geometry.stripes; ++stripe) {
+    const std::vector<Extent> gaps = pages_outside(layout, stripe, std::move(taken[stripe]));
+    if (!gaps.empty()) rooms[stripe].gap = std::ranges::max(gaps, {}, &Extent::size);
+  }
+  return rooms;
+}
+
+// At the far end, so that the domain before the gap can still grow.
+OfficeSpace at_end_of(const Layout& layout, const Extent& gap, std::uint64_t most_bytes) {
+  std::optional<OfficeSpace> space =
+      OfficeMap::largest_within(layout, std::min(most_bytes, layout.data(0).size / kLargestShareOfStripe));
+  if (space) space->start = gap.address + gap.size - OfficeMap::bytes_of(layout, *space);
+  return space.value_or(OfficeSpace{});
+}
+
+}  // namespace
+
+Extent extent_of(const Layout& layout, const OfficeSpace& space) {
+  return space ? Extent{space.start, OfficeMap::bytes_of(layout, space)} : Extent{};
+}
+
+Extent office_extent(Fabric& fabric, const Layout& layout, std::uint32_t stripe) {
+  return extent_of(layout, read_office_space(fabric, layout, stripe));
+}
+
+// A flag's check covers its address, which differs for each shape.
+OfficeSpace find_unnamed_offices(Fabric& fabric, const Layout& layout, std::uint32_t stripe) {
+  OfficeSpace space = at_end_of(layout, layout.data(stripe), layout.stripe_bytes());
+  for (; space; space = at_end_of(layout, layout.data(stripe), extent_of(layout, space).size - 1)) {
+    const OfficeMap map(layout, space, {});
+    request_line(fabric, map.steward_flag());
+    fabric.fence();
+    if (load_flag(fabric, map, map.own_seat())) break;
+  }
+  return space;
+}
+
+void post_office_space(Fabric& fabric, const Layout& layout, std::uint32_t stripe, const OfficeSpace& space) {
+  post_line(fabric, office_space_line(layout, stripe), encode_office_space(layout, stripe, space));
+}
+
+// Where every free index could have a domain of the default size, it still can. That size gives up an eighth
+// at most.
+void place_offices(Fabric& fabric, const Layout& layout, DomainIndex highest) {
+  if (!has_reserved_space(fabric, layout)) return;
+  std::uint64_t share = pages_for(default_domain_bytes(fabric, layout));
+  const std::uint64_t least_share = share - share / kLargestShareOfDomain;
+  std::map<std::uint32_t, OfficeSpace> placed;
+  const std::vector<Room> rooms = find_room(fabric, layout, highest);
+  for (std::uint32_t stripe = 0; stripe < rooms.size(); ++stripe) {
+    auto [gap, free_indices] = rooms[stripe];
+    const std::uint64_t needed = free_indices * least_share * Layout::kPageBytes;
+    const bool all_fit = needed != 0 && needed <= gap.size;
+    const OfficeSpace space =
+        at_end_of(layout, gap, std::min(gap.size / kLargestShareOfGap, gap.size - (all_fit ? needed : 0)));
+    if (space && !read_office_space(fabric, layout, stripe)) {
+      placed[stripe] = space;
+      gap.size = space.start - gap.address;
+    }
+    if (all_fit) share = std::min(share, pages_for(gap.size) / free_indices);
+  }
+
+  if (!placed.empty()) {
+    Root root = read_root(fabric, layout);
+    const bool was_whole = !root.changing();
+    root.version |= 1;
+    write_root(fabric, layout, root);
+    for (const auto& [stripe, space] : placed) post_office_space(fabric, layout, stripe, space);
+    fabric.fence();
+    if (was_whole) rebuild_catalogue(fabric, layout, highest);
+  }
+  write_default_domain_pages(fabric, layout, share);
+}
+
+void wipe_offices(Fabric& fabric, const Layout& layout, DomainIndex highest) {
+  OfficeSpaces spaces(layout);
+  for (std::uint32_t stripe = 0; stripe < layout.geometry().stripes; ++stripe) {
+    const Extent extent = extent_of(layout, spaces.on(fabric, stripe));
+    if (extent.size == 0) continue;
+    fabric.discard(extent.address, extent.size);
+    fabric.fence();
+    for (const OfficeMap& map : offices_on(spaces, fabric, {}, stripe)) post_new_office_lock(fabric, map);
+    for (DomainIndex index = stripe; index <= highest; index += layout.geometry().stripes)
+      post_new_office_slot(fabric, spaces, index);
+  }
+}
+
+void post_new_office_slot(Fabric& fabric, OfficeSpaces& spaces, DomainIndex index) {
+  if (const std::optional<OfficeMap> map = office_of(spaces, fabric, {}, index))
+    post_line(fabric, map->slot(index), map->clear_slot(index));
+}
+
+}  // namespace fablock::detail
