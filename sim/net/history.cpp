@@ -70,10 +70,13 @@ History::Moment History::end_of(std::uint32_t stripe, Index index) const {
 
 void History::judge(const Attach& client, View request, Index answered_before, Index position, View answer) {
   Stripe& stripe = stripes_[client.stripe];
-  if (position < answered_before) return on_violation(text("stripe ", client.stripe, " has gone back"));
-  stripe.answered = std::max(stripe.answered, position);
   Reader reader(request);
-  if (reader.take<Verb>() != Verb::run) return;
+  const auto verb = reader.take<Verb>();
+  if (position < answered_before && verb != Verb::relaxed_run)
+    return on_violation(text("stripe ", client.stripe, " has gone back"));
+  stripe.answered = std::max(stripe.answered, position);
+  if (verb == Verb::relaxed_run) judge_relaxed(client.stripe, reader.rest(), position, answer);
+  if (verb != Verb::run) return;
 
   const RunHead head = RunHead::take(reader);
   const auto run = runs_.find({client.stream, head.number});
@@ -95,6 +98,17 @@ void History::judge(const Attach& client, View request, Index answered_before, I
     } else {
       fit(access.address, bytes.take_bytes(access.size), own, own);
     }
+  }
+}
+
+// A relaxed read may be old, but shows the stripe as it was at the entry that its reply names.
+void History::judge_relaxed(std::uint32_t stripe, View accesses, Index position, View answer) {
+  Reader bytes(answer);
+  for (AccessReader all(accesses); !all.done();) {
+    const Access access = all.take();
+    const View read = bytes.take_bytes(access.reads() ? access.size : 0);
+    if (access.operation == kRelaxedRead)
+      fit(access.address, read, end_of(stripe, position - 1), end_of(stripe, position));
   }
 }
 

@@ -76,6 +76,7 @@ class History {
   Moment end_of(std::uint32_t stripe, Index index) const;
   void judge(const detail::word::Attach& client, View request, Index answered_before, Index position,
              View answer);
+  void judge_relaxed(std::uint32_t stripe, View accesses, Index position, View answer);
   // The first moment of the range at which each word had its bytes, or the range's start if that is unknown.
   Moment fit(Address address, View bytes, Moment first, Moment last);
 

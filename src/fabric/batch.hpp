@@ -54,7 +54,8 @@ struct ReadSlot {
 // all are plain accesses. Over a network a relaxed batch waits for no disk and no other mirror:
 //
 // V1. A life's relaxed batches for a stripe have one order of their own, whichever stream is given them.
-//     Only tickets order them with strict ones. Like those, they fail once the life is revoked.
+//     Only tickets order them with strict ones. They fail once the life is revoked, but a deposed leader
+//     may not know that yet. So one that succeeds is no proof that the life still has access.
 // V2. An address is either volatile or not. What a volatile write stores, only a volatile read sees.
 // V3. Any volatile line may turn to zeros at any time, and all do when the leader changes. A volatile write
 //     may land again when its connection is mended. So nothing may be decided from a volatile line.

@@ -9,6 +9,9 @@
 // W3. However often a run is sent, its pinned reads give the bytes of the first time. Plain reads are made
 //     afresh, in order, and may see later writes.
 // W4. Status::ok says that the run and all before it are durable, and that the life had access after them.
+//
+// A relaxed run has none of these promises, and no number. It takes effect whenever it arrives, at any server
+// that believes that it leads.
 #pragma once
 
 #include "fabric/fabric.hpp"
@@ -47,6 +50,7 @@ enum class Verb : std::uint8_t {
   note,         // A request for the keeper of the restores' notes -> its answer, or nothing if there is none
   room,         // AddressRange -> pages, as std::uint32_t: an allowance, those on offer, and its new ones
   find_damage,  // The page to check first, as std::uint64_t -> the next or 0, and a text for each damage
+  relaxed_run,  // Accesses, with the operations of a relaxed run -> the bytes of the reads, end to end
 };
 
 // A reply's first byte. The stripe's position follows (8 bytes), and then the rest. A refusal or a redirect
@@ -155,6 +159,9 @@ struct RunHead {
 };
 
 enum class Operation : std::uint8_t { read, write, pinned_read, discard };
+// What the first three mean in a relaxed run.
+inline constexpr Operation kRelaxedRead = Operation::read, kVolatileWrite = Operation::write,
+                           kVolatileRead = Operation::pinned_read;
 
 struct Access {
   Operation operation = Operation::read;

@@ -115,6 +115,24 @@ TEST_P(BatchContract, ARevokedLifesBatchesFailAndLandNowhere) {
   EXPECT_EQ(bob_reads(0, 1), 0);
 }
 
+TEST_P(BatchContract, ARelaxedBatchSeesOthersVolatileAndCommittedWritesButNoneOfARevokedLife) {
+  const std::vector<std::byte> parcel = pattern(300'000, 0);  // Two runs, each way.
+  AccessBatch send(kTwoStripes, 0), look(kTwoStripes, 0);
+  send.write_volatile(place(kLines) + 3, parcel);
+  const BatchTicket committed = post_word(0, 7);
+  finish(near_->post(send, {&committed, 1}));
+  EXPECT_THAT(attempt([&] { send.read(place(0), 8); }), FailsWith(Errc::invalid_argument, "cannot share"));
+
+  revoke_ann();
+  put_volatile(send, place(kLines + 1), 1);
+  EXPECT_THAT(attempt([&] { finish(near_->post(send)); }), FailsWith(Errc::revoked));
+  const ReadSlot word = look.read_relaxed(place(0), 8);
+  const ReadSlot sent = look.read_volatile(place(kLines) + 3, parcel.size());
+  finish(open_stream(*bob_, 0)->post(look));
+  EXPECT_EQ(word_in(look, word), 7);
+  EXPECT_TRUE(std::ranges::equal(look.result(sent), parcel));
+}
+
 TEST_P(BatchContract, MistakesAreRefusedAndCostNoLife) {
   AccessBatch batch(kTwoStripes, 0);
   const Address end = kTwoStripes.stripe_bytes;

@@ -7,6 +7,8 @@
 namespace fablock::test {
 namespace {
 
+using testing::Pair;
+
 constexpr Duration kRoundTrip = 2ms;
 
 struct Networked {
@@ -32,6 +34,15 @@ struct Networked {
     for (std::uint32_t number = 0; number < batches; ++number) last = post(number % stripes, number, last);
     EXPECT_EQ(last.wait({}), WaitEnd::done);
     return std::chrono::duration<double>(world.now() - start) / kRoundTrip;
+  }
+  // Writes a volatile word, and gives the one that it replaced, and then what post() has written.
+  std::pair<std::uint64_t, std::uint64_t> exchange_relaxed(std::uint64_t word) {
+    AccessBatch batch(kTwoStripes, 0);
+    const ReadSlot before = batch.read_volatile(place(1), 8), committed = batch.read_relaxed(place(0), 8);
+    batch.fence();
+    put_volatile(batch, place(1), word);
+    EXPECT_EQ(streams[0]->post(batch).wait({}), WaitEnd::done);
+    return {word_in(batch, before), word_in(batch, committed)};
   }
 
   sim::World world;
@@ -67,6 +78,48 @@ TEST(BatchesOverANetwork, LandOnceAndInOrderWhileLeadersDie) {
     EXPECT_FALSE(victim.running());
     EXPECT_EQ(tickets[200 % 16].wait({}), WaitEnd::done);
     EXPECT_EQ(read_word(net.world.memory(), place(0)), 200) << seed;
+  }
+}
+
+TEST(RelaxedBatches, WaitForNoDiskAndShowNoWriteThatDoes) {
+  for (const std::uint32_t mirrors : {1, 3}) {
+    Networked net({.round_trip = kRoundTrip, .mirrors = mirrors});
+    net.exchange_relaxed(1);
+    for (std::uint32_t mirror = 0; mirror < mirrors; ++mirror)
+      net.world.servers().server(0, mirror).stall_disk_for(1s);
+    const BatchTicket write = net.post(0, 7);
+    net.world.run_for(500ms);
+    const Time start = net.world.now();
+    EXPECT_THAT(net.exchange_relaxed(2), Pair(1, 0));
+    EXPECT_LT(net.world.now() - start, 1.2 * kRoundTrip);
+    EXPECT_EQ(write.wait({}), WaitEnd::done);
+    EXPECT_THAT(net.exchange_relaxed(3), Pair(2, 7));
+  }
+}
+
+TEST(RelaxedBatches, ChangeNoDiskAndTheirLinesGoOnceNobodyUsesThem) {
+  Networked net({.round_trip = kRoundTrip});
+  net.world.run_for(5s);
+  const std::uint64_t changes = net.world.servers().server(0).disk().changes();
+  for (std::uint64_t word = 1; word <= 5; ++word) {
+    EXPECT_EQ(net.exchange_relaxed(word).first, word - 1);
+    net.world.run_for(server::FrontEnd::kVolatileIdle - 1s);
+  }
+  net.world.run_for(server::FrontEnd::kVolatileIdle + 1s);
+  EXPECT_EQ(net.exchange_relaxed(6).first, 0);
+  EXPECT_EQ(net.world.servers().server(0).disk().changes(), changes);
+}
+
+TEST(RelaxedBatches, SoonLeaveALeaderThatHasLostTheOtherMirrorsAndFindBlankLines) {
+  for (std::uint64_t seed = 1; seed <= 8; ++seed) {
+    Networked net({.round_trip = kRoundTrip, .mirrors = 3}, seed);
+    net.world.run_for(2s + std::chrono::milliseconds(net.world.random(200)));
+    net.exchange_relaxed(1);
+    sim::Servers& servers = net.world.servers();
+    for (std::uint32_t mirror = 0; mirror < 3; ++mirror)
+      servers.wires().cut(servers.leader(0).machine(), servers.server(0, mirror).machine(), 1h);
+    const Time start = net.world.now();
+    while (net.exchange_relaxed(1).first != 0) ASSERT_LT(net.world.now() - start, 450ms) << seed;
   }
 }
 

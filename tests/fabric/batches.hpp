@@ -22,6 +22,10 @@ inline void put(AccessBatch& batch, Address address, std::uint64_t word) {
   batch.write(address, std::as_bytes(std::span(&word, 1)));
 }
 
+inline void put_volatile(AccessBatch& batch, Address address, std::uint64_t word) {
+  batch.write_volatile(address, std::as_bytes(std::span(&word, 1)));
+}
+
 inline std::uint64_t word_in(AccessBatch& batch, ReadSlot slot) {
   std::uint64_t word = 0;
   std::memcpy(&word, batch.result(slot).data(), sizeof word);

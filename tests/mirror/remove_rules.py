@@ -14,7 +14,7 @@ import tempfile
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-SOURCE = Path(__file__).resolve().parents[2] / "src/server/mirror"
+SOURCE = Path(__file__).resolve().parents[2] / "src/server"
 MARKER = re.compile(r"// rule: (.+)$", re.MULTILINE)
 SCRIPTED = "Rules.*:Scenario.*:Losses.*:Strain.Refill*"
 
@@ -49,11 +49,13 @@ REMOVALS = {
     "waiting for the operator": ("founding_.rivals(all)", "false"),
     "giving way unfilled": (" || incarnations_.began_here()", ""),
     "a restored file's era": ("restore / std::chrono::milliseconds(1)", "0"),
+    "refusing a revoked life's relaxed run": ("if (objection)", "if (false)"),
+    "blank lines in each term": ("volatile_lines_.clear()", ""),
 }
 
 
 def find_rules() -> dict[str, Path]:
-    return {name: file for file in sorted(SOURCE.glob("*.cpp")) for name in MARKER.findall(file.read_text())}
+    return {name: file for file in sorted(SOURCE.glob("*/*.cpp")) for name in MARKER.findall(file.read_text())}
 
 
 def without(name: str, file: Path) -> str:
@@ -101,7 +103,7 @@ def catch(name: str, file: Path, build: Path, seeds: int, scripted: bool) -> str
 def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("names", nargs="*", help="the rules to remove (default: all)")
-    parser.add_argument("--build", type=Path, default=SOURCE.parents[2] / "build")
+    parser.add_argument("--build", type=Path, default=SOURCE.parents[1] / "build")
     parser.add_argument("--seeds", type=int, default=300, help="the most to search for each")
     parser.add_argument("--jobs", type=int, default=4)
     parser.add_argument("--search-only", action="store_true", help="count only what the search finds")

@@ -20,6 +20,7 @@ TEST_P(MirrorSearch, FindsNoViolation) {
         << "fablock-mirror-search --trace --seeds 1 --first " << GetParam() * kSeedsInEach + seed;
   }
   EXPECT_GT(tally["writes"], 0);
+  EXPECT_GT(tally["relaxed runs"], 0);
 }
 
 TEST_P(MirrorSearch, FindsNoWrongAnswerAfterTwoLosses) {

@@ -4,11 +4,12 @@ namespace fablock::detail::word {
 
 LifeLinks::LifeLinks(Remote& remote, const Attach& attach, const std::atomic<Life>* revoked)
     : maker_(remote.platform()), attach_(attach), stripes_(remote.stripes()), revoked_(revoked) {
-  for (std::uint32_t index = 0; index < 3 * stripes_; ++index) {
+  for (std::uint32_t index = 0; index < 4 * stripes_; ++index) {
     Attach own = attach;
     own.stripe = index % stripes_;
     own.urgent = index / stripes_ == 1 ? 1 : 0;
     if (index >= 2 * stripes_) own.stream = ~main(own.stripe).stream();
+    if (index >= 3 * stripes_) own.stream ^= 1;
     links_.push_back(std::make_unique<StripeLink>(remote, own, [this](const Error& error) { end(error); }));
   }
 }

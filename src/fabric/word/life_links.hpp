@@ -18,6 +18,8 @@ class LifeLinks {
   // For heartbeats. A server takes its requests first.
   StripeLink& urgent(std::uint32_t stripe) const { return *links_[stripes_ + stripe]; }
   StripeLink& side(std::uint32_t stripe) const { return *links_[2 * stripes_ + stripe]; }
+  // For relaxed batches, whose answers must not wait behind a write's.
+  StripeLink& relaxed(std::uint32_t stripe) const { return *links_[3 * stripes_ + stripe]; }
   std::span<const std::unique_ptr<StripeLink>> all() const { return links_; }
 
   bool ended() const { return ended_; }

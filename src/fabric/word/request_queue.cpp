@@ -9,6 +9,7 @@ namespace {
 constexpr std::size_t kUsualRunBytes = 1000;
 // What a request takes up besides its bytes, so that empty ones cannot pile up either.
 constexpr std::size_t kRequestBytes = 256;
+constexpr Verb kRelaxedRun = Verb::relaxed_run;
 
 }  // namespace
 
@@ -85,6 +86,7 @@ View RequestQueue::send_next() {
   LinkRequest& request = *requests_[sent_++];
   open_ = open_ && unsent() > 0;
   if (!request.is_run) return {};
+  if (request.is_relaxed) return std::as_bytes(std::span(&kRelaxedRun, 1));
   if (!std::exchange(request.numbered, true)) request.number = request.recorded ? ++numbered_ : numbered_;
   head_.clear();
   put(head_, Verb::run);

@@ -59,7 +59,7 @@ struct LinkRequest {
     writer.put(body, access, joins);
     const std::size_t added = body.size() - before;
     access.reads() ? read_bytes += access.size : write_bytes += added;
-    recorded |= access.operation != Operation::read;
+    recorded |= access.operation != Operation::read && !is_relaxed;
     if (access.operation == Operation::discard) discarded_bytes += access.size;
     return added;
   }
@@ -72,6 +72,7 @@ struct LinkRequest {
   Bytes body;  // Of a run, the accesses.
   bool is_run = false;
   bool is_of_batch = false;  // Then it keeps its body for reuse, and its reply goes to `reply_into`.
+  bool is_relaxed = false;
   bool recorded = false;
   bool numbered = false;
   std::uint64_t number = 0;

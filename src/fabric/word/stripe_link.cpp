@@ -311,7 +311,7 @@ void StripeLink::answered(const Reply& reply) {
   fruitless_moves_ = 0;
   lock.unlock();
   last_search_ = Time::min();
-  remote_.measured(attach_.stripe, request.sent, now, request.recorded);
+  if (!request.is_relaxed) remote_.measured(attach_.stripe, request.sent, now, request.recorded);
   if (request.is_of_batch) {
     std::ranges::copy(reply.rest, request.reply_into);
   } else {

@@ -20,6 +20,13 @@ std::vector<AddressRange> questions_about(std::vector<AddressRange> writes) {
   return questions;
 }
 
+Operation operation_of(const AccessBatch::Item& item, bool in_relaxed_run) {
+  if (!in_relaxed_run) return item.writes ? Operation::write : Operation::read;
+  return item.writes                               ? kVolatileWrite
+         : item.kind == AccessBatch::Kind::relaxed ? kRelaxedRead
+                                                   : kVolatileRead;
+}
+
 }  // namespace
 
 // A batch's ticket stands for its last run.
@@ -76,11 +83,12 @@ WordBatchStream::WordBatchStream(Remote& remote, const PoolSpec& spec, LifeLinks
 
 BatchTicket WordBatchStream::post(AccessBatch& batch, std::span<const BatchTicket> after) {
   require_access(batch);
-  std::vector<RequestTicket> earlier = follow(after);
+  StripeLink& link = batch.is_relaxed() ? life_.relaxed(stripe_) : link_;
+  std::vector<RequestTicket> earlier = follow(after, link);
   return batch.post_by([&](const std::shared_ptr<Bytes>& answer) {
-    encode(batch, answer);
+    encode(batch, link, answer);
     encoded_.front()->after = std::move(earlier);
-    link_.post(encoded_);
+    link.post(encoded_);
     std::ranges::move(encoded_, std::back_inserter(posted_));
     return BatchTicket(std::static_pointer_cast<BatchRun>(posted_.back()));
   });
@@ -94,21 +102,22 @@ void WordBatchStream::require_access(const AccessBatch& batch) {
 }
 
 // Those on this link are ahead already, and to wait for their answers would cost a round trip.
-std::vector<RequestTicket> WordBatchStream::follow(std::span<const BatchTicket> after) {
+std::vector<RequestTicket> WordBatchStream::follow(std::span<const BatchTicket> after, StripeLink& link) {
   std::vector<RequestTicket> earlier;
   for (const BatchTicket& ticket : after) {
     if (ticket.poll()) continue;
     const auto* const run = dynamic_cast<const BatchRun*>(ticket.progress());
     if (run == nullptr || &run->life != &life_)
       fail(Errc::invalid_argument, "a batch can follow only those of its own life");
-    if (&run->link != &link_) earlier.push_back(run->followed_by(link_));
+    if (&run->link != &link) earlier.push_back(run->followed_by(link));
   }
   return earlier;
 }
 
-WordBatchStream::BatchRun& WordBatchStream::begin_run(const std::shared_ptr<Bytes>& answer,
+WordBatchStream::BatchRun& WordBatchStream::begin_run(const StripeLink& link,
+                                                      const std::shared_ptr<Bytes>& answer,
                                                       std::size_t offset) {
-  const auto run = std::make_shared<BatchRun>(life_, link_, answer, offset);
+  const auto run = std::make_shared<BatchRun>(life_, link, answer, offset);
   if (!posted_.empty() && posted_.front()->finished()) {
     run->body = std::move(posted_.front()->body);
     run->body.clear();
@@ -118,9 +127,12 @@ WordBatchStream::BatchRun& WordBatchStream::begin_run(const std::shared_ptr<Byte
   return *run;
 }
 
-void WordBatchStream::encode(const AccessBatch& batch, const std::shared_ptr<Bytes>& answer) {
+// While a mirror of format 3 may lead, a relaxed batch is made of plain accesses.
+void WordBatchStream::encode(const AccessBatch& batch, const StripeLink& link,
+                             const std::shared_ptr<Bytes>& answer) {
   encoded_.clear();
-  LinkRequest* run = &begin_run(answer, 0);
+  const bool relaxed = batch.is_relaxed() && remote_.upgraded(stripe_);
+  LinkRequest* run = &begin_run(link, answer, 0);
   AccessWriter writer;
   const std::byte* written = batch.written();
   std::size_t read_bytes = 0;
@@ -128,11 +140,12 @@ void WordBatchStream::encode(const AccessBatch& batch, const std::shared_ptr<Byt
     for (Address next = item.address, end = next + item.size; next < end;) {
       // A cut falls between words.
       const auto size = static_cast<std::uint32_t>(std::min(end - next, kPieceBytes - next % kWordBytes));
-      const Access access{item.writes ? Operation::write : Operation::read, next, size, written};
+      const Access access{operation_of(item, relaxed), next, size, written};
       if (!run->has_room_for(access)) {
-        run = &begin_run(answer, read_bytes);
+        run = &begin_run(link, answer, read_bytes);
         writer = {};
       }
+      run->is_relaxed = relaxed;
       run->add(writer, access, /*joins=*/!item.after_fence);
       item.writes ? void(written += size) : void(read_bytes += size);
       next += size;

@@ -1,4 +1,5 @@
-// Explicit batches over one link. Each batch becomes runs of its own, so it never waits to be gathered.
+// Explicit batches over one link, or if they are relaxed, over the one that the life has for those. Each
+// batch becomes runs of its own, so it never waits to be gathered.
 #pragma once
 
 #include "fabric/batch_stream.hpp"
@@ -18,11 +19,11 @@ class WordBatchStream final : public BatchStream {
   class BatchRun;
 
   void require_access(const AccessBatch& batch);
-  std::vector<RequestTicket> follow(std::span<const BatchTicket> after);
-  BatchRun& begin_run(const std::shared_ptr<Bytes>& answer, std::size_t offset);
-  void encode(const AccessBatch& batch, const std::shared_ptr<Bytes>& answer);
+  std::vector<RequestTicket> follow(std::span<const BatchTicket> after, StripeLink& link);
+  BatchRun& begin_run(const StripeLink& link, const std::shared_ptr<Bytes>& answer, std::size_t offset);
+  void encode(const AccessBatch& batch, const StripeLink& link, const std::shared_ptr<Bytes>& answer);
   bool needs_room(const AccessBatch::Item& item) const {
-    return item.writes && !spec_.is_table(item.address);
+    return item.writes && item.kind == AccessBatch::Kind::strict && !spec_.is_table(item.address);
   }
 
   Remote& remote_;

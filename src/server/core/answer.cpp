@@ -89,4 +89,22 @@ void answer(const word::Attach& client, const Request& request, const StripeView
   }
 }
 
+void answer_relaxed(const word::Attach& client, View accesses, const StripeView& stripe, VolatileLines& lines,
+                    Bytes& reply) {
+  const std::optional<Error> objection = stripe.state().access.objection(client);
+  if (objection) throw Error(*objection);  // rule: refusing a revoked life's relaxed run
+  reply.clear();
+  word::put(reply, word::Status::ok, stripe.applied().index);
+  for (word::AccessReader reader(accesses); !reader.done();) {
+    const word::Access access = reader.take();
+    if (access.operation == word::kVolatileWrite) {
+      lines.write(access.address, {access.written, access.size});
+      continue;
+    }
+    const std::span into(word::extend(reply, access.size), access.size);
+    access.operation == word::kVolatileRead ? lines.read(access.address, into)
+                                            : stripe.words().read(access.address, into);
+  }
+}
+
 }  // namespace fablock::detail::server

@@ -3,6 +3,7 @@
 
 #include "server/core/request.hpp"
 #include "server/core/stripe_view.hpp"
+#include "server/core/volatile_lines.hpp"
 
 namespace fablock::detail::server {
 
@@ -22,5 +23,10 @@ bool has_seen_more(const word::Attach& client, const StripeView& stripe);
 // has lost its access.
 void answer(const word::Attach& client, const Request& request, const StripeView& stripe,
             const Greeting& greeting, Bytes& reply);
+
+// Carries out a relaxed run that has been checked, and makes its whole reply. It fails, with no effect, if
+// the client has lost its access.
+void answer_relaxed(const word::Attach& client, View accesses, const StripeView& stripe, VolatileLines& lines,
+                    Bytes& reply);
 
 }  // namespace fablock::detail::server

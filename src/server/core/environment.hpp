@@ -24,7 +24,7 @@ class EventLoop {
   virtual ~EventLoop() = default;
 
   virtual Time now() = 0;
-  // Runs the step after the events that are already waiting.
+  // Runs the step after the events that are already waiting, or under overload after some of them.
   virtual void post(Step step) = 0;
   // It cannot be cancelled.
   virtual void post_at(Time time, Step step) = 0;
@@ -94,6 +94,8 @@ class Network {
   // One message, of both parts. They are copied.
   virtual void send(ConnectionId connection, View head, View body = {}) = 0;
   virtual std::size_t unsent_bytes(ConnectionId connection) = 0;
+  // Everybody waits for this connection, so under overload its messages pass the others'. So do a mirror's.
+  virtual void serve_first(ConnectionId /*connection*/) {}
   // While it is paused, a connection delivers no message.
   virtual void set_paused(ConnectionId connection, bool paused) = 0;
   // What was sent still goes, if the connection takes it at once.

@@ -19,6 +19,12 @@ bool needs_turn(const word::Attach& client, const Request& request) {
 
 bool only_reads(const std::optional<word::Attach>& client) { return client && client->read_only != 0; }
 
+bool is_steward(const word::Attach& client) {
+  return client.role == Role::peer && is_office_seat(client.seat);
+}
+
+bool has_verb(View message, Verb verb) { return !message.empty() && static_cast<Verb>(message[0]) == verb; }
+
 Bytes not_now(std::string reason) { return word::Redirect{0, "", std::move(reason)}.reply(); }
 
 }  // namespace
@@ -62,8 +68,7 @@ void FrontEnd::take_from_readers() {
 }
 
 FrontEnd::Client* FrontEnd::admit(ConnectionId connection, View message) {
-  const bool attaches = !message.empty() && static_cast<Verb>(message[0]) == Verb::attach;
-  if (!attaches && consensus_.take_connection(connection, message)) return nullptr;
+  if (!has_verb(message, Verb::attach) && consensus_.take_connection(connection, message)) return nullptr;
   if (clients_.size() < options_.max_connections || make_room())
     return &(clients_[connection] = {connection});
   network_.send(connection,
@@ -96,6 +101,11 @@ const StripeView* FrontEnd::stripe_for(const Client& client) const {
 }
 
 void FrontEnd::take(Client& client, View message) {
+  // A reader's relaxed run takes its turn, like all that it asks.
+  const bool is_next = client.welcomed && client.pending.empty() && !only_reads(client.attach);
+  if (is_next && stripe_ != nullptr && has_verb(message, Verb::relaxed_run))
+    return take_relaxed_run(client, message);
+
   Request request = parse_request(message, client.attach, options_.spec, options_.stripe);
   const Verb verb = request.verb;
   if (verb == Verb::attach) client.attach = request.attach;
@@ -105,6 +115,8 @@ void FrontEnd::take(Client& client, View message) {
   if (stripe == nullptr || (stripe_ == nullptr && !opens_restore)) return turn_away(client);
   if (verb == Verb::attach) identify(*client.attach, *stripe);
   if (!upgraded_) require_upgrade_for(request);
+  if (verb == Verb::attach && (client.attach->urgent != 0 || is_steward(*client.attach)))
+    network_.serve_first(client.id);
 
   if (verb == Verb::run && shows_that_replies_arrive(client, request.head)) consensus_.note_peer();
 
@@ -129,11 +141,22 @@ void FrontEnd::require_upgrade_for(const Request& request) const {
   }
 }
 
+// A client sends only a few of these ahead of their answers, so it must be getting them.
+void FrontEnd::take_relaxed_run(Client& client, View message) {
+  answer_relaxed_run(client, check_relaxed_run(message, *client.attach, options_.spec, options_.stripe));
+  if (!stripe_->reads_were_sound()) return dismiss(client, not_now("it has found a fault"));
+  network_.send(client.id, reply_);
+  if (client.attach->role == Role::peer && !is_steward(*client.attach)) consensus_.note_peer();
+  pace(client);
+}
+
 // A request alone shows only that one direction works. But a run says which writes' answers its client has
 // had: more than before, or all. A connection that has been idle may have had them long ago.
 bool FrontEnd::shows_that_replies_arrive(Client& client, const word::RunHead& head) const {
   // A joiner may only watch heartbeats for a whole lease, which it does urgently, and one look at a time.
   if (client.attach->role == Role::observer) return client.attach->urgent != 0 && !only_reads(client.attach);
+  // One beside the leader reaches it even if nobody else can.
+  if (is_steward(*client.attach)) return false;
   const bool has_heard =
       std::exchange(client.settled, head.settled) != head.settled || head.settled == head.number;
   return has_heard && (client.attach->urgent != 0 || client.heard < client.spoken + kFreshReply);
@@ -192,6 +215,7 @@ void FrontEnd::on_deposed() {
   stripe_ = nullptr;
   pipeline_ = nullptr;
   proposer_.reset();
+  volatile_lines_.clear();  // rule: blank lines in each term
   ++depositions_;
   urgent_line_ = ordinary_line_ = awaiting_space_ = authors_ = {};
   awaiting_round_ = awaiting_commands_ = {};
@@ -369,6 +393,7 @@ void FrontEnd::make_reply(const Client& client) {
   const Pending& first = client.pending.front();
   const StripeView& stripe = *stripe_for(client);
   if (first.verdict.refusal) throw Error(*first.verdict.refusal);
+  if (first.request.verb == Verb::relaxed_run) return answer_relaxed_run(client, first.request.body);
   if (first.request.verb == Verb::attach && stripe_ != nullptr && has_seen_more(*client.attach, stripe)) {
     // A restore that has begun knows already.
     if (client.attach->read_only == 0 && !stripe.state().access.restoring)
@@ -391,7 +416,7 @@ void FrontEnd::make_reply(const Client& client) {
 
 void FrontEnd::add_what_no_store_knows(const Request& request) {
   if (request.verb == Verb::note && options_.note_keeper)
-    word::put_bytes(reply_, options_.note_keeper(request.note));
+    word::put_bytes(reply_, options_.note_keeper(request.body));
   if (request.verb == Verb::find_damage) {
     if (const std::string loss = consensus_.known_loss(); !loss.empty()) word::put_text(reply_, loss);
   }
@@ -409,6 +434,20 @@ void FrontEnd::add_what_no_store_knows(const Request& request) {
 void FrontEnd::pace(Client& client) {
   const bool full = client.held > 0 || client.weight + network_.unsent_bytes(client.id) >= kMaxBufferedBytes;
   if (std::exchange(client.paused, full) != full) network_.set_paused(client.id, full);
+}
+
+void FrontEnd::answer_relaxed_run(const Client& client, View accesses) {
+  answer_relaxed(*client.attach, accesses, *stripe_, volatile_lines_, reply_);
+  keep_dropping_idle_lines();
+}
+
+void FrontEnd::keep_dropping_idle_lines() {
+  if (volatile_lines_.bytes() == 0 || std::exchange(dropping_idle_lines_, true)) return;
+  loop_.post_at(loop_.now() + kVolatileIdle, [this] {
+    dropping_idle_lines_ = false;
+    volatile_lines_.drop_idle();
+    keep_dropping_idle_lines();
+  });
 }
 
 // So that clients can tell a slow disk from a dead server.

@@ -4,6 +4,7 @@
 //   A request that is logged is answered when its command has been applied.
 //   Any other is answered once the Consensus has confirmed, after its arrival, that this server leads.
 //   An urgent one also waits for the urgent writes that arrived before it.
+//   A relaxed run waits for nothing but the earlier requests of its connection.
 //
 // Users who may only read take turns, and all together get no more at a time than one connection does.
 //
@@ -16,6 +17,7 @@
 
 #include "server/core/consensus.hpp"
 #include "server/core/proposer.hpp"
+#include "server/core/volatile_lines.hpp"
 
 namespace fablock::detail::server {
 
@@ -30,6 +32,9 @@ class FrontEnd : private Network::Handler, private Consensus::Listener {
  public:
   // A connection is not read while its requests and replies take up this much.
   static constexpr std::size_t kMaxBufferedBytes = 512 << 10;
+  static constexpr std::size_t kMaxVolatileBytes = 256 << 20;
+  // A volatile page that nobody uses is dropped after once or twice this time.
+  static constexpr std::chrono::seconds kVolatileIdle{10};
 
   // Listens on the network, and starts the Consensus.
   FrontEnd(EventLoop& loop, Network& network, Consensus& consensus, const FrontEndOptions& options);
@@ -75,6 +80,7 @@ class FrontEnd : private Network::Handler, private Consensus::Listener {
   const StripeView* stripe_for(const Client& client) const;
   void take_or_refuse(Client& client, View message);
   void take(Client& client, View message);
+  void take_relaxed_run(Client& client, View message);
   void take_from_readers();
   void require_upgrade_for(const Request& request) const;
   bool shows_that_replies_arrive(Client& client, const word::RunHead& head) const;
@@ -99,6 +105,8 @@ class FrontEnd : private Network::Handler, private Consensus::Listener {
   void add_what_no_store_knows(const Request& request);
   void pace(Client& client);
   void keep_saying_working();
+  void answer_relaxed_run(const Client& client, View accesses);
+  void keep_dropping_idle_lines();
 
   EventLoop& loop_;
   Network& network_;
@@ -110,6 +118,7 @@ class FrontEnd : private Network::Handler, private Consensus::Listener {
   const StripeView* stripe_ = nullptr;
   Pipeline* pipeline_ = nullptr;
   std::optional<Proposer> proposer_;
+  VolatileLines volatile_lines_{kMaxVolatileBytes};
   std::vector<std::string> mirrors_;  // As its welcomes give them.
   bool upgraded_ = false;             // No mirror is of an earlier release, as its welcomes say.
   Time settled_at_{};                 // By then the clients of the last leader have found this one.
@@ -125,6 +134,7 @@ class FrontEnd : private Network::Handler, private Consensus::Listener {
   std::uint64_t depositions_ = 0;
   bool turn_posted_ = false;
   bool saying_working_ = false;
+  bool dropping_idle_lines_ = false;
   Bytes reply_;
 };
 

@@ -22,6 +22,8 @@ class Parser {
       attach();
     } else if (verb == Verb::room && client->role == Role::peer) {
       take_range(word::kMaxRoomBytes);
+    } else if (verb == Verb::relaxed_run) {
+      word::put_bytes(request_.body, relaxed_run(client->role));
     } else if ((client->role == Role::control) == (verb == Verb::run)) {
       fail(Errc::refused, "that request does not belong on this kind of connection");
     } else {
@@ -33,6 +35,18 @@ class Parser {
     return std::move(request_);
   }
 
+  View relaxed_run(Role role) const {
+    if (role == Role::control) fail(Errc::refused, "that request does not belong on this kind of connection");
+    std::uint64_t read_bytes = 0;
+    for (word::AccessReader accesses(reader_.rest()); !accesses.done();) {
+      const word::Access access = take_allowed(accesses, role);
+      if (access.operation == Operation::discard) fail(Errc::refused, "a relaxed run cannot discard");
+      if (access.reads()) read_bytes += access.size;
+    }
+    require_short_run(read_bytes);
+    return reader_.rest();
+  }
+
  private:
   // All that a reader may do. A pinned read is not among it, since that is recorded in the stream that it
   // names.
@@ -42,6 +56,7 @@ class Parser {
         return (who.role == Role::observer || who.role == Role::control) && who.restoring == 0;
       case Verb::run:
         return request_.recorded.empty();
+      case Verb::relaxed_run:
       case Verb::read_revocations:
       case Verb::next_written:
       case Verb::disk_use:
@@ -65,20 +80,14 @@ class Parser {
 
   void run(Role role) {
     request_.head = word::RunHead::take(reader_);
-    if (reader_.rest().size() > word::kMaxRunBytes) {
-      fail(Errc::refused, "a run may have at most ", word::kMaxRunBytes, " bytes");
-    }
     request_.reads.reserve(std::min(reader_.rest().size() / 4, kUsualReads));
     word::AccessWriter recorder;
     std::uint64_t discarded = 0;
     for (word::AccessReader accesses(reader_.rest()); !accesses.done();) {
-      const word::Access access = accesses.take();
-      require_inside(access.address, access.size);
+      const word::Access access = take_allowed(accesses, role);
       if (access.reads()) {
         request_.reads.push_back({access.address, access.size, access.operation == Operation::pinned_read});
         request_.read_bytes += access.size;
-      } else if (role == Role::observer) {
-        fail(Errc::refused, "an observer cannot write");
       } else if (access.operation == Operation::discard) {
         if (spec_.is_table(access.address)) fail(Errc::refused, "the lock table cannot be discarded");
         discarded += access.size;
@@ -87,14 +96,26 @@ class Parser {
       if (request_.recorded.empty()) request_.recorded.reserve(reader_.rest().size());
       recorder.put(request_.recorded, access);
     }
-    if (request_.read_bytes > word::kMaxRunBytes) {
-      fail(Errc::refused, "a run may read at most ", word::kMaxRunBytes, " bytes");
-    }
+    require_short_run(request_.read_bytes);
     if (discarded > word::kMaxDiscardBytes) {
       fail(Errc::refused, "a run may discard at most ", word::kMaxDiscardBytes, " bytes");
     }
     // Leaving reads out lengthens a distance by no more than they took.
     static_assert(word::kMaxRunBytes + 2 * kMaxCommandHeadBytes < kMaxPayloadBytes);
+  }
+
+  word::Access take_allowed(word::AccessReader& accesses, Role role) const {
+    const word::Access access = accesses.take();
+    require_inside(access.address, access.size);
+    if (!access.reads() && role == Role::observer) fail(Errc::refused, "an observer cannot write");
+    return access;
+  }
+
+  void require_short_run(std::uint64_t read_bytes) const {
+    if (reader_.rest().size() > word::kMaxRunBytes)
+      fail(Errc::refused, "a run may have at most ", word::kMaxRunBytes, " bytes");
+    if (read_bytes > word::kMaxRunBytes)
+      fail(Errc::refused, "a run may read at most ", word::kMaxRunBytes, " bytes");
   }
 
   void control(bool restoring) {
@@ -111,7 +132,7 @@ class Parser {
     } else if (request_.verb == Verb::disk_use) {
       reader_.take_last();
     } else if (request_.verb == Verb::note) {
-      word::put_bytes(request_.note, reader_.rest());
+      word::put_bytes(request_.body, reader_.rest());
     } else if (request_.verb == Verb::find_damage && restoring) {
       std::tie(request_.range.begin) = reader_.take_last<std::uint64_t>();
     } else if (request_.verb == Verb::begin_restore && restoring) {
@@ -156,6 +177,10 @@ class Parser {
 Request parse_request(View message, const std::optional<word::Attach>& client, const PoolSpec& spec,
                       std::uint32_t stripe) {
   return Parser(message, spec, stripe).parse(client);
+}
+
+View check_relaxed_run(View message, const word::Attach& client, const PoolSpec& spec, std::uint32_t stripe) {
+  return Parser(message.subspan(sizeof(Verb)), spec, stripe).relaxed_run(client.role);
 }
 
 }  // namespace fablock::detail::server

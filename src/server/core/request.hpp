@@ -23,16 +23,18 @@ struct Request {
   std::size_t read_bytes = 0;
   std::optional<Command> control{};  // For a revocation, or a restore's beginning or end.
   AddressRange range{};              // Of addresses or of seats.
-  Bytes note{};
+  Bytes body{};                      // Of a note or a relaxed run.
 
   // Roughly what it and its reply take up in memory.
   std::size_t weight() const {
-    return sizeof(Request) + recorded.size() + note.size() + reads.size() * sizeof(Read) + read_bytes;
+    return sizeof(Request) + recorded.size() + body.size() + reads.size() * sizeof(Read) + read_bytes;
   }
 };
 
 // `client` is empty before an attach. Fails with Errc::refused.
 Request parse_request(View message, const std::optional<word::Attach>& client, const PoolSpec& spec,
                       std::uint32_t stripe);
+// The same checks, for a relaxed run that is answered at once. It copies nothing, and gives the accesses.
+View check_relaxed_run(View message, const word::Attach& client, const PoolSpec& spec, std::uint32_t stripe);
 
 }  // namespace fablock::detail::server

@@ -146,7 +146,7 @@ void Channel::parse() {
       if (stalled) break;
     }
   });
-  if (arrived) events_.arrived();
+  if (arrived) events_.arrived(served_first_);
   if (!parsed) return end(parsed.error());
   if (!stalled) read();
 }

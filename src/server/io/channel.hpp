@@ -4,6 +4,7 @@
 #pragma once
 
 #include <asio/ip/tcp.hpp>
+#include <atomic>
 #include <mutex>
 
 #include "server/core/environment.hpp"
@@ -23,8 +24,8 @@ class Channel : public std::enable_shared_from_this<Channel> {
 
   // They are called with no lock held, perhaps after close().
   struct Events {
-    Step arrived;  // There are messages to take.
-    Step drained;  // A backlog has gone.
+    std::function<void(bool served_first)> arrived;  // There are messages to take.
+    Step drained;                                    // A backlog has gone.
     std::function<void(const Error&)> broke;
   };
 
@@ -45,6 +46,8 @@ class Channel : public std::enable_shared_from_this<Channel> {
   // A message lasts until the next is taken.
   std::optional<View> take_message();
   void let_in(std::size_t max_message_bytes);
+  void serve_first() { served_first_ = true; }
+  bool served_first() const { return served_first_; }
 
   void send(View head, View body);
   std::size_t unsent_bytes() const;
@@ -76,6 +79,7 @@ class Channel : public std::enable_shared_from_this<Channel> {
   const Events events_;
   asio::io_context& handshakes_;
   MessageQueue taking_;  // Only for take_message().
+  std::atomic<bool> served_first_{false};
 
   // Only for the socket's thread, or for a handshake that it waits for.
   Screen screen_;

@@ -60,8 +60,12 @@ ConnectionId Sockets::add(tcp::socket socket, word::Side side, Handler& handler)
   const auto drained = [this, id] {
     if (const Connection* const found = find(id)) found->handler->on_drained(id);
   };
+  const auto arrived = [this, id](bool served_first) {
+    const auto step = [this, id] { deliver(id); };
+    served_first ? loop_.dispatch(step) : loop_.dispatch_in_turn(step);
+  };
   Channel::Events events{
-      [this, id] { loop_.dispatch([this, id] { deliver(id); }); }, [this, drained] { loop_.post(drained); },
+      arrived, [this, drained] { loop_.post(drained); },
       [this, id](const Error& error) { loop_.post([this, id, error] { broke(id, error); }); }};
   connections_[id] = {std::make_shared<Channel>(std::move(socket), loop_.handshake_context(), side, secret_,
                                                 std::move(events)),
@@ -113,6 +117,7 @@ ConnectionId Sockets::connect(const std::string& address, Handler& handler) {
   const ConnectionId id = add(tcp::socket(loop_.dialling_context()), word::Side::client, handler);
   find(id)->to_mirror = true;
   Channel& channel = *find(id)->channel;
+  channel.serve_first();
   channel.let_in(kMaxMirrorMessageBytes);
   if (const Result<> begun = attempt([&] { channel.connect(loop_.dialling_context(), address, screen_); });
       !begun) {
@@ -125,6 +130,7 @@ void Sockets::hand_over(ConnectionId connection, Handler& handler) {
   if (Connection* const found = find(connection)) {
     found->handler = &handler;
     found->to_mirror = true;
+    found->channel->serve_first();
     found->channel->let_in(kMaxMirrorMessageBytes);
   }
 }
@@ -140,6 +146,10 @@ void Sockets::deliver(ConnectionId connection) {
     if (first && found != nullptr)
       found->channel->let_in(found->to_mirror ? kMaxMirrorMessageBytes : word::kMaxMessageBytes);
   }
+}
+
+void Sockets::serve_first(ConnectionId connection) {
+  if (Connection* const found = find(connection)) found->channel->serve_first();
 }
 
 void Sockets::set_paused(ConnectionId connection, bool paused) {

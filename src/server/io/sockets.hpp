@@ -32,6 +32,7 @@ class Sockets : public Network {
   void hand_over(ConnectionId connection, Handler& handler) override;
   void send(ConnectionId connection, View head, View body = {}) override;
   std::size_t unsent_bytes(ConnectionId connection) override;
+  void serve_first(ConnectionId connection) override;
   void set_paused(ConnectionId connection, bool paused) override;
   void close(ConnectionId connection) override;
 

@@ -10,6 +10,7 @@ namespace {
 
 // Enough to take a request, log it in memory, apply it and send the reply.
 constexpr int kRoundsAtOnce = 4;
+constexpr std::size_t kTurnsInARound = 32;
 
 }  // namespace
 
@@ -34,28 +35,35 @@ void ThreadedLoop::stop() {
   for (Thread* thread : {&dialled_, &handshakes_, &core_, &log_, &checkpoint_}) end(*thread);
 }
 
-bool ThreadedLoop::enqueue(Step step) {
+bool ThreadedLoop::enqueue(std::deque<Step>& queue, Step step) {
   const std::lock_guard lock(mutex_);
-  queue_.push_back(std::move(step));
+  queue.push_back(std::move(step));
   return !std::exchange(busy_, true);
 }
 
 void ThreadedLoop::post(Step step) {
-  if (enqueue(std::move(step))) asio::post(core_.context, [this] { run_rounds(); });
+  if (enqueue(queue_, std::move(step))) asio::post(core_.context, [this] { run_rounds(); });
 }
 
 void ThreadedLoop::dispatch(Step step) {
-  if (enqueue(std::move(step))) run_rounds();
+  if (enqueue(queue_, std::move(step))) run_rounds();
+}
+
+void ThreadedLoop::dispatch_in_turn(Step step) {
+  if (enqueue(in_turn_, std::move(step))) run_rounds();
 }
 
 void ThreadedLoop::run_rounds() {
   for (int rounds = 0;; ++rounds) {
     {
       const std::lock_guard lock(mutex_);
-      busy_ = !queue_.empty();
+      busy_ = !queue_.empty() || !in_turn_.empty();
       if (!busy_) return;
       if (rounds == kRoundsAtOnce) break;
-      round_.swap(queue_);
+      for (; !in_turn_.empty() && round_.size() < kTurnsInARound; in_turn_.pop_front())
+        round_.push_back(std::move(in_turn_.front()));
+      std::ranges::move(queue_, std::back_inserter(round_));
+      queue_.clear();
     }
     for (const Step& step : round_) step();
     round_.clear();

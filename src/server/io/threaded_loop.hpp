@@ -3,6 +3,9 @@
 // The core's steps run one at a time, but not always on one thread. Waking a thread takes longer than most
 // requests do, so a socket's thread that finds the core idle runs it for a moment. Once there is more to do,
 // the core's own thread takes over.
+//
+// A commit takes several rounds of the loop. So a round has all steps that are posted, but only a few of the
+// ordinary clients' arrivals, of which overload may queue thousands.
 #pragma once
 
 #include <asio/executor_work_guard.hpp>
@@ -32,9 +35,10 @@ class ThreadedLoop : public EventLoop {
   asio::io_context& dialling_context() { return dialled_.context; }
   asio::io_context& socket_context(std::size_t turn) { return sockets_[turn % sockets_.size()].context; }
 
-  // Any thread may call these two. The second may run the step, and a few more, before it returns.
+  // Any thread may call these three. The last two may run the step, and a few more, before they return.
   void post(Step step) override;
   void dispatch(Step step);
+  void dispatch_in_turn(Step step);
 
   Time now() override { return std::chrono::steady_clock::now(); }
   void post_at(Time time, Step step) override;
@@ -48,7 +52,7 @@ class ThreadedLoop : public EventLoop {
   };
 
   // Says whether the caller must now see that the queue is run.
-  bool enqueue(Step step);
+  bool enqueue(std::deque<Step>& queue, Step step);
   void run_rounds();
 
   // They outlive whatever may hold one of their sockets.
@@ -56,7 +60,7 @@ class ThreadedLoop : public EventLoop {
   Thread dialled_;
   Thread core_, log_, checkpoint_, handshakes_;
   std::mutex mutex_;
-  std::vector<Step> queue_;
+  std::deque<Step> queue_, in_turn_;
   bool busy_ = false;  // Some thread runs the queue, or is about to.
   std::vector<Step> round_;
 };

@@ -52,7 +52,7 @@ void Client::on_closed(ConnectionId /*connection*/, const Error& /*why*/) { hang
 void Client::on_message(ConnectionId /*connection*/, View message) {
   word::Reader reader(message);
   const auto status = reader.take<word::Status>();
-  reader.take<Index>();
+  position_ = reader.take<Index>();
   if (status == word::Status::working) return;
   heard_at_ = world_.now();
   if (status == word::Status::revoked) return on_revoked();
@@ -62,6 +62,7 @@ void Client::on_message(ConnectionId /*connection*/, View message) {
     return hang_up();
   }
   if (!std::exchange(welcome_, true)) {
+    on_welcome(reader.take<word::Welcome>().term);
     for (const Request& request : requests_) process_->send(connection_, request.message);
     return;
   }
@@ -132,6 +133,28 @@ void Writer::read() {
   });
 }
 
+RelaxedSender::RelaxedSender(World& world, Judge& judge, Machine machine, const std::vector<Machine>& servers,
+                             Seat seat, const Writer& writer)
+    : Client(world, judge, machine, servers), seat_(seat), writer_(writer), life_(writer.life()) {
+  open_stream(word::Role::peer, seat_, life_);
+}
+
+void RelaxedSender::act() {
+  if (unanswered() > 0) return;
+  const Address own = kBoard + seat_ * sizeof sent_;
+  Bytes run = word::message(word::Verb::relaxed_run);
+  word::AccessWriter accesses;
+  accesses.put(run, {word::kVolatileRead, own, sizeof sent_});
+  accesses.put(run, {word::kVolatileWrite, own, sizeof sent_, reinterpret_cast<const std::byte*>(&++sent_)});
+  accesses.put(run, {word::kRelaxedRead, kBoard, sizeof(Board)});
+  request(std::move(run), [this](const Judge::Past& /*before*/, word::Reader answer) {
+    judge_.answered_relaxed(seat_, life_, position_);
+    Judge::read_volatile(answer.take<std::uint64_t>(), first_in_term_.at(term_), sent_);
+    // It may be old. But it is committed, so every later strict read must show it.
+    judge_.read({}, answer.take<Board>());
+  });
+}
+
 Revoker::Revoker(World& world, Judge& judge, Machine machine, const std::vector<Machine>& servers,
                  const std::deque<Writer>& writers)
     : Client(world, judge, machine, servers), writers_(writers) {
@@ -151,7 +174,7 @@ void Revoker::act() {
   const Life life = writers_[seat].life();
   request(word::message(word::Verb::revoke, seat, word::Ended::from({life, 0, Cause::silent})),
           [this, seat, life](const Judge::Past& /*before*/, word::Reader /*answer*/) {
-            judge_.revoked(seat, life);
+            judge_.revoked(seat, life, position_);
           });
 }
 

@@ -25,10 +25,12 @@ class Client : private Network::Handler {
 
   virtual void act() = 0;
   virtual void on_revoked() = 0;
+  virtual void on_welcome(Term /*term*/) {}
 
   World& world_;
   Judge& judge_;
   Duration pace_, patience_;
+  Index position_ = 0;  // As the last reply gave it.
 
  private:
   struct Request {
@@ -71,6 +73,26 @@ class Writer : public Client {
   std::uint64_t write_percent_;
   std::optional<std::uint32_t> writes_;  // Not known until a new life has read it.
   word::RunHead head_;
+};
+
+// Makes relaxed runs as a writer's life. Its volatile word has the board's address, where no other read may
+// see it.
+class RelaxedSender : public Client {
+ public:
+  RelaxedSender(World& world, Judge& judge, Machine machine, const std::vector<Machine>& servers, Seat seat,
+                const Writer& writer);
+
+ private:
+  void act() override;
+  void on_revoked() override { open_stream(word::Role::peer, seat_, life_ = writer_.life()); }
+  void on_welcome(Term term) override { first_in_term_.try_emplace(term_ = term, sent_ + 1 - unanswered()); }
+
+  const Seat seat_;
+  const Writer& writer_;
+  Life life_ = 0;
+  Term term_ = 0;
+  std::uint64_t sent_ = 0;
+  std::map<Term, std::uint64_t> first_in_term_;  // The lowest word that it can have written in each.
 };
 
 // Ends the writers' lives, and reads which have ended.

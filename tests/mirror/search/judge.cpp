@@ -81,7 +81,21 @@ void Judge::answered(const Past& before, Seat writer, Life life) {
   require(life > before.revoked[writer], "a revoked life was served");
 }
 
-void Judge::revoked(Seat writer, Life life) { past_.revoked[writer] = std::max(past_.revoked[writer], life); }
+void Judge::answered_relaxed(Seat writer, Life life, Index position) {
+  const auto revoked = revoked_at_.find({writer, life});
+  require(revoked == revoked_at_.end() || position < revoked->second,
+          "a revoked life's relaxed run was served");
+  ++relaxed_runs_;
+}
+
+void Judge::read_volatile(std::uint64_t seen, std::uint64_t first, std::uint64_t last) {
+  require(seen == 0 || (first <= seen && seen <= last), "a volatile line has what nobody wrote in this term");
+}
+
+void Judge::revoked(Seat writer, Life life, Index position) {
+  past_.revoked[writer] = std::max(past_.revoked[writer], life);
+  revoked_at_.try_emplace({writer, life}, position);
+}
 
 void Judge::read_revocation(const Past& before, Seat writer, Life life) {
   require(life >= before.revoked[writer], "an acknowledged revocation is lost");

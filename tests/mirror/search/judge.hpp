@@ -48,13 +48,20 @@ class Judge {
   static void read_cell(const Board& seen, Seat writer, std::uint32_t cell, View bytes);
   // That life got an answer.
   static void answered(const Past& before, Seat writer, Life life);
-  void revoked(Seat writer, Life life);
+  // The same for a relaxed run, from a server that had applied that entry.
+  void answered_relaxed(Seat writer, Life life, Index position);
+  std::uint64_t relaxed_runs() const { return relaxed_runs_; }
+  // The words from `first` to `last` may have been written there in this term.
+  static void read_volatile(std::uint64_t seen, std::uint64_t first, std::uint64_t last);
+  void revoked(Seat writer, Life life, Index position);
   static void read_revocation(const Past& before, Seat writer, Life life);
 
  private:
   void place(const Board& moment);
 
   Past past_;
+  std::map<std::pair<Seat, Life>, Index> revoked_at_;
+  std::uint64_t relaxed_runs_ = 0;
   std::map<std::uint64_t, Board> moments_;
   std::array<std::uint32_t, kWriters> sent_{};
   std::map<std::pair<Seat, Life>, std::uint32_t> final_writes_;  // Seen after the life's revocation.

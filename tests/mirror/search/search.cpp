@@ -11,6 +11,7 @@ using namespace std::chrono_literals;
 Setup draw_setup(World& world, bool trace) {
   Setup setup{.memory = world.percent(15),
               .one_file = world.percent(30),
+              .relaxed = true,
               .trace = trace,
               .cache_bytes = world.one_of<std::size_t>({128 << 10, 16 << 20})};
   setup.was_lone = setup.one_file && world.percent(50);
@@ -38,6 +39,7 @@ class Search {
       compare();
     }
     tally_["writes"] += stripe_.judge().writes();
+    tally_["relaxed runs"] += stripe_.judge().relaxed_runs();
     storm(world_.up_to(1s), false);
     stripe_.cut_power(any());
     storm(world_.up_to(1s), false);

@@ -37,6 +37,8 @@ Stripe::Stripe(World& world, const Setup& setup) : world_(world), setup_(setup) 
   for (Seat seat = 0; seat < kWriters; ++seat) {
     writers_.emplace_back(world, judge_, clients_.emplace_back(next_machine_++), servers_, seat);
   }
+  for (Seat seat = 0; setup.relaxed && seat < kWriters; ++seat)
+    senders_.emplace_back(world, judge_, clients_[seat], servers_, seat, writers_[seat]);
   revoker_.emplace(world, judge_, clients_.emplace_back(next_machine_++), servers_, writers_);
 }
 
@@ -84,6 +86,9 @@ std::optional<Number> Stripe::leader() {
 std::string Stripe::refusal() const {
   for (const Writer& writer : writers_) {
     if (!writer.refusal().empty()) return writer.refusal();
+  }
+  for (const RelaxedSender& sender : senders_) {
+    if (!sender.refusal().empty()) return sender.refusal();
   }
   return revoker_->refusal();
 }

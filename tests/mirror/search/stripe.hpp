@@ -15,6 +15,7 @@ struct Setup {
   bool memory = false;
   bool one_file = false;  // Only mirror 0 starts with a file.
   bool was_lone = false;  // And that file was not made for mirrors, and has been written to.
+  bool relaxed = false;   // Each writer's life also makes relaxed runs.
   bool trace = false;
   std::size_t cache_bytes = 1 << 20;
   mirror::Tuning tuning{};
@@ -87,6 +88,7 @@ class Stripe {
   std::vector<Machine> servers_, clients_;
   Judge judge_;
   std::deque<Writer> writers_;
+  std::deque<RelaxedSender> senders_;
   std::optional<Revoker> revoker_;
 };
 

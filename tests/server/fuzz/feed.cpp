@@ -29,9 +29,10 @@ Bytes conversation(Role role, std::uint8_t restoring, const std::vector<Bytes>& 
   return {client.output().begin(), client.output().end()};
 }
 
-Bytes run(std::uint64_t number, const std::vector<word::Access>& accesses) {
-  Bytes request = message(Verb::run);
-  RunHead{number, 0}.put(request);
+// One with no number is relaxed.
+Bytes run(std::optional<std::uint64_t> number, const std::vector<word::Access>& accesses) {
+  Bytes request = message(number ? Verb::run : Verb::relaxed_run);
+  if (number) RunHead{*number, 0}.put(request);
   AccessWriter writer;
   for (const word::Access& access : accesses) writer.put(request, access);
   return request;
@@ -45,6 +46,9 @@ std::vector<Bytes> Feeder::examples() {
   const Bytes writes = run(1, {{Operation::pinned_read, 4096, 64},
                                {Operation::write, 4099, 100, data.data()},
                                {Operation::discard, kSpec.table_bytes + 100, 10000}});
+  const Bytes relaxed = run({}, {{kVolatileWrite, 8150, 100, data.data()},
+                                 {kVolatileRead, 8000, 300},
+                                 {kRelaxedRead, kSpec.size() - 9, 9}});
   return {conversation(Role::peer, 0, {writes, writes, reads}), conversation(Role::observer, 0, {reads}),
           conversation(Role::control, 0,
                        {message(Verb::read_revocations, Seat{1}, Seat{7}),
@@ -52,7 +56,8 @@ std::vector<Bytes> Feeder::examples() {
                         message(Verb::revoke, Seat{7}, Ended{.life = 1})}),
           conversation(Role::control, 1,
                        {message(Verb::find_damage, std::uint64_t{0}),
-                        message(Verb::begin_restore, std::uint64_t{1}), message(Verb::end_restore)})};
+                        message(Verb::begin_restore, std::uint64_t{1}), message(Verb::end_restore)}),
+          conversation(Role::peer, 0, {relaxed, writes, relaxed})};
 }
 
 Feeder::Server::Server(Network& network)

@@ -1,0 +1,55 @@
+#include "server/core/volatile_lines.hpp"
+
+#include "fabric/lines.hpp"
+
+namespace fablock::detail::server {
+
+void VolatileLines::read(Address address, std::span<std::byte> into) {
+  for_each_part<kPageBytes>(address, into, [&](Address page, std::size_t offset, std::span<std::byte> part) {
+    if (const VolatilePage* const found = use(page)) {
+      std::memcpy(part.data(), &found->bytes[offset], part.size());
+    } else {
+      std::ranges::fill(part, std::byte{0});
+    }
+  });
+}
+
+void VolatileLines::write(Address address, View bytes) {
+  for_each_part<kPageBytes>(address, bytes, [&](Address page, std::size_t offset, View part) {
+    VolatilePage* const found = use(page);
+    std::memcpy(&(found != nullptr ? *found : add(page)).bytes[offset], part.data(), part.size());
+  });
+}
+
+void VolatileLines::drop_idle() {
+  while (!pages_.empty() && pages_.front().period < period_) drop_oldest();
+  ++period_;
+}
+
+void VolatileLines::clear() {
+  pages_.clear();
+  by_address_.clear();
+}
+
+VolatileLines::VolatilePage* VolatileLines::use(Address page) {
+  const auto found = by_address_.find(page);
+  if (found == by_address_.end()) return nullptr;
+  pages_.splice(pages_.end(), pages_, found->second);
+  found->second->period = period_;
+  return &*found->second;
+}
+
+VolatileLines::VolatilePage& VolatileLines::add(Address page) {
+  if (pages_.size() == max_pages_) drop_oldest();
+  VolatilePage& added = *(by_address_[page] = pages_.emplace(pages_.end()));
+  added.address = page;
+  added.period = period_;
+  return added;
+}
+
+void VolatileLines::drop_oldest() {
+  by_address_.erase(pages_.front().address);
+  pages_.pop_front();
+}
+
+}  // namespace fablock::detail::server

@@ -1,0 +1,32 @@
+#include "server/core/volatile_lines.hpp"
+
+#include <gtest/gtest.h>
+
+namespace fablock::detail::server {
+namespace {
+
+int byte_at(VolatileLines& lines, Address address) {
+  std::byte found{9};
+  lines.read(address, {&found, 1});
+  return static_cast<int>(found);
+}
+
+TEST(VolatileLines, DropTheLeastLatelyUsedPageAtTheirLimitAndAllOnceIdle) {
+  VolatileLines lines(2 * kPageBytes);
+  lines.write(0, Bytes(2 * kPageBytes, std::byte{1}));
+  EXPECT_EQ(byte_at(lines, 0), 1);
+  lines.write(7 * kPageBytes, Bytes(1, std::byte{2}));
+  EXPECT_EQ(lines.bytes(), 2 * kPageBytes);
+  EXPECT_EQ(byte_at(lines, kPageBytes), 0);
+  EXPECT_EQ(byte_at(lines, 7 * kPageBytes + 1), 0);
+
+  lines.drop_idle();
+  EXPECT_EQ(byte_at(lines, 0), 1);
+  lines.drop_idle();
+  EXPECT_EQ(lines.bytes(), kPageBytes);
+  lines.drop_idle();
+  EXPECT_EQ(lines.bytes(), 0);
+}
+
+}  // namespace
+}  // namespace fablock::detail::server
