@@ -66,12 +66,12 @@ end:
      if :: flag[me] != revoked[me] + 1 && KEEP(READING_ITS_OWN_FLAG) -> goto lower :: else fi;
      ACCESS(previous = (KEEP(TERM_AFTER_FLAGS) -> term : previous); holds = true; holders++; assert(holders == 1));
      if :: damaged != 0 -> ACCESS(flag[damaged - 1] = 0) :: else fi;
-     ACCESS(term = (KEEP(OPENING_BEFORE_PASSES) -> OPEN : term));
      if
      :: (previous == OPEN || (previous == GARBAGE && KEEP(DAMAGE_MEANING_OPEN))) && KEEP(REDOING) ->
         ACCESS(half_done = false)
      :: else
      fi;
+     ACCESS(term = (KEEP(OPENING_BEFORE_PASSES) -> OPEN : term));
      ACCESS(assert(!half_done); half_done = true);
      if
      :: ACCESS(half_done = false);

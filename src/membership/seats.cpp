@@ -88,16 +88,7 @@ std::optional<Life> load_swept(Fabric& fabric, const Layout& layout, Seat seat) 
 enum OccupantWord { kLifeAndProcess, kKernel, kHost, kHostAndLifeline = 6, kChecksum };
 
 std::optional<Occupant> load_occupant(Fabric& fabric, const Layout& layout, Seat seat) {
-  const Line line = load_line(fabric, Layout::seat(seat).identity());
-  const auto is_sealed = [&](bool has_job_record) {
-    return line[kChecksum] == occupant_seal(layout.salt(), line, has_job_record);
-  };
-  if (!is_sealed(false) && !is_sealed(true)) return std::nullopt;
-  const auto* host = reinterpret_cast<const char*>(&line[kHost]);
-  return Occupant{static_cast<Life>(line[kLifeAndProcess] >> 32),
-                  {line[kKernel], static_cast<std::uint32_t>(line[kLifeAndProcess])},
-                  {host, strnlen(host, Occupant::kMaxHostLength)},
-                  static_cast<std::uint32_t>(line[kHostAndLifeline] >> 32)};
+  return decode_occupant(layout, load_line(fabric, Layout::seat(seat).identity()));
 }
 
 // Where the beat is damaged the door is the other witness, and where both are, somebody may sit there.
@@ -161,14 +152,30 @@ std::string host_label(const std::string& host) {
               std::hash<std::string>{}(host) >> 32);
 }
 
-void write_occupant(Fabric& fabric, const Layout& layout, Seat seat, const Occupant& occupant) {
+std::optional<Occupant> decode_occupant(const Layout& layout, const Line& line) {
+  const auto is_sealed = [&](bool has_job_record) {
+    return line[kChecksum] == occupant_seal(layout.salt(), line, has_job_record);
+  };
+  if (!is_sealed(false) && !is_sealed(true)) return std::nullopt;
+  const auto* host = reinterpret_cast<const char*>(&line[kHost]);
+  return Occupant{static_cast<Life>(line[kLifeAndProcess] >> 32),
+                  {line[kKernel], static_cast<std::uint32_t>(line[kLifeAndProcess])},
+                  {host, strnlen(host, Occupant::kMaxHostLength)},
+                  static_cast<std::uint32_t>(line[kHostAndLifeline] >> 32)};
+}
+
+Line encode_occupant(const Layout& layout, const Occupant& occupant) {
   Line line{};
   line[kLifeAndProcess] = std::uint64_t{occupant.life} << 32 | occupant.process.number;
   line[kKernel] = occupant.process.kernel;
   line[kHostAndLifeline] = std::uint64_t{occupant.lifeline} << 32;
   occupant.host.copy(reinterpret_cast<char*>(&line[kHost]), Occupant::kMaxHostLength);
   line[kChecksum] = occupant_seal(layout.salt(), line, false);
-  write_line(fabric, Layout::seat(seat).identity(), line);
+  return line;
+}
+
+void write_occupant(Fabric& fabric, const Layout& layout, Seat seat, const Occupant& occupant) {
+  write_line(fabric, Layout::seat(seat).identity(), encode_occupant(layout, occupant));
 }
 
 std::vector<std::optional<Occupant>> read_occupants(Fabric& fabric, const Layout& layout,

@@ -65,6 +65,8 @@ struct Occupant {
 
 // What an Occupant holds of a host's name. A long one ends in a hash of all of it.
 std::string host_label(const std::string& host);
+Line encode_occupant(const Layout& layout, const Occupant& occupant);
+std::optional<Occupant> decode_occupant(const Layout& layout, const Line& line);
 void write_occupant(Fabric& fabric, const Layout& layout, Seat seat, const Occupant& occupant);
 // An entry is empty if its line is unwritten or torn.
 std::vector<std::optional<Occupant>> read_occupants(Fabric& fabric, const Layout& layout,

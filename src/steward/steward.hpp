@@ -3,18 +3,10 @@
 
 #include <stop_token>
 
+#include "lock/office/load.hpp"
 #include "lock/office/term.hpp"
 
 namespace fablock::detail {
-
-// Since its term began.
-struct StewardCounts {
-  std::uint64_t rows = 0;  // Committed.
-  std::uint64_t bytes = 0;
-  std::uint64_t bounces = 0;
-  std::uint64_t parcels = 0;
-  std::uint64_t passes = 0;
-};
 
 // It uses no stripe but its own, and starts no thread. Any call throws Errc::revoked once its life has ended.
 // After any failure, destroy it and the term: the next holder finishes what is left. Not thread-safe.

@@ -14,7 +14,7 @@ namespace fablock::detail {
 // A small value, which is cheap to make and to copy.
 class OfficeMap {
  public:
-  static constexpr std::uint32_t kMaxShards = 16;
+  static constexpr std::uint32_t kMaxShards = kOfficeSeatsOfAStripe;
   // How many parcels one sender can have undecided.
   static constexpr std::uint32_t kWindow = 16;
   static constexpr std::uint32_t kHeadBytes = 16;
@@ -51,7 +51,7 @@ class OfficeMap {
   // A region may be opened by path, and later served. These offices then had some of this one's columns.
   std::vector<OfficeMap> of_other_back_end() const;
   // The seat beyond the peers' in which a steward has a life of its own.
-  Seat own_seat() const { return kMaxPeers + stripe() * kMaxShards + shard(); }
+  Seat own_seat() const { return office_seat(stripe(), shard()); }
 
   // A column's office slot. It lies in the same place whichever office of the stripe covers the column.
   Address slot(DomainIndex index) const { return space_.start + Address{place_of(index)} * kLineBytes; }
@@ -67,6 +67,8 @@ class OfficeMap {
   // For winning the next life of the office's own seat.
   Address seat_claim() const { return base_ + 5 * kLineBytes; }
   Address seat_door() const { return base_ + 6 * kLineBytes; }
+  // Who has that life, for people.
+  Address occupant() const { return base_ + 7 * kLineBytes; }
 
   // One line for each seat, in order, which that seat's life writes. The office's own seat has the last flag.
   Address flag(Seat seat) const { return base_ + (kFixedLines + seat) * kLineBytes; }

@@ -61,7 +61,7 @@ std::unique_ptr<Term> Term::take_alone(Candidate& candidate, const OfficeMap& ma
 
 // The first read only keeps a crowd from getting in each other's way.
 bool Term::win(const TermOptions& options) {
-  OfficeFlags flags(pool(), fabric(), map_);
+  OfficeFlags flags(platform(), pool(), fabric(), map_);
   if (!flags.read_rivals(holder()).empty()) return false;
   if (has_own_life()) heartbeat_ = start_heartbeat(platform(), fabric(), map_, holder(), options);
   fabric().catch_up(map_.term());
@@ -103,6 +103,10 @@ void Term::begin(const TermOptions& options) {
            .rank = options.rank,
            .takes_fenced_rows = options.takes_fenced_rows,
            .shards = map_.shards()};
+  if (has_own_life()) {
+    const Occupant me{holder().life, platform().process(), host_label(platform().host_name())};
+    write_line(fabric(), map_.occupant(), encode_occupant(layout(), me));
+  }
   post_term(fabric(), map_, line_);
   fabric().complete();
 }

@@ -32,7 +32,7 @@ class Term {
  public:
   // Null if another life or thread has the office, or is trying for it: try again after a random pause. It
   // takes four round trips and the redo, obeys the thread's deadline, and needs no other stripe.
-  // In the office's own seat it also keeps a heartbeat going, on the side stream, until the term ends.
+  // In the office's own seat it also keeps a heartbeat going until the term ends.
   static std::unique_ptr<Term> try_take(Candidate& candidate, const OfficeMap& map,
                                         const TermOptions& options = {});
 

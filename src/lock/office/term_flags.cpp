@@ -1,6 +1,7 @@
 #include "lock/office/term_flags.hpp"
 
 #include "fabric/access.hpp"
+#include "membership/office_seat.hpp"
 
 namespace fablock::detail {
 
@@ -19,20 +20,47 @@ std::vector<SeatedLife> OfficeFlags::read_rivals(SeatedLife me) {
     post_flag(fabric_, map_, me.seat, 0);
     fabric_.complete();
   }
-  for (const Seat seat : damaged_) rule_out_damaged(seat);
+  for (const Seat seat : damaged_) {
+    if (seat != map_.own_seat()) {
+      require_empty(seat);
+    } else if (!pool_.lacks(seat)) {
+      raised.push_back(end_steward());
+    }
+  }
   return unrevoked(std::move(raised));
 }
 
 std::vector<SeatedLife> OfficeFlags::unrevoked(std::vector<SeatedLife> lives) {
   const auto is_revoked = [&](const SeatedLife& who) { return revoked_[who.seat] >= who.life; };
   std::erase_if(lives, is_revoked);
-  for (const SeatedLife& who : lives) revoked_[who.seat] = pool_.revoked_through(who.seat);
+  const auto steward = std::ranges::find(lives, map_.own_seat(), &SeatedLife::seat);
+  if (steward != lives.begin()) read_revocations(lives.front().seat, std::prev(steward)->seat);
+  if (steward != lives.end()) read_revocations(steward->seat, steward->seat);
   std::erase_if(lives, is_revoked);
   return lives;
 }
 
+// A seat whose revocation is damaged stays taken.
+void OfficeFlags::read_revocations(Seat first, Seat last) {
+  std::vector<Revocation> found(last - first + 1);
+  const Result<> read = attempt([&] { pool_.read_revocations_on(map_.stripe(), first, found); });
+  if (!read.is(Errc::corrupt)) read.value();
+  for (Seat seat = first; seat <= last; ++seat) {
+    if (read) revoked_[seat] = found[seat - first].life;
+    if (!read && first != last) read_revocations(seat, seat);
+  }
+}
+
+// It harms nobody, so it need not be known whether that life has begun.
+SeatedLife OfficeFlags::end_steward() {
+  const OfficeSeat seat(platform_, pool_, map_.salt(), map_.own_seat(), {map_.seat_claim()});
+  const Life life = seat.look(fabric_).life;
+  seat.end(life, Cause::left, fabric_.deadline());
+  return {seat.seat(), life};
+}
+
 // A life beats before it raises a flag. One that begins after this look will see the reader's own flag.
-void OfficeFlags::rule_out_damaged(Seat seat) {
+void OfficeFlags::require_empty(Seat seat) {
   const Life newest = read_newest_lives(fabric_, map_.layout(), {&seat, 1}).front();
   if (unrevoked({{seat, newest}}).empty()) return;
   fail(Errc::corrupt, "seat ", seat, "'s flag in office ", map_.shard(), " of stripe ", map_.stripe(),

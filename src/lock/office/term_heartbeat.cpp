@@ -13,7 +13,7 @@ class StewardHeartbeat final : public Activity {
                    const TermOptions& options)
       : platform_(platform),
         map_(map),
-        stream_(open_stream(fabric, map.stripe(), StreamKind::side)),
+        stream_(open_stream(fabric, map.stripe())),
         batch_({.stripes = map.layout().geometry().stripes, .stripe_bytes = map.layout().stripe_bytes()},
                map.stripe()),
         beat_{.life = life, .lease = steward_lease(options.rank)} {
@@ -44,7 +44,7 @@ class StewardHeartbeat final : public Activity {
     ++beat_.count;
     const Line line = encode_heartbeat(map_, beat_);
     batch_.clear();
-    batch_.write(map_.heartbeat(), std::as_bytes(std::span(line)));
+    batch_.write_volatile(map_.heartbeat(), std::as_bytes(std::span(line)));
     const BatchTicket ticket = stream_->post(batch_);
     if (!answered) return;
     awaited_ = ticket;

@@ -1,5 +1,6 @@
 #include "lock/office/watch.hpp"
 
+#include "lock/office/records.hpp"
 #include "lock/office/term_heartbeat.hpp"
 
 namespace fablock::detail {
@@ -10,10 +11,10 @@ OfficeWatch::OfficeWatch(Platform& platform, Pool& pool, Fabric& fabric, const O
       fabric_(fabric),
       map_(map),
       seat_(seat),
-      flags_(pool, fabric, map),
-      stream_(open_stream(fabric, map.stripe(), StreamKind::side)),
+      flags_(platform, pool, fabric, map),
+      stream_(open_stream(fabric, map.stripe())),
       batch_(pool.spec(), map.stripe()),
-      heartbeat_(batch_.read(map.heartbeat(), kLineBytes)) {}
+      heartbeat_(batch_.read_volatile(map.heartbeat(), kLineBytes)) {}
 
 OfficeState OfficeWatch::look_only() {
   const BatchTicket asked = stream_->post(batch_);
@@ -42,9 +43,7 @@ OfficeState OfficeWatch::look_only() {
 void OfficeWatch::listen_to(SeatedLife steward) {
   if (!silence_ || silence_->life() != steward.life)
     silence_.emplace(steward.life, steward_lease(Rank::sender));
-  Line line;
-  std::ranges::copy(batch_.result(heartbeat_), std::as_writable_bytes(std::span(line)).begin());
-  const Beat beat = decode_heartbeat(map_, line);
+  const Beat beat = decode_heartbeat(map_, line_of(batch_, heartbeat_));
   const bool has_beaten = std::exchange(last_beat_, beat).value_or(beat) != beat && beat.life == steward.life;
   silence_->observe(beat, platform_.now(), pool_.recovered_at());
   if (steward.life == 0 || (!has_beaten && flags_.unrevoked({steward}).empty())) silence_.reset();
