@@ -31,9 +31,11 @@ T copy_from(Bytes bytes) {
   return value;
 }
 
-std::uint64_t header_checksum(const Ring& ring, Position at, const HeaderWords& words) {
-  const std::array<std::uint64_t, 5> covered{words[0], words[1], at, ring.entry.index, ring.entry.generation};
-  return hash(std::span(covered), ring.layout.salt());
+FrameHome home_of(const Ring& ring) { return {ring.layout.salt(), ring.entry.index, ring.entry.generation}; }
+
+std::uint64_t header_checksum(const FrameHome& home, Position at, const HeaderWords& words) {
+  const std::array<std::uint64_t, 5> covered{words[0], words[1], at, home.index, home.generation};
+  return hash(std::span(covered), home.salt);
 }
 
 // An offered row has no decider and no partner, so the offer's name takes their bits.
@@ -92,6 +94,35 @@ void overlay(std::span<std::byte> window, std::size_t window_offset, Bytes piece
   if (from < to) std::memcpy(&window[from - window_offset], &piece[from - offset], to - from);
 }
 
+// A frame that has yet to be put together.
+struct FrameParts {
+  FrameParts(const FrameHome& home, Position at, FrameHeader header, Bytes of_row, Position of_partner)
+      : contents(of_row), link(of_partner), linked(header.partner != 0) {
+    header.size = contents.size() + (linked ? kLinkBytes : 0);
+    words = encode(header);
+    words[2] = header_checksum(home, at, words);
+    trailer = trailer_for(header, words, contents, link);
+    lines = frame_lines(header.size);
+  }
+
+  // Fills in whole lines, from that one on.
+  void compose(std::uint64_t first, std::span<std::byte> window) const {
+    const std::size_t offset = first * kLineBytes;
+    std::ranges::fill(window, std::byte{0});
+    overlay(window, offset, std::as_bytes(std::span(words)), 0);
+    overlay(window, offset, contents, kHeaderBytes);
+    if (linked) overlay(window, offset, std::as_bytes(std::span(&link, 1)), kHeaderBytes + contents.size());
+    overlay(window, offset, std::as_bytes(std::span(&trailer, 1)), lines * kLineBytes - kTrailerBytes);
+  }
+
+  Bytes contents;
+  Position link;
+  bool linked;
+  HeaderWords words;
+  Trailer trailer;
+  std::uint64_t lines;
+};
+
 // `frame` is as long as its header says.
 std::optional<FrameBody> checked_body(const FrameHeader& header, Bytes frame) {
   FrameBody body{frame.subspan(kHeaderBytes, header.size)};
@@ -107,23 +138,18 @@ std::optional<FrameBody> checked_body(const FrameHeader& header, Bytes frame) {
 
 }  // namespace
 
-Position store_frame(const Ring& ring, Position at, FrameHeader header, Bytes contents, Position link) {
-  header.size = contents.size() + (header.partner != 0 ? kLinkBytes : 0);
-  HeaderWords words = encode(header);
-  words[2] = header_checksum(ring, at, words);
-  const Trailer trailer = trailer_for(header, words, contents, link);
-  const std::uint64_t lines = frame_lines(header.size);
+void encode_frame(const FrameHome& home, Position at, FrameHeader header, Bytes contents,
+                  std::span<std::byte> frame, Position link) {
+  FrameParts(home, at, header, contents, link).compose(0, frame);
+}
 
+Position store_frame(const Ring& ring, Position at, FrameHeader header, Bytes contents, Position link) {
+  const FrameParts parts(home_of(ring), at, header, contents, link);
+  const std::uint64_t lines = parts.lines;
   const auto compose = [&](std::uint64_t first, std::uint64_t count) {
     alignas(kLineBytes) std::array<std::byte, kShortFrameLines * kLineBytes> buffer;
     const std::span window(buffer.data(), count * kLineBytes);
-    std::ranges::fill(window, std::byte{0});
-    overlay(window, first * kLineBytes, std::as_bytes(std::span(words)), 0);
-    overlay(window, first * kLineBytes, contents, kHeaderBytes);
-    if (header.partner != 0)
-      overlay(window, first * kLineBytes, std::as_bytes(std::span(&link, 1)), kHeaderBytes + contents.size());
-    overlay(window, first * kLineBytes, std::as_bytes(std::span(&trailer, 1)),
-            lines * kLineBytes - kTrailerBytes);
+    parts.compose(first, window);
     ring.store(at + first, window);
   };
   if (lines <= kShortFrameLines) {
@@ -137,8 +163,12 @@ Position store_frame(const Ring& ring, Position at, FrameHeader header, Bytes co
 }
 
 std::optional<FrameHeader> decode_header(const Ring& ring, Position at, Bytes frame) {
+  return decode_header(home_of(ring), at, frame);
+}
+
+std::optional<FrameHeader> decode_header(const FrameHome& home, Position at, Bytes frame) {
   const auto words = copy_from<HeaderWords>(frame);
-  if (words[2] != header_checksum(ring, at, words)) return {};
+  if (words[2] != header_checksum(home, at, words)) return {};
   return decode(words);
 }
 

@@ -34,11 +34,22 @@ struct FrameBody {
   bool withdrawn() const { return link == Position{0}; }
 };
 
+// What a frame's checksums know of its column.
+struct FrameHome {
+  std::uint64_t salt = 0;
+  DomainIndex index = 0;
+  std::uint64_t generation = 0;
+};
+
+// Fills in `frame`, which is as long as the contents and any link need.
+void encode_frame(const FrameHome& home, Position at, FrameHeader header, Bytes contents,
+                  std::span<std::byte> frame, Position link = 0);
 // Stores the frame without flushing it, and returns its end.
 Position store_frame(const Ring& ring, Position at, FrameHeader header, Bytes contents, Position link = 0);
 
 // `frame` starts at position `at`. Each is empty if what it looks at is not intact.
 std::optional<FrameHeader> decode_header(const Ring& ring, Position at, Bytes frame);
+std::optional<FrameHeader> decode_header(const FrameHome& home, Position at, Bytes frame);
 std::optional<FrameBody> decode_body(const Ring& ring, Position at, Bytes frame);
 std::optional<FrameHeader> read_header(const Ring& ring, Position at);
 

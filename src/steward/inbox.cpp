@@ -1,0 +1,132 @@
+#include "steward/inbox.hpp"
+
+namespace fablock::detail {
+namespace {
+
+// What has been fetched and not judged. The rest waits in the rings, whose filling slows the senders down.
+constexpr std::size_t kMostBytesOfAll = 16 << 20;
+constexpr std::size_t kLargestParcelsOfOneSender = 2;
+
+}  // namespace
+
+OfficeInbox::OfficeInbox(const OfficeMap& map, std::span<const std::byte> cursors)
+    : map_(map), limits_(map), boxes_(map.seats()) {
+  for (Seat sender = 0; sender < map.seats(); ++sender) {
+    Box& box = boxes_[sender];
+    box.judged = decode_cursor(map, sender, cursors.subspan(sender * SenderCursor::kBytes));
+    box.queued = box.judged.value_or(SenderCursor{});  // [steward-resumes]
+  }
+}
+
+ReadSlot OfficeInbox::add_heads(AccessBatch& batch) const {
+  return batch.read_volatile(map_.head(0), map_.head(map_.seats()) - map_.head(0));
+}
+
+void OfficeInbox::see_heads(std::span<const std::byte> heads) {
+  for (Seat sender = 0; sender < map_.seats(); ++sender) {
+    const auto stored =
+        load_plain<decltype(Box::stored_head)>(heads.subspan(map_.head(sender) - map_.head(0)));
+    if (std::exchange(boxes_[sender].stored_head, stored) == stored) continue;
+    if (const auto head = RingHead::decode(map_, sender, stored)) see_head(sender, *head);
+  }
+}
+
+void OfficeInbox::see_head(Seat sender, const RingHead& head) {
+  Box& box = boxes_[sender];
+  const auto is_inside = [&](std::uint32_t offset) { return offset - head.begin <= head.end - head.begin; };
+  const bool was_resent =
+      head.resends != 0 && (head.resends != box.head.resends || head.begin != box.head.begin);
+  if (box.stuck || was_resent || head.life != box.head.life || !is_inside(box.parsed) ||
+      !is_inside(box.asked))
+    box.fetch_from(head.begin);
+  if (was_resent) to_reassure_.push_back(sender);
+  box.head = head;
+  box.stuck = false;
+}
+
+void OfficeInbox::add_fetches(AccessBatch& batch, std::vector<RingFetch>& fetches) {
+  const std::size_t share = kLargestParcelsOfOneSender * limits_.parcel_bytes;
+  for (Seat turn = 0; turn < map_.seats() && queued_bytes_ + fetching_bytes_ < kMostBytesOfAll; ++turn) {
+    const Seat sender = next_to_fetch_;
+    if (++next_to_fetch_ == map_.seats()) next_to_fetch_ = 0;
+    Box& box = boxes_[sender];
+    if (!box.has_news() || box.parcels.size() - box.first + (box.asked - box.parsed) >= share) continue;
+    ReadSlot whole{.size = std::min<std::size_t>(box.head.end - box.asked, share)};
+    for_each_piece(parcel_ring(map_, sender), box.asked, whole.size,
+                   [&](Address address, std::size_t offset, std::size_t size) {
+                     whole.offset = batch.read_volatile(address, size).offset - offset;
+                   });
+    box.asked += whole.size;
+    fetching_bytes_ += whole.size;
+    fetches.push_back({sender, box.attempt, box.asked == box.head.end, whole});
+  }
+}
+
+void OfficeInbox::see_fetch(const RingFetch& fetch, std::span<const std::byte> bytes,
+                            const std::function<void(const SoundParcel&)>& on_arrival) {
+  fetching_bytes_ -= bytes.size();
+  Box& box = boxes_[fetch.sender];
+  if (fetch.attempt != box.attempt) return;
+  box.parcels.erase(box.parcels.begin(),
+                    box.parcels.begin() + static_cast<std::ptrdiff_t>(std::exchange(box.first, 0)));
+  while (const auto parcel = SoundParcel::check(map_, limits_, fetch.sender, bytes)) {
+    const ParcelCover& cover = parcel->cover();
+    const std::size_t size = map_.padded(cover.bytes);
+    if (size > bytes.size()) break;
+    if (!box.queued.has_passed(cover.life, cover.number)) {
+      if (box.judged && !box.queued.is_at(cover.life, cover.number)) break;  // [parcels-in-order]
+      box.queued = {cover.life, cover.number + 1};
+      box.parcels.insert(box.parcels.end(), parcel->bytes().begin(), parcel->bytes().end());
+      queued_bytes_ += cover.bytes;
+      on_arrival(*parcel);
+    }
+    box.parsed += size;
+    bytes = bytes.subspan(size);
+  }
+  if (bytes.empty()) return;
+  // Unless the fetch ended inside a parcel, it waits for another head, which the sender's timer brings.
+  const bool head_has_moved = box.parsed + static_cast<std::uint32_t>(bytes.size()) != box.head.end;
+  const bool was_cut_short = !fetch.reaches_head && bytes.size() < fetch.bytes.size;
+  box.stuck = !was_cut_short && !(fetch.reaches_head && head_has_moved);
+  box.fetch_from(box.parsed);
+}
+
+std::optional<SoundParcel> OfficeInbox::next(Seat sender, Life dismissed) {
+  for (Box& box = boxes_[sender]; box.first < box.parcels.size(); drop_first(box)) {
+    const SoundParcel parcel(std::span(box.parcels).subspan(box.first));
+    const ParcelCover& cover = parcel.cover();
+    if (cover.life <= dismissed) continue;  // [dismissed-parcels]
+    if (!box.judged) {
+      // Any of this life's parcels may have been committed, so none can be.
+      box.judged = SenderCursor{cover.life + 1};  // [lost-cursor]
+      to_reassure_.push_back(sender);
+    }
+    if (box.judged->is_at(cover.life, cover.number)) return parcel;
+  }
+  return std::nullopt;
+}
+
+void OfficeInbox::pass(Seat sender) {
+  Box& box = boxes_[sender];
+  const auto cover = load_plain<ParcelCover>(std::span(box.parcels).subspan(box.first));
+  box.judged = SenderCursor{cover.life, cover.number + 1};
+  drop_first(box);
+}
+
+void OfficeInbox::drop_first(Box& box) {
+  const std::size_t size = load_plain<ParcelCover>(std::span(box.parcels).subspan(box.first)).bytes;
+  box.first += size;
+  queued_bytes_ -= size;
+}
+
+void OfficeInbox::add_reassurances(AccessBatch& batch) {
+  std::ranges::sort(to_reassure_);
+  to_reassure_.erase(std::ranges::unique(to_reassure_).begin(), to_reassure_.end());
+  for (const Seat sender : to_reassure_) {
+    if (const std::optional<SenderCursor>& cursor = boxes_[sender].judged)
+      write_cursor(batch, map_, sender, {cursor->life, cursor->next, /*sealed=*/true});
+  }
+  to_reassure_.clear();
+}
+
+}  // namespace fablock::detail

@@ -1,0 +1,74 @@
+// A steward's end of all of its office's mailboxes. It finds each sender's next parcels, and keeps them until
+// they are judged. It only adds to batches and reads their results.
+#pragma once
+
+#include <functional>
+
+#include "steward/parcel.hpp"
+
+namespace fablock::detail {
+
+// One read of a sender's ring.
+struct RingFetch {
+  Seat sender;
+  std::uint32_t attempt;
+  bool reaches_head;
+  ReadSlot bytes;
+};
+
+// Not thread-safe.
+class OfficeInbox {
+ public:
+  // `cursors` is the office's table of them, as it is after the redo.
+  OfficeInbox(const OfficeMap& map, std::span<const std::byte> cursors);
+
+  // Volatile reads. Several batches may be in flight, if their results are seen in order.
+  ReadSlot add_heads(AccessBatch& batch) const;
+  void see_heads(std::span<const std::byte> heads);
+  void add_fetches(AccessBatch& batch, std::vector<RingFetch>& fetches);
+  void see_fetch(const RingFetch& fetch, std::span<const std::byte> bytes,
+                 const std::function<void(const SoundParcel&)>& on_arrival);
+
+  bool has_parcels() const { return queued_bytes_ > 0; }
+  // The parcel at the sender's cursor, which lasts until the next call for that sender. It drops those of
+  // lives up to `dismissed`.
+  std::optional<SoundParcel> next(Seat sender, Life dismissed);
+  // Moves the cursor past it. The pass that judges it writes that.
+  void pass(Seat sender);
+
+  // A sender that has waited too long may have lost a seal to damage. This tells it that no more will come,
+  // by strict writes, which must follow every pass so far.
+  void add_reassurances(AccessBatch& batch);
+
+ private:
+  struct Box {
+    std::optional<SenderCursor> judged;  // Empty if it is damaged.
+    SenderCursor queued;                 // Past the parcels that wait.
+    std::vector<std::byte> parcels;
+    std::size_t first = 0;
+
+    std::array<std::byte, RingHead::kBytes> stored_head{};
+    RingHead head;
+    std::uint32_t parsed = 0, asked = 0;  // Offsets in the ring.
+    std::uint32_t attempt = 0;            // A fetch of an earlier one is ignored.
+    bool stuck = false;                   // The ring did not have what the head said.
+
+    void fetch_from(std::uint32_t offset) {
+      parsed = asked = offset;
+      ++attempt;
+    }
+    bool has_news() const { return !stuck && asked != head.end; }
+  };
+
+  void see_head(Seat sender, const RingHead& head);
+  void drop_first(Box& box);
+
+  const OfficeMap map_;
+  const ParcelLimits limits_;
+  std::vector<Box> boxes_;
+  std::vector<Seat> to_reassure_;
+  std::size_t queued_bytes_ = 0, fetching_bytes_ = 0;
+  Seat next_to_fetch_ = 0;
+};
+
+}  // namespace fablock::detail

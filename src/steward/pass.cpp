@@ -1,0 +1,150 @@
+#include "steward/pass.hpp"
+
+namespace fablock::detail {
+namespace {
+
+// A pass takes no further parcel once its frames have so many lines. Its first row waits for its last.
+constexpr std::uint64_t kLinesOfAFullPass = 8192;
+
+}  // namespace
+
+StewardPass::StewardPass(const OfficeMap& map, ServedColumns& columns, bool takes_fenced_rows)
+    : map_(map), limits_(map), columns_(columns), takes_fenced_rows_(takes_fenced_rows) {}
+
+bool StewardPass::has_room_for(const ParcelCover& parcel) const {
+  return lines_ < kLinesOfAFullPass &&
+         PassJournal::bytes_for(grown_.size() + parcel.runs, parcels_.size() + 1) <= map_.journal_bytes();
+}
+
+void StewardPass::judge(Seat sender, const SoundParcel& parcel, Time now) {
+  parcels_.push_back({sender, parcel});
+  const RunNames names(parcel.cover().id());
+  std::uint32_t number = 0;
+  parcel.for_each_run([&](const RunHeader& run, PackedRows rows) {
+    RunVerdict verdict{RunVerdict::deleted};
+    if (ServedColumn* const column = columns_.find(run.index)) {
+      verdict.kind = obstacle(*column, sender, run, parcel.cover().floor, now);
+      if (verdict.kind == RunVerdict::committed) verdict = place(*column, run, rows, names[number]);
+      column->set_follows_on(sender, verdict.kind == RunVerdict::committed);
+    }
+    verdicts_.push_back(verdict);
+    ++number;
+  });
+}
+
+RunVerdict::Kind StewardPass::obstacle(ServedColumn& column, Seat sender, const RunHeader& run, Epoch floor,
+                                       Time now) {
+  if (!may_carry(run)) return RunVerdict::take_lock;  // [fenced-runs]
+  const ServedColumns::Standing standing = columns_.want(column, run, floor, now);
+  if (standing == ServedColumns::Standing::refused) return RunVerdict::take_lock;
+  if (standing != ServedColumns::Standing::ready) return RunVerdict::send_again;
+  if (run.generation != column.generation) return RunVerdict::deleted;          // [run-generation]
+  if (!run.fresh && !column.follows_on(sender)) return RunVerdict::send_again;  // [fresh-runs]
+  return RunVerdict::committed;
+}
+
+RunVerdict StewardPass::place(ServedColumn& column, const RunHeader& run, PackedRows rows, OfferName name) {
+  std::uint64_t count = 0, lines = 0;
+  for_each_row(rows, [&](Bytes row) { ++count, lines += frame_lines(row.size()); });
+  const HeldColumn& held = *column.held;
+  const bool has_grown =
+      column.place_in_pass < grown_.size() && grown_[column.place_in_pass].column == &column;
+  const Position at = has_grown ? journal_.tails[column.place_in_pass].tail : held.tail();
+  if (at + lines > column.limit) return {RunVerdict::full};  // [run-room]
+
+  const auto placed = static_cast<std::uint32_t>(runs_.size());
+  runs_.push_back({rows, name});
+  if (has_grown) {
+    runs_[std::exchange(grown_[column.place_in_pass].last_run, placed)].next = placed;
+  } else {
+    column.place_in_pass = grown_.size();
+    grown_.push_back({&column, placed, placed});
+    journal_.tails.push_back({column.index, at, held.epoch(), held.dirty()});
+  }
+  RecordUpdate& update = journal_.tails[column.place_in_pass];
+  update.tail += lines;
+  rows_ += count;
+  row_bytes_ += rows.size() - count * sizeof(RowSize);
+  lines_ += lines;
+  return {RunVerdict::committed, at, update.epoch,
+          std::exchange(update.dirty, update.dirty && !run.marks_clean)};
+}
+
+void StewardPass::write_frames(AccessBatch& batch, const GrownColumn& grown, Position end) {
+  const ServedColumn& column = *grown.column;
+  Position at = column.held->tail();
+  const Address address = column.address_of(at);
+  const std::size_t size = (end - at) * kLineBytes;
+  const std::size_t before_the_end = column.ring + column.capacity * kLineBytes - address;
+  const bool wraps = size > before_the_end;
+  if (wraps) scratch_.resize(size);
+  std::span<std::byte> frames = wraps ? scratch_ : batch.write(address, size);
+
+  const FrameHome home{map_.salt(), column.index, column.generation};
+  for (std::uint32_t next = grown.first_run; next != kNoRun; next = runs_[next].next) {
+    FrameHeader header{.epoch = column.held->epoch(), .offer = runs_[next].name};
+    for_each_row(runs_[next].rows, [&](Bytes row) {
+      const std::uint64_t lines = frame_lines(row.size());
+      encode_frame(home, at, header, row, frames.first(lines * kLineBytes));
+      frames = frames.subspan(lines * kLineBytes);
+      at += lines;
+      header.offer = 0;
+    });
+  }
+  if (!wraps) return;
+  batch.write(address, std::span(scratch_).first(before_the_end));
+  batch.write(column.ring, std::span(scratch_).subspan(before_the_end));
+}
+
+void StewardPass::write_rows(AccessBatch& batch) {
+  for (std::size_t i = 0; i < grown_.size(); ++i) write_frames(batch, grown_[i], journal_.tails[i].tail);
+  std::span<const RunVerdict> verdicts = verdicts_;
+  for (const auto& [sender, parcel] : parcels_) {
+    const ParcelCover& cover = parcel.cover();
+    journal_.seals.push_back({sender, write_verdicts(batch, map_, verdict_ring(map_, limits_, sender), cover,
+                                                     verdicts.first(cover.runs), scratch_)});
+    verdicts = verdicts.subspan(cover.runs);
+  }
+  batch.fence();  // [rows-before-journal]
+  journal_.write(batch, map_);
+}
+
+void StewardPass::write_refusals(AccessBatch& batch) {
+  grown_.clear();
+  runs_.clear();
+  journal_ = {};
+  rows_ = row_bytes_ = 0;
+  for (const JudgedParcel& judged : parcels_) {
+    journal_.seals.push_back({judged.sender, seal_without_verdicts(judged.parcel.cover())});
+    judged.parcel.for_each_run([&](const RunHeader& run, PackedRows) {
+      if (ServedColumn* const column = columns_.find(run.index)) column->set_follows_on(judged.sender, false);
+    });
+  }
+  journal_.write(batch, map_);
+}
+
+void StewardPass::write_commit(AccessBatch& batch, StewardCounts& counts) {
+  batch.fence();  // [journal-before-cursors]
+  journal_.for_each_cursor(
+      [&](Seat sender, const SenderCursor& cursor) { write_cursor(batch, map_, sender, cursor); });
+  batch.fence();  // [cursors-before-records]
+  for (std::size_t i = 0; i < grown_.size(); ++i)
+    grown_[i].column->held->write_record(batch, journal_.tails[i].tail, journal_.tails[i].dirty);
+  batch.fence();  // [records-before-seals]
+  journal_.write_seals(batch, map_);
+
+  counts.rows += std::exchange(rows_, 0);
+  counts.bytes += std::exchange(row_bytes_, 0);
+  counts.bounces += verdicts_.size() - runs_.size();
+  counts.parcels += parcels_.size();
+  ++counts.passes;
+  lines_ = 0;
+  parcels_.clear();
+  verdicts_.clear();
+  runs_.clear();
+  grown_.clear();
+  journal_.tails.clear();
+  journal_.seals.clear();
+}
+
+}  // namespace fablock::detail

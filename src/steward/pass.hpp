@@ -1,0 +1,67 @@
+// One pass: it judges parcels, and then writes all that follows from them as one batch. journal.hpp has the
+// order of the writes, and the reasons. It keeps its buffers, so a row costs no allocation.
+#pragma once
+
+#include "lock/office/journal.hpp"
+#include "steward/served_columns.hpp"
+#include "steward/steward.hpp"
+
+namespace fablock::detail {
+
+// From the first judge() until its batch is posted, no column may be lent or let go. Not thread-safe.
+class StewardPass {
+ public:
+  StewardPass(const OfficeMap& map, ServedColumns& columns, bool takes_fenced_rows);
+
+  std::size_t parcels() const { return parcels_.size(); }
+  bool may_carry(const RunHeader& run) const {
+    return run.unknown == 0 && (takes_fenced_rows_ || !run.fenced);
+  }
+  bool has_room_for(const ParcelCover& parcel) const;
+  // One sender's parcels must come side by side.
+  void judge(Seat sender, const SoundParcel& parcel, Time now);
+
+  // The writes as far as the journal, which are all that may need new pages. The parcels' bytes must still be
+  // there.
+  void write_rows(AccessBatch& batch);
+  // In their place, if the disk is full. It sends every row to the lock, which can say whether that one fits.
+  void write_refusals(AccessBatch& batch);
+  // The rest. The pass is then empty, and its batch must be posted.
+  void write_commit(AccessBatch& batch, StewardCounts& counts);
+
+ private:
+  static constexpr std::uint32_t kNoRun = ~std::uint32_t{0};
+
+  struct JudgedParcel {
+    Seat sender;
+    SoundParcel parcel;
+  };
+  struct PlacedRun {
+    PackedRows rows;
+    OfferName name;
+    std::uint32_t next = kNoRun;  // In the same column.
+  };
+  struct GrownColumn {
+    ServedColumn* column;
+    std::uint32_t first_run, last_run;
+  };
+
+  RunVerdict::Kind obstacle(ServedColumn& column, Seat sender, const RunHeader& run, Epoch floor, Time now);
+  RunVerdict place(ServedColumn& column, const RunHeader& run, PackedRows rows, OfferName name);
+  void write_frames(AccessBatch& batch, const GrownColumn& grown, Position end);
+
+  const OfficeMap map_;
+  const ParcelLimits limits_;
+  ServedColumns& columns_;
+  const bool takes_fenced_rows_;
+
+  std::vector<JudgedParcel> parcels_;
+  std::vector<RunVerdict> verdicts_;
+  std::vector<PlacedRun> runs_;
+  std::vector<GrownColumn> grown_;  // In the order of the journal's tails.
+  PassJournal journal_;
+  std::uint64_t rows_ = 0, row_bytes_ = 0, lines_ = 0;
+  std::vector<std::byte> scratch_;
+};
+
+}  // namespace fablock::detail

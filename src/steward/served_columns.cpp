@@ -1,0 +1,155 @@
+#include "steward/served_columns.hpp"
+
+#include "column/gaps.hpp"
+
+namespace fablock::detail {
+namespace {
+
+using State = ServedColumn::State;
+
+constexpr std::chrono::seconds kContestedFor{1};
+// Long enough for one of its rows to take the lock, which repairs the column.
+constexpr std::chrono::milliseconds kRefusedFor{50};
+
+DomainEntry entry_of(DomainIndex index, const ColumnPlace& place) {
+  return {{}, index, place.generation, place.extent, place.origin, place.dataset};
+}
+
+// As lines_used(), but it reads nothing. Where only a row could tell full from empty, it says full.
+std::uint64_t most_lines_used(const Bounds& bounds, std::uint64_t capacity) {
+  const std::uint64_t distance = bounds.tail - bounds.head;
+  if (distance <= capacity) return distance;
+  return may_have_gaps(bounds.head, bounds.tail) ? (distance - 1) % capacity + 1 : capacity;
+}
+
+}  // namespace
+
+ServedColumns::ServedColumns(Term& term, std::function<bool(Seat, Life)> known_revoked)
+    : map_(term.map()),
+      erases_in_turns_(!term.pool().costs().network),
+      locks_(term.platform(), term.pool(), term.fabric(), map_,
+             {std::bind_front(&ServedColumns::admit, this), std::move(known_revoked)}),
+      stream_(open_stream(term.fabric(), map_.stripe())),
+      batch_(term.pool().spec(), map_.stripe()) {}
+
+ServedColumn* ServedColumns::add(DomainIndex index) {
+  if (!map_.has_column(index)) return nullptr;
+  if (index >= by_index_.size()) by_index_.resize(index + 1);
+  columns_.emplace_back().index = index;
+  return by_index_[index] = &columns_.back();
+}
+
+ServedColumns::Standing ServedColumns::take(ServedColumn& column, const RunHeader& run, Epoch floor,
+                                            Time now) {
+  if (floor > column.floor) {
+    column.floor = floor;
+    column.state = State::absent;
+  }
+  if (column.state == State::absent && now >= column.refused_until) {
+    if (run.generation >= column.generation) {
+      column.generation = run.generation;
+      column.origin = run.origin;
+    }
+    const TakeState state = locks_.take(column.index, column.floor);
+    if (state == TakeState::busy || state == TakeState::refused) {
+      column.contested_until = now + kContestedFor;
+      return state == TakeState::busy ? Standing::busy : Standing::refused;
+    }
+    if (state == TakeState::held) move_in(column, now);
+  }
+  if (column.state == State::ready) return Standing::ready;
+  if (now < column.refused_until) return Standing::refused;
+  return now < column.contested_until ? Standing::busy : Standing::coming;
+}
+
+// It declines whatever Owner::prepare_for_rows() or Owner::require_room() would have work or an error for.
+std::optional<ColumnPlace> ServedColumns::admit(DomainIndex index, const Record& record,
+                                                const ColumnLines& lines) {
+  const ServedColumn& column = *find(index);
+  const Layout& layout = map_.layout();
+  std::optional<DomainEntry> entry = decode_extent_copy(layout, index, column.generation, lines[1]);
+  const Position tail = tail_of(record.cargo);
+  if (!entry || entry->ring_bytes() < kLineBytes) return std::nullopt;
+  if (record.cargo != Cargo{tail, entry->stamp()}) return std::nullopt;  // [admit-cargo]
+  entry->origin = column.origin;
+  const Result<bool> is_plain_column = attempt([&] {
+    if (decode_head_line(layout, *entry, lines[0]).erasing && erases_in_turns_) return false;
+    if (decode_deliveries(layout, *entry, lines[1]).tail > tail || tail < entry->origin) return false;
+    if (tail != entry->origin) return true;
+    if (record.holder_epoch() >= kLeastRestoredEpoch && !entry->dataset) return false;
+    return decode_blank_start(layout, *entry, lines[1]).value_or(0) == 0;  // [admit-no-plain-bytes]
+  });
+  if (!is_plain_column || !*is_plain_column) return std::nullopt;
+  return ColumnPlace{entry->generation, entry->extent, entry->origin, entry->dataset};
+}
+
+// Its head cannot move while the office has it.
+void ServedColumns::move_in(ServedColumn& column, Time now) {
+  HeldColumn& held = *locks_.held(column.index);
+  const DomainEntry entry = entry_of(column.index, held.place());
+  const Result<Position> head = attempt([&] { return decode_head(map_.layout(), entry, held.lines()[0]); });
+  if (!head) return refuse(column, now);
+  column.held = &held;
+  column.generation = entry.generation;
+  column.origin = entry.origin;
+  column.ring = entry.extent.address;
+  column.capacity = entry.ring_bytes() / kLineBytes;
+  column.limit = std::min(
+      held.tail() + column.capacity - most_lines_used({*head, held.tail()}, column.capacity), kMaxPosition);
+  column.state = held.dirty() ? State::checking : State::ready;  // [dirty-tail]
+  if (column.state == State::checking) to_check_.push_back(&column);
+}
+
+void ServedColumns::refuse(ServedColumn& column, Time now) {
+  column.state = State::absent;
+  column.refused_until = now + kRefusedFor;
+  column.contested_until = now + kContestedFor;
+  locks_.let_go(column.index);
+}
+
+void ServedColumns::lend(DomainIndex index, Time now) {
+  ServedColumn* const column = find(index);
+  if (column == nullptr) return;
+  column->state = State::absent;
+  column->contested_until = now + kContestedFor;
+  locks_.lend(index);
+}
+
+void ServedColumns::let_go_of_all() {
+  for (ServedColumn& column : columns_) column.state = State::absent;
+  locks_.let_go_of_all();
+}
+
+bool ServedColumns::advance(Time now) {
+  const bool answered = !checks_.empty() && checked_.poll();
+  if (answered) see_checks(now);
+  const bool asks = checks_.empty() && !to_check_.empty();
+  if (asks) post_checks();
+  return locks_.advance() || answered || asks;
+}
+
+void ServedColumns::post_checks() {
+  batch_.clear();
+  for (ServedColumn* const column : std::exchange(to_check_, {})) {
+    if (column->state != State::checking) continue;
+    const HeldColumn& held = *column->held;
+    checks_.push_back({column, held.epoch(), batch_.read(column->address_of(held.tail()), kLineBytes)});
+  }
+  if (!checks_.empty()) checked_ = stream_->post(batch_);
+}
+
+// Past a dirty column's tail may lie a row that another column has committed. See column/promise.hpp.
+void ServedColumns::see_checks(Time now) {
+  for (const auto& [column, epoch, read] : std::exchange(checks_, {})) {
+    if (column->state != State::checking || column->held->epoch() != epoch) continue;
+    const auto header = decode_header({map_.salt(), column->index, column->generation}, column->held->tail(),
+                                      batch_.result(read));
+    if (header ? header->decider == 0 : line_of(batch_, read) == Line{}) {
+      column->state = State::ready;
+    } else {
+      refuse(*column, now);
+    }
+  }
+}
+
+}  // namespace fablock::detail

@@ -1,0 +1,112 @@
+// What a steward knows of its columns. OfficeColumns has their locks. This decides which it may take, and
+// says where a held one's rows go.
+#pragma once
+
+#include <boost/container/small_vector.hpp>
+#include <deque>
+
+#include "column/frame.hpp"
+#include "lock/office/columns.hpp"
+#include "lock/office/term.hpp"
+#include "steward/verdict.hpp"
+
+namespace fablock::detail {
+
+struct ServedColumn {
+  enum class State : std::uint8_t {
+    absent,
+    checking,  // It is held and dirty, and its tail has yet to be looked at.
+    ready
+  };
+
+  // Whether the sender's latest run for this index was committed in this term.
+  bool follows_on(Seat sender) const {
+    return sender / 64 < senders.size() && (senders[sender / 64] >> sender % 64 & 1) != 0;
+  }
+  void set_follows_on(Seat sender, bool follows) {
+    if (sender / 64 >= senders.size()) senders.resize(sender / 64 + 1);
+    if (follows != follows_on(sender)) senders[sender / 64] ^= std::uint64_t{1} << sender % 64;
+  }
+  Address address_of(Position at) const { return ring + (at - origin) % capacity * kLineBytes; }
+
+  State state = State::absent;
+  DomainIndex index = 0;
+  // Until it is held, these are what senders have said.
+  std::uint64_t generation = 0;
+  Position origin = 0;
+  Epoch floor = 0;
+
+  HeldColumn* held = nullptr;
+  Address ring = 0;
+  std::uint64_t capacity = 0;  // In lines.
+  Position limit = 0;          // No row may end past it.
+
+  std::uint32_t place_in_pass = 0;
+  boost::container::small_vector<std::uint64_t, 4> senders;
+  // Until then, no parcel waits for it.
+  Time contested_until = Time::min();
+  Time refused_until = Time::min();
+};
+
+// Only advance() makes accesses, on the stripe's main stream, and it never waits. Not thread-safe.
+class ServedColumns {
+ public:
+  enum class Standing : std::uint8_t {
+    ready,
+    coming,  // It is being taken, and nobody else has been seen to want it. That is worth a parcel's wait.
+    busy,
+    refused
+  };
+
+  ServedColumns(Term& term, std::function<bool(Seat, Life)> known_revoked);
+  ServedColumns(const ServedColumns&) = delete;
+
+  // Null if the office has no such index. The result lasts as long as this does.
+  ServedColumn* find(DomainIndex index) {
+    return index < by_index_.size() && by_index_[index] != nullptr ? by_index_[index] : add(index);
+  }
+  // Sets about taking the run's column if need be. A higher floor than any before ends its being ready, so
+  // call this for each run as it arrives, and not first in a pass.
+  Standing want(ServedColumn& column, const RunHeader& run, Epoch floor, Time now) {
+    if (column.state == ServedColumn::State::ready && floor <= column.floor) return Standing::ready;
+    return take(column, run, floor, now);
+  }
+  void lend(DomainIndex index, Time now);
+  void let_go_of_all();
+
+  // False if it did nothing.
+  bool advance(Time now);
+  bool idle() const { return locks_.idle() && to_check_.empty() && checks_.empty(); }
+  // What advance() is waiting for.
+  const BatchTicket& ticket() const { return checks_.empty() ? locks_.ticket() : checked_; }
+  std::size_t held_count() const { return locks_.held_count(); }
+
+ private:
+  struct Check {
+    ServedColumn* column;
+    Epoch epoch;
+    ReadSlot line;
+  };
+
+  ServedColumn* add(DomainIndex index);
+  Standing take(ServedColumn& column, const RunHeader& run, Epoch floor, Time now);
+  std::optional<ColumnPlace> admit(DomainIndex index, const Record& record, const ColumnLines& lines);
+  void move_in(ServedColumn& column, Time now);
+  void refuse(ServedColumn& column, Time now);
+  void post_checks();
+  void see_checks(Time now);
+
+  const OfficeMap map_;
+  const bool erases_in_turns_;
+  OfficeColumns locks_;
+  std::deque<ServedColumn> columns_;
+  std::vector<ServedColumn*> by_index_;
+
+  const std::shared_ptr<BatchStream> stream_;
+  AccessBatch batch_;
+  BatchTicket checked_;
+  std::vector<ServedColumn*> to_check_;
+  std::vector<Check> checks_;
+};
+
+}  // namespace fablock::detail

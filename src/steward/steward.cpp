@@ -1,0 +1,262 @@
+// Two pipelines, neither of which waits for the other:
+//
+//   looks    read the heads and the requests to let go;  read the parcels that are new         (volatile)
+//   passes   judge the parcels whose columns are settled, and commit them;  between two, take and let go of
+//   columns
+#include "steward/steward.hpp"
+
+#include <variant>
+
+#include "lock/office/requests.hpp"
+#include "lock/office/rest.hpp"
+#include "steward/in_flight.hpp"
+#include "steward/inbox.hpp"
+#include "steward/pass.hpp"
+
+namespace fablock::detail {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr std::size_t kMostLooks = 8, kMostPasses = 16;
+
+// The time between two looks is a small part of how long the steward has been idle, within these bounds.
+constexpr int kLooksInAnIdleTime = 128;
+constexpr Duration kShortestTickOnMemory = 2us, kShortestTickOverNetwork = 250us, kLongestTick = 4ms;
+// An idle region's locks should cost what they do with no office.
+constexpr Duration kIdleTimeBeforeLettingGo = 1s;
+constexpr Duration kLoadInterval = 20ms, kIdleLoadInterval = 1s;
+// On memory, so many steps of the columns' locks take a free column, and look at its tail.
+constexpr int kAdvancesInAStep = 8;
+
+struct LookNote {
+  ReadSlot heads{}, rest{};
+  bool polls_requests = false;
+  std::vector<RingFetch> fetches{};
+};
+
+OfficeInbox open_inbox(Term& term) {
+  const OfficeMap& map = term.map();
+  std::vector<std::byte> cursors(map.seats() * SenderCursor::kBytes);
+  const Copy copy{map.cursor(0), cursors};
+  term.fabric().read_in_order(std::array{Copies(&copy, 1)});
+  return {map, cursors};
+}
+
+}  // namespace
+
+class Steward::Work {
+ public:
+  explicit Work(Term& term)
+      : term_(term),
+        platform_(term.platform()),
+        map_(term.map()),
+        shortest_tick_(term.pool().costs().network ? kShortestTickOverNetwork : kShortestTickOnMemory),
+        stream_(open_stream(term.fabric(), map_.stripe())),
+        looks_(term.pool().spec(), map_.stripe(), kMostLooks),
+        passes_(term.pool().spec(), map_.stripe(), kMostPasses),
+        inbox_(open_inbox(term)),
+        requests_(map_),
+        rest_(map_),
+        columns_(term, nullptr),
+        pass_(map_, columns_, term.line().takes_fenced_rows),
+        last_parcel_(platform_.now()) {}
+
+  Time step() {
+    now_ = platform_.now();
+    passes_.collect(now_, [](auto&) {});
+    see_looks();
+    look();
+    see_looks();
+    look();  // On memory, for what that one has found.
+    see_looks();
+    bool moved = false;
+    for (int advance = 0; advance < kAdvancesInAStep; ++advance) {
+      moved = columns_.advance(now_);
+      if (make_pass()) return inbox_.has_parcels() || moved ? now_ : next_look_;
+      if (!moved && (columns_.idle() || !columns_.ticket().has_ended())) break;
+    }
+    return moved ? now_ : next_look_;
+  }
+
+  void run(const std::stop_token& stop, Duration idle_limit) {
+    stop_ = stop;
+    while (!stop.stop_requested()) {
+      const Time due = step();
+      const Duration idle = inbox_.has_parcels() ? Duration{} : now_ - last_parcel_;
+      if (idle >= idle_limit) return;
+      if (idle >= kIdleTimeBeforeLettingGo && !rest_.keeping(now_) && std::exchange(may_have_columns_, false))
+        columns_.let_go_of_all();
+      wait(due);
+    }
+  }
+
+  bool resign(Time deadline) {
+    columns_.let_go_of_all();
+    while (!columns_.idle()) {
+      if (columns_.ticket().wait({.deadline = deadline}) != WaitEnd::done) return false;
+      columns_.advance(platform_.now());
+    }
+    const OwnDeadline bounded(term_.fabric(), deadline);
+    const Result<> closed = attempt([&] { term_.close(); });
+    return !closed.is(Errc::timeout) && (closed.value(), true);
+  }
+
+  const StewardCounts& counts() const { return counts_; }
+
+ private:
+  // Each look at the heads may bring a fetch.
+  Duration tick() const {
+    const Duration idle = now_ - std::max(last_parcel_, last_request_);
+    return std::clamp(std::max(idle / kLooksInAnIdleTime, 2 * looks_.spacing()), shortest_tick_,
+                      kLongestTick);
+  }
+
+  // The line may go blank, so it is written again even if nothing has changed.
+  void tell_of_load(AccessBatch& batch) {
+    if (now_ < load_told_at_ + (counts_.passes == passes_told_ ? kIdleLoadInterval : kLoadInterval)) return;
+    add_load(batch, map_, term_.id(), counts_);
+    load_told_at_ = now_;
+    passes_told_ = counts_.passes;
+  }
+
+  void look() {
+    if (looks_.full()) return;
+    auto& [batch, note, ticket, posted] = looks_.next();
+    note.fetches.clear();
+    inbox_.add_fetches(batch, note.fetches);
+    const bool is_due = now_ >= next_look_;
+    note.heads = is_due ? inbox_.add_heads(batch) : ReadSlot{};
+    if (is_due) {
+      note.rest = rest_.add_poll(batch);
+      tell_of_load(batch);
+      next_look_ = now_ + tick();
+    }
+    note.polls_requests = !polling_requests_ && (is_due || requests_.rung());
+    if (note.polls_requests) requests_.add_poll(batch);
+    polling_requests_ |= note.polls_requests;
+    if (!batch.empty()) looks_.post(*stream_, now_);
+  }
+
+  void see_looks() {
+    looks_.collect(now_, [&](BatchesInFlight<LookNote>::Entry& look) {
+      for (const RingFetch& fetch : look.note.fetches)
+        inbox_.see_fetch(fetch, look.batch.result(fetch.bytes),
+                         [this](const SoundParcel& parcel) { on_arrival(parcel); });
+      if (look.note.heads.size != 0) {
+        inbox_.see_heads(look.batch.result(look.note.heads));
+        rest_.see_poll(look.batch.result(look.note.rest), now_);
+      }
+      if (!look.note.polls_requests) return;
+      polling_requests_ = false;
+      for (const DomainIndex index : requests_.see_poll(look.batch)) {
+        if (!rest_.keeping(now_)) columns_.lend(index, now_);
+        last_request_ = now_;
+      }
+    });
+  }
+
+  // Its columns are taken at once, so that the waits of a sender's parcels do not add up.
+  void on_arrival(const SoundParcel& parcel) {
+    last_parcel_ = now_;
+    may_have_columns_ = true;
+    std::ignore = awaits_a_column(parcel);
+  }
+
+  bool awaits_a_column(const SoundParcel& parcel) {
+    bool awaits = false;
+    parcel.for_each_run([&](const RunHeader& run, PackedRows) {
+      ServedColumn* const column = columns_.find(run.index);
+      if (column != nullptr && pass_.may_carry(run))
+        awaits |= columns_.want(*column, run, parcel.cover().floor, now_) == ServedColumns::Standing::coming;
+    });
+    return awaits;
+  }
+
+  // False if the pass is full.
+  bool judge_parcels_of(Seat sender) {
+    while (const std::optional<SoundParcel> parcel = inbox_.next(sender, 0)) {
+      if (awaits_a_column(*parcel)) break;
+      if (!pass_.has_room_for(parcel->cover())) return false;
+      pass_.judge(sender, *parcel, now_);
+      inbox_.pass(sender);
+    }
+    return true;
+  }
+
+  // False if it judged nothing.
+  bool make_pass() {
+    if (passes_.full()) return false;
+    AccessBatch& batch = passes_.next().batch;
+    for (Seat turn = 0; turn < map_.seats() && inbox_.has_parcels() && !rest_.resting(now_); ++turn) {
+      const std::size_t before = pass_.parcels();
+      const bool has_room = judge_parcels_of(next_sender_);
+      if (has_room || pass_.parcels() > before) next_sender_ = (next_sender_ + 1) % map_.seats();
+      if (!has_room) break;
+    }
+    const bool judged = pass_.parcels() > 0;
+    if (judged) write_pass(batch);
+    batch.fence();  // [seals-before-reassurance]
+    inbox_.add_reassurances(batch);
+    if (!batch.empty()) passes_.post(*stream_, now_);
+    return judged;
+  }
+
+  void write_pass(AccessBatch& batch) {
+    pass_.write_rows(batch);
+    const auto reserved = attempt([&] { return stream_->reserve(batch, {.stop = stop_}); });
+    if (reserved.is(Errc::no_space) || reserved.value() != WaitEnd::done) {
+      platform_.mark("steward.full_disk", map_.shard());
+      batch.clear();
+      pass_.write_refusals(batch);
+    }
+    pass_.write_commit(batch, counts_);
+  }
+
+  // Only one ticket can be awaited. The others are seen within a tick.
+  void wait(Time due) {
+    if (looks_.full()) due = now_ + kLongestTick;
+    const BatchTicket* ticket = !looks_.empty()    ? &looks_.oldest()
+                                : !columns_.idle() ? &columns_.ticket()
+                                                   : nullptr;
+    if (ticket != nullptr && !ticket->has_ended() && due > now_) {
+      std::ignore = ticket->wait({.deadline = due});
+    } else {
+      platform_.sleep_until(ticket != nullptr ? now_ : due);
+    }
+  }
+
+  Term& term_;
+  Platform& platform_;
+  const OfficeMap map_;
+  const Duration shortest_tick_;
+  const std::shared_ptr<BatchStream> stream_;
+  BatchesInFlight<LookNote> looks_;
+  BatchesInFlight<std::monostate> passes_;
+
+  OfficeInbox inbox_;
+  RequestReader requests_;
+  RestReader rest_;
+  ServedColumns columns_;
+  StewardPass pass_;
+  StewardCounts counts_;
+
+  std::stop_token stop_;
+  Time now_{}, next_look_ = Time::min();
+  Time last_parcel_, last_request_ = Time::min();
+  Time load_told_at_ = Time::min();
+  std::uint64_t passes_told_ = 0;
+  Seat next_sender_ = 0;
+  bool polling_requests_ = false;
+  bool may_have_columns_ = true;  // An earlier term's count too.
+};
+
+Steward::Steward(Term& term) : work_(std::make_unique<Work>(term)) {}
+Steward::~Steward() = default;
+
+Time Steward::step() { return work_->step(); }
+void Steward::run(const std::stop_token& stop, Duration idle_limit) { work_->run(stop, idle_limit); }
+bool Steward::resign(Time deadline) { return work_->resign(deadline); }
+const StewardCounts& Steward::counts() const { return work_->counts(); }
+
+}  // namespace fablock::detail
