@@ -66,7 +66,7 @@ The pledge now has 24 bits of the intent that it replaces, which leaves it 24 fo
 One rare case still costs a definite answer, once the rows have been dropped and the sender has ended. A slot whose second word is of format 3, and is not its first word's seal, does not show whose it is until it is used again.
 Format 3's words are read as they lie. Converting them was dropped, since a damaged intent would have lost the seal that names it.
 
-A mailbox that format 3 closed still looks unused. And in a region that has been both opened by path and served, the ruling of one back end stands for the other's, so zeros over exactly one word of that line would pass.
+That left two holes, in mailboxes that format 3 closed and in regions that both back ends have used. [They are closed now](bugs/zeros-over-verdict-and-ruling.md).
 
 ## Room for what is to come
 

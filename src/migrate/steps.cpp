@@ -23,6 +23,7 @@ constexpr auto kConversions = std::to_array<Conversion>({
     {1, arrange_space, true},
     {2, copy_extents},
     {2, clear_mailboxes},
+    {3, complete_rulings, true},
     {3, post_missing_deeds, true},
     {3, settle_office_spaces},
     {3, find_room_for_offices, true},

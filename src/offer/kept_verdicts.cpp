@@ -118,7 +118,7 @@ bool add_undecided(Fabric& fabric, const MailboxMap& map, Seat holder, Seat send
 
 // False if one is missing. A seat rules its slots before anybody opens a mailbox to it.
 bool add_slots(Fabric& fabric, const MailboxMap& map, Seat sender, std::vector<VerdictWords>& into) {
-  const std::vector<bool> opened = read_ever_set(fabric, map, map.openings(sender));
+  const std::optional<std::vector<bool>> opened = read_ever_set(fabric, map, map.openings(sender));
   for (Seat holder = 0; holder < map.seats(); ++holder) request_ruling(fabric, map, holder);
   fabric.fence();
   std::vector<Slots> mailboxes;
@@ -128,9 +128,9 @@ bool add_slots(Fabric& fabric, const MailboxMap& map, Seat sender, std::vector<V
   }
   for (const Slots& slots : mailboxes) slots.request(fabric);
   fabric.fence();
-  bool whole = std::ranges::any_of(mailboxes, &Slots::ruled);
-  for (Seat holder = 0; holder < map.seats(); ++holder)
-    whole &= !opened[holder] || mailboxes[holder].ruled || mailboxes[map.seats() + holder].ruled;
+  bool whole = opened && std::ranges::any_of(mailboxes, &Slots::ruled);
+  for (Seat holder = 0; opened && holder < map.seats(); ++holder)
+    whole &= !(*opened)[holder] || mailboxes[holder].ruled;
   for (Slots& slots : mailboxes) {
     slots.load(fabric);
     for (std::size_t slot = 0; slot < slots.verdicts.size(); ++slot) whole &= slots.add(slot, into);
@@ -163,6 +163,8 @@ KeptVerdicts::KeptVerdicts(Member& member, const MailboxMap& map) : member_(memb
   const std::optional<std::uint64_t> count = Log(map, member.seat).read_count(member.fabric);
   if (count) count_ = *count;
   if (!count) write_count(member.platform.random());
+  // Openings that are made anew no longer say which holders the seat has used.
+  if (count && !read_ever_set(member.fabric, map, map.openings(member.seat))) leave_a_gap();
 }
 
 void KeptVerdicts::keep(std::span<const VerdictWords> verdicts) {

@@ -23,7 +23,7 @@ struct Trail {
 // The side of the seat's present life. Each call returns once its writes have landed.
 class KeptVerdicts {
  public:
-  // It starts a log if the seat has none.
+  // It starts a log if the seat has none. Make it before the seat's openings are mended.
   KeptVerdicts(Member& member, const MailboxMap& map);
 
   // For a parcel that is sent now.

@@ -41,7 +41,11 @@ struct TablePlace {
 
 // Reads several tables, of any stripes, in two batches.
 std::vector<Lives> read_life_tables(Fabric& fabric, std::span<const TablePlace> tables);
-// For each seat, true unless its word is sound and has never been set.
-std::vector<bool> read_ever_set(Fabric& fabric, const MailboxMap& map, Address table);
+// For each seat, whether its word has ever been set. Empty if any word is blank or damaged.
+std::optional<std::vector<bool>> read_ever_set(Fabric& fabric, const MailboxMap& map, Address table);
+// For each sender, whether its mailbox to that holder may ever have been open.
+std::vector<bool> read_ever_opened_to(Fabric& fabric, const MailboxMap& map, Seat holder);
+// For a migration. Of those seats' words, each that has never been set is set to 0.
+void count_as_set(Fabric& fabric, const MailboxMap& map, Address table, std::span<const Seat> seats);
 
 }  // namespace fablock::detail

@@ -1,31 +1,49 @@
 #include "offer/ruling.hpp"
 
 #include "fabric/access.hpp"
-#include "offer/word_table.hpp"
+#include "offer/life_table.hpp"
 
 namespace fablock::detail {
 namespace {
 
+// The anchor has the line's first word, and format 3 used the next two.
+constexpr std::size_t kRulingWord = 3;
+
 Address line_of(const MailboxMap& map, Seat holder) { return map.anchor(map.farewells(holder)); }
-// The anchor has the line's first word.
-std::size_t word_of(const MailboxMap& map) { return map.for_network() ? 2 : 1; }
-std::uint64_t ruled(const MailboxMap& map, Seat holder) { return map.encode_life(map.verdicts(holder), 0); }
+std::uint64_t ruled(const MailboxMap& map, Seat holder) {
+  return map.encode_life(line_of(map, holder) + kRulingWord * kWordBytes, 0);
+}
 
 }  // namespace
 
 VerdictWords no_verdict() { return {encode_intent(0, 0), encode_seal(0)}; }
 
 void rule_slots(Fabric& fabric, const MailboxMap& map, Seat holder) {
-  Line line = read_line(fabric, line_of(map, holder));
-  if (std::exchange(line[word_of(map)], ruled(map, holder)) == ruled(map, holder)) return;
-  std::vector<std::uint64_t> words(map.verdict_words());
-  read_words(fabric, map.verdicts(holder), words);
-  WordTable slots(fabric, map.verdicts(holder), words.size(), map.granule());
+  if (read_line(fabric, line_of(map, holder))[kRulingWord] == ruled(map, holder)) return;
+  const std::vector<bool> opened = read_ever_opened_to(fabric, map, holder);
+  rule_unused_slots(fabric, map, holder, [&](const MailboxMap&, Seat sender) { return opened[sender]; });
+}
+
+void rule_unused_slots(Fabric& fabric, const MailboxMap& map, Seat holder, const WasUsed& was_used) {
   const VerdictWords none = no_verdict();
-  for (std::size_t i = 0; i < words.size(); ++i)
-    slots.set(i, words[i] != 0 ? words[i] : none[i % none.size()]);
-  slots.post();
+  const std::array back_ends{map, map.of_other_back_end()};
+  request_ruling(fabric, map, holder);
+  for (const MailboxMap& each : back_ends)
+    fabric.invalidate(each.verdicts(holder), each.verdict_words() * kWordBytes);
   fabric.fence();
+  Line line = load_line(fabric, line_of(map, holder));
+  for (const MailboxMap& each : back_ends) {
+    std::vector<std::uint64_t> words(each.verdict_words());
+    fabric.load(each.verdicts(holder), std::as_writable_bytes(std::span(words)));
+    WordTable slots(fabric, each.verdicts(holder), words.size(), map.granule());
+    for (std::size_t i = 0; i < words.size(); ++i) {
+      const bool fills = words[i] == 0 && !was_used(each, i / none.size() / each.window());
+      slots.set(i, fills ? none[i % none.size()] : words[i]);
+    }
+    slots.post();
+  }
+  fabric.fence();
+  line[kRulingWord] = ruled(map, holder);
   write_line(fabric, line_of(map, holder), line);
 }
 
@@ -34,7 +52,7 @@ void request_ruling(Fabric& fabric, const MailboxMap& map, Seat holder) {
 }
 
 bool load_ruling(Fabric& fabric, const MailboxMap& map, Seat holder) {
-  return load_line(fabric, line_of(map, holder))[word_of(map)] == ruled(map, holder);
+  return load_line(fabric, line_of(map, holder))[kRulingWord] == ruled(map, holder);
 }
 
 }  // namespace fablock::detail

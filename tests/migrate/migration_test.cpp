@@ -16,6 +16,9 @@
 #include "membership/join.hpp"
 #include "membership/seats.hpp"
 #include "migrate/preview.hpp"
+#include "migrate/steps.hpp"
+#include "offer/life_table.hpp"
+#include "offer/ruling.hpp"
 #include "region/header.hpp"
 #include "restore/rehearsal.hpp"
 #include "sim/world.hpp"
@@ -275,6 +278,29 @@ TEST_P(Migration, GivesEachDomainTheCopyOfItsExtent) {
     const Line line = read_line(world.memory(), delivery_line(world.old, entry.index));
     EXPECT_EQ(decode_extent_copy(world.old, entry.index, entry.generation, line).value().extent,
               entry.extent);
+  }
+}
+
+// Seat 1 has offered to seat 2 on memory, and has closed that mailbox. Seat 3's verdict there has been wiped.
+TEST(FromVersion3, AClosedMailboxCountsAsUsedAndAWipedVerdictStaysBlank) {
+  sim::World world;
+  world.format({.peers = 4, .domains = 8, .size = 8 << 20});
+  Fabric& memory = world.memory();
+  const MailboxMap map(world.layout(), offer_space(memory, world.layout(), 0), {});
+  for (const Address table : {map.openings(1), map.farewells(2)}) LifeTable(memory, map, table, 0).post();
+  const Address anchor = map.anchor(map.farewells(2));
+  write_line(memory, anchor, {map.encode_life(anchor, 0), map.encode_life(map.verdicts(2), 0)});
+  const auto [intent, seal] = no_verdict();
+  const Line slots{intent, seal, intent, seal, intent, seal, 0, 0};
+  write_line(memory, map.verdicts(2), slots);
+
+  for (int run = 0; run < 2; ++run) {
+    run_steps(memory, world.layout(), leaving(3), Space::arranged, [](Format) {});
+    EXPECT_THAT(read_ever_set(memory, map, map.openings(1)).value(),
+                testing::ElementsAre(false, false, true, false));
+    EXPECT_EQ(read_line(memory, map.verdicts(2)), slots);
+    EXPECT_EQ(read_word(memory, map.of_other_back_end().verdicts(2)), intent);
+    EXPECT_TRUE(load_ruling(memory, map, 2));
   }
 }
 

@@ -5,7 +5,7 @@ from pathlib import Path
 
 CHECKOUT = Path(__file__).parents[2]
 
-LIBRARY = ["platform", "fabric", "region", "membership", "lock", "reclaim", "catalogue", "migrate", "offer",
+LIBRARY = ["platform", "fabric", "region", "membership", "lock", "reclaim", "catalogue", "offer", "migrate",
            "table", "column", "raw", "packed", "restore", "capacity", "steward", "submit", "dataset"]
 # The folders under src/ whose headers each folder may include, besides its own.
 BELOW = {layer: LIBRARY[:height] for height, layer in enumerate(LIBRARY)} | {

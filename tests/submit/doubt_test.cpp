@@ -314,6 +314,9 @@ class DeadSendersVerdicts : public testing::Test {
     whole = detail::read_line(scene.world.memory(), verdicts);
   }
 
+  detail::MailboxMap mailboxes() {
+    return {scene.world.layout(), detail::offer_space(scene.world.memory(), scene.world.layout(), 0), {}};
+  }
   bool denied_with(const detail::Line& line) {
     detail::write_line(scene.world.memory(), verdicts, line);
     const Result<Outcome> outcome = settle(cast.bystander.table, token);
@@ -355,6 +358,52 @@ TEST_F(DeadSendersVerdicts, ThatAreZeroedWithTheirRulingStayInDoubtBesideAnother
   detail::rule_slots(memory, map, cast.bystander.table.identity().seat);
   detail::write_line(memory, map.anchor(map.farewells(cast.holder.table.identity().seat)), {});
   EXPECT_FALSE(denied_with({}));
+}
+
+TEST_F(DeadSendersVerdicts, ThatAreZeroedStayInDoubtInARegionOfBothBackEnds) {
+  detail::Fabric& memory = scene.world.memory();
+  const detail::Seat holder = cast.holder.table.identity().seat;
+  detail::rule_slots(memory, mailboxes().of_other_back_end(), holder);
+  const detail::Address at = mailboxes().anchor(mailboxes().farewells(holder));
+  const detail::Line ruled = detail::read_line(memory, at);
+  for (std::size_t word = 0; word < ruled.size(); ++word) {
+    detail::Line line = ruled;
+    line[word] = 0;
+    detail::write_line(memory, at, line);
+    EXPECT_FALSE(denied_with({})) << word;
+  }
+}
+
+TEST_F(DeadSendersVerdicts, ThatAreZeroedWithTheirRulingStayInDoubtWhenTheHolderRulesAgain) {
+  detail::Fabric& memory = scene.world.memory();
+  const detail::Seat holder = cast.holder.table.identity().seat;
+  for (const detail::MailboxMap& map : {mailboxes(), mailboxes().of_other_back_end()}) {
+    detail::write_line(memory, verdicts, {});
+    detail::write_line(memory, map.anchor(map.farewells(holder)), {});
+    detail::rule_slots(memory, map, holder);
+    EXPECT_TRUE(settle(cast.bystander.table, token).is(Errc::truncated));
+  }
+}
+
+TEST_F(DeadSendersVerdicts, ThatAreZeroedWithAllTablesStayInDoubtWhenThoseAreMadeAnew) {
+  detail::Fabric& memory = scene.world.memory();
+  const detail::MailboxMap map = mailboxes();
+  const detail::Seat sender = detail::offer_in(token)->trail->sender;
+  Peer* successor = &scene.join();
+  if (successor->table.identity().seat != sender) successor = &scene.join();
+  ASSERT_EQ(successor->table.identity().seat, sender);
+  for (detail::Address at = map.openings(0); at < map.ring(0, 0); at += detail::kLineBytes)
+    detail::write_line(memory, at, {});
+  for (detail::Seat holder = 0; holder < map.seats(); ++holder) detail::rule_slots(memory, map, holder);
+  EXPECT_TRUE(settle(cast.bystander.table, token).is(Errc::truncated));
+
+  const Column column = successor->column("x");
+  cast.start();
+  const Submission later = column.submit(bytes("later")).value();
+  EXPECT_TRUE(later.wait(100us).is(Errc::timeout));
+  cast.resume();
+  EXPECT_TRUE(later.wait().value());
+  EXPECT_TRUE(settle(cast.bystander.table, token).is(Errc::truncated));
 }
 
 TEST_F(DeadSendersVerdicts, ThatAreZeroedLookLikeNone) { EXPECT_FALSE(denied_with({})); }
