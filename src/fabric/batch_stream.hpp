@@ -93,17 +93,19 @@ class MemoryBatchStream final : public BatchStream {
     fabric_.fence();
     for (const AccessBatch::Item& item : unordered) invalidate(item);
     fabric_.fence();
+    posts_.clear();
     for (const AccessBatch::Item& item : unordered) {
       if (item.writes) {
-        fabric_.store(item.address, {std::exchange(next.written, next.written + item.size), item.size});
-        fabric_.flush(item.address, item.size);
+        posts_.push_back({item.address, {std::exchange(next.written, next.written + item.size), item.size}});
       } else {
         fabric_.load(item.address, {std::exchange(next.answer, next.answer + item.size), item.size});
       }
     }
+    fabric_.post_all(posts_);
   }
 
   Fabric& fabric_;
+  std::vector<Post> posts_;
 };
 
 inline std::shared_ptr<BatchStream> open_stream(Fabric& fabric, std::uint32_t stripe,

@@ -42,6 +42,12 @@ struct Copy {
 };
 using Copies = std::span<const Copy>;
 
+// Bytes to write, and where.
+struct Post {
+  Address address = 0;
+  std::span<const std::byte> bytes{};
+};
+
 using Stripes = std::uint64_t;  // A bit for each.
 inline constexpr Stripes kEveryStripe = ~Stripes{0};
 constexpr Stripes only_stripe(std::uint32_t stripe) { return Stripes{1} << stripe; }
@@ -94,6 +100,14 @@ class Fabric {
   virtual void secure(Address line) {
     invalidate(line, kLineBytes);
     complete();
+  }
+
+  // Stores and flushes each, in no order. Where every store waits for the memory, these share the waits.
+  virtual void post_all(std::span<const Post> posts) {
+    for (const Post& post : posts) {
+      store(post.address, post.bytes);
+      flush(post.address, post.bytes.size());
+    }
   }
 
   // Stores and flushes zeros over whole lines of one stripe's data, and gives their space back where the back

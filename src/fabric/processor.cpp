@@ -48,6 +48,15 @@ void store_part(std::byte* word, std::size_t offset, std::span<const std::byte> 
   _mm_maskmoveu_si128(value, mask, reinterpret_cast<char*>(word - into_block));
 }
 
+// An aligned vector moves each of its words in one piece.
+constexpr std::size_t kVectorBytes = sizeof(__m128i);
+void store_vector(std::byte* to, const std::byte* from) {
+  _mm_stream_si128(reinterpret_cast<__m128i*>(to), _mm_loadu_si128(reinterpret_cast<const __m128i*>(from)));
+}
+void load_vector(const std::byte* from, std::byte* into) {
+  _mm_storeu_si128(reinterpret_cast<__m128i*>(into), *reinterpret_cast<const volatile __m128i*>(from));
+}
+
 Instructions choose() {
   unsigned features = 0;
   unsigned unused = 0;
@@ -80,6 +89,13 @@ void store_part(std::byte* word, std::size_t offset, std::span<const std::byte> 
   }
 }
 
+constexpr std::size_t kVectorBytes = kWordBytes;
+void store_vector(std::byte* to, const std::byte* from) { store_part(to, 0, {from, kWordBytes}); }
+void load_vector(const std::byte* from, std::byte* into) {
+  const std::uint64_t value = __atomic_load_n(reinterpret_cast<const std::uint64_t*>(from), __ATOMIC_RELAXED);
+  std::memcpy(into, &value, kWordBytes);
+}
+
 Instructions choose() { return {clean, clean_and_invalidate, "dc cvac, dc civac, dsb sy"}; }
 
 #else
@@ -108,6 +124,10 @@ void require_small_cache_lines() {
 
 void processor_store(std::byte* to, std::span<const std::byte> bytes) {
   const auto start = reinterpret_cast<std::uintptr_t>(to);
+  if ((start | bytes.size()) % kVectorBytes == 0) {
+    for (std::size_t at = 0; at < bytes.size(); at += kVectorBytes) store_vector(to + at, &bytes[at]);
+    return;
+  }
   for_each_part<kWordBytes>(start, bytes,
                             [&](Address word, std::size_t offset, std::span<const std::byte> part) {
                               store_part(to + static_cast<std::ptrdiff_t>(word - start), offset, part);
@@ -116,6 +136,10 @@ void processor_store(std::byte* to, std::span<const std::byte> bytes) {
 
 void processor_load(const std::byte* from, std::span<std::byte> into) {
   const auto start = reinterpret_cast<std::uintptr_t>(from);
+  if ((start | into.size()) % kVectorBytes == 0) {
+    for (std::size_t at = 0; at < into.size(); at += kVectorBytes) load_vector(from + at, &into[at]);
+    return;
+  }
   for_each_part<kWordBytes>(start, into, [&](Address word, std::size_t offset, std::span<std::byte> part) {
     const auto* source =
         reinterpret_cast<const std::uint64_t*>(from + static_cast<std::ptrdiff_t>(word - start));

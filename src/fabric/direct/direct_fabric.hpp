@@ -32,6 +32,8 @@ class DirectFabric : public Fabric {
   std::uint64_t offset_of(Address address, std::size_t size) const;
   // The range, ready for a store.
   std::byte* reach(Address address, std::size_t size) const;
+  // The same, once it has been reached.
+  std::byte* place_of(Address address) const { return mapping_.data() + window_.offset + address; }
 
   const ForkCheck fork_check_;
 

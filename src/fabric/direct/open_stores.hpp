@@ -22,22 +22,41 @@ class alignas(kLineBytes) OpenStores {
   // One note is kept for the thread that beats, which the program's own must not crowd out.
   enum class Need : std::uint8_t { ordinary, urgent };
 
-  // Notes one store while it lives. It waits if seven others are open.
+  // Notes the stores that one fence ends, for as long as it lives. Those that lie near each other share a
+  // note.
+  class Notes {
+   public:
+    Notes(OpenStores& stores, Need need);
+    Notes(const Notes&) = delete;
+    ~Notes() { clear(); }
+
+    // False if no note is to be had. The first waits for one instead, if seven others are open.
+    [[nodiscard]] bool add(Address address, std::size_t size);
+    void clear();
+
+   private:
+    struct Taken {
+      std::atomic<std::uint64_t>* word;
+      AddressRange range;
+    };
+
+    const std::span<std::atomic<std::uint64_t>> words_;
+    std::array<Taken, 6> taken_;  // So a thread that loses its core leaves the others one.
+    std::size_t count_ = 0;
+  };
+
+  // A repair life's one store, which every host can see. It names the thread, if that stores in restartable
+  // sequences.
   class Note {
    public:
-    Note(OpenStores& stores, Address address, std::size_t size, Need need);
-    // A repair life's, which every host can see. It names the thread, if that stores in restartable
-    // sequences.
     Note(OpenStores& stores, Address line, pid_t thread);
     Note(const Note&) = delete;
     ~Note();
 
    private:
-    void take_one_of(std::span<std::atomic<std::uint64_t>> words);
-
-    const OpenStores* const shown_;  // Null unless it is a repair life's.
+    const OpenStores& stores_;
     std::uint64_t range_;
-    std::atomic<std::uint64_t>* word_ = nullptr;
+    std::atomic<std::uint64_t>& word_;
   };
 
   std::vector<AddressRange> noted() const;

@@ -75,25 +75,41 @@ SeatedFabric::~SeatedFabric() {
   seated().fabrics.erase(this);
 }
 
-// The flush and the fence are inside, so nothing is left on its way to the memory when the note and the count
-// say so.
 void SeatedFabric::store(Address address, std::span<const std::byte> bytes) {
-  std::byte* const start = reach(address, bytes.size());
+  reach(address, bytes.size());
   const StoreUnderWay under_way(stores_under_way_);
-  const auto store_part = [&](Address unit, std::size_t offset, std::span<const std::byte> part) {
-    if (closed()) return;
-    std::byte* const to = start + (unit + offset - address);
-    if (is_repair_life()) return store_for_repair(unit, to, part);
-    const OpenStores::Note note(board_.open_stores(seat_), unit + offset, part.size(), need);
-    processor_store(to, part);
-    flush_now({to, part.size()});
-  };
   if (is_repair_life()) {
-    for_each_part<kLineBytes>(address, bytes, store_part);
+    for_each_part<kLineBytes>(address, bytes, [&](Address line, std::size_t offset, auto part) {
+      if (!closed()) store_for_repair(line, place_of(line + offset), part);
+    });
   } else {
-    for_each_part<OpenStores::kMostBytes>(address, bytes, store_part);
+    for_each_part<OpenStores::kMostBytes>(address, bytes, [&](Address unit, std::size_t offset, auto part) {
+      store_some(std::array{Post{unit + offset, part}});
+    });
   }
   file_.count_write(seat_);
+}
+
+void SeatedFabric::post_all(std::span<const Post> posts) {
+  const auto is_large = [](const Post& post) { return post.bytes.size() > OpenStores::kMostBytes; };
+  if (is_repair_life() || std::ranges::any_of(posts, is_large)) return DirectFabric::post_all(posts);
+  for (const Post& post : posts) reach(post.address, post.bytes.size());
+  const StoreUnderWay under_way(stores_under_way_);
+  while (!posts.empty()) posts = posts.subspan(store_some(posts));
+  file_.count_write(seat_);
+}
+
+// The flush and the fence are inside, so nothing is left on its way to the memory when the notes and the
+// count say so. All the notes come first, since taking one waits for earlier stores as a fence does.
+std::size_t SeatedFabric::store_some(std::span<const Post> posts) {
+  if (closed()) return posts.size();
+  OpenStores::Notes notes(board_.open_stores(seat_), need);
+  std::size_t noted = 0;
+  while (noted < posts.size() && notes.add(posts[noted].address, posts[noted].bytes.size())) ++noted;
+  for (const Post& post : posts.first(noted)) processor_store(place_of(post.address), post.bytes);
+  for (const Post& post : posts.first(noted)) processor_flush({place_of(post.address), post.bytes.size()});
+  processor_fence();
+  return noted;
 }
 
 void SeatedFabric::store_for_repair(Address line, std::byte* to, std::span<const std::byte> part) {

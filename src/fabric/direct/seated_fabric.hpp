@@ -19,6 +19,7 @@ class SeatedFabric final : public DirectFabric {
   ~SeatedFabric() override;
 
   void store(Address address, std::span<const std::byte> bytes) override;
+  void post_all(std::span<const Post> posts) override;
   void flush(Address address, std::size_t size) override;
   void discard(Address address, std::uint64_t size) override;
   void expedite() override;
@@ -35,6 +36,8 @@ class SeatedFabric final : public DirectFabric {
   void check_access() override;
   bool is_repair_life() const { return presence_ == nullptr; }
   bool closed();
+  // Gives how many of the first it has made. None may be over OpenStores::kMostBytes.
+  std::size_t store_some(std::span<const Post> posts);
   void store_for_repair(Address line, std::byte* to, std::span<const std::byte> part);
   void store_until_closed(std::byte* to, std::span<const std::byte> words);
 

@@ -83,6 +83,7 @@ SWEEPS = Judge("fault_tests", "*Reclaim.*:Standby*:Spent*:Lease*:Exits*:Restful*
 NEAREST = {
     "catalogue": (DISCIPLINE, COLUMNS, CAPACITY, CATALOGUE_CRASHES),
     "column": (DISCIPLINE, COLUMNS, CAPACITY),
+    "fabric": (Judge("incoherent_tests", "*"),),
     "offer": (DISCIPLINE, SUBMISSIONS, OFFERS),
     "raw": (DISCIPLINE, RAW, TRANSACTIONS),
     "reclaim": (SWEEPS,),

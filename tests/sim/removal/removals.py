@@ -10,6 +10,7 @@ from pathlib import Path
 # Every access in these is removed in turn.
 ACCESS_FILES = (
     "src/fabric/access.hpp",
+    *(f"src/fabric/direct/{name}*" for name in ("direct", "host_board", "open_stores", "seat", "stalled")),
     "src/region/*",
     "src/membership/*",
     "src/lock/*",
@@ -36,6 +37,7 @@ DECISION_FILES = (
 )
 
 VERBS = (
+    r"processor_(?:flush|invalidate|fence)|flush_now|"
     r"flush|invalidate|fence|complete|publish|withdraw|set_flag|commit|answer(?=\(lock)|"
     r"(?:request(?!_stop)|post|write|ring|secure)"
 )
@@ -46,6 +48,7 @@ FRESH_READ = re.compile(
     r"(?:view_?\.(?=read_(?:record|slot|claim|door|bell)\()|\b(?=read_(?:word|line)\((?!Fabric)))"
     r"(?P<verb>read)_\w+\("
 )
+REFRESHED = re.compile(r"\brefreshed(?=\((?!const))")
 EARLY_EXIT = re.compile(r"\s*(?:\{\s*(?:view_\.mark\([^;]*;\s*)?)?(?:return|continue)\b")
 # A definition starts in the first column, or in a class and with a return type.
 FUNCTION = re.compile(r"^(?:(?: {2})?(?!return)[\w[][^=;(\n]* )?([\w:~]+)\([^;{]*\)[^;{]*\{", re.MULTILINE)
@@ -80,6 +83,9 @@ def accesses(code: str) -> Iterator[tuple[int, int, str, str]]:
         start, end = match.start("call"), closing_bracket(code, match.end() - 1) + 1
         if code[end] == ";":
             yield start, end, "(void)0", f"without {code[start:end]}"
+    for match in REFRESHED.finditer(code):
+        call = code[match.start():closing_bracket(code, match.end()) + 1]
+        yield match.start(), match.end(), "", f"not {call}"
     for match in FRESH_READ.finditer(code):
         call = code[match.start():closing_bracket(code, match.end() - 1) + 1]
         yield match.start("verb"), match.end("verb"), "load", f"stale {call}"
