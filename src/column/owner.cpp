@@ -156,15 +156,25 @@ Position Owner::store(Position at, FrameHeader header, Bytes contents, Position 
   try {
     return store_frame(ring, at, header, contents, link);
   } catch (const Error& error) {
-    // Such as a full disk. Lines left in the cache could land later, on another owner's rows.
-    const Position first = at - (at - tail()) % ring.capacity();  // The tail, or its place past a gap.
-    const Position end = at + frame_lines(contents.size() + (link != 0 ? kLinkBytes : 0));
-    ring.publish(first, end);
-    // A word server is asked for a row's room beforehand.
-    if (error.code() == Errc::no_space && !ring.pool->costs().network)
-      free_refused_pages(holding_, ring, at, end);
+    abandon_store(error, at, at + frame_lines(contents.size() + (link != 0 ? kLinkBytes : 0)));
     throw;
   }
+}
+
+void Owner::store_frames(Position at, Bytes frames) try {
+  ring.store(at, frames);
+} catch (const Error& error) {
+  abandon_store(error, at, at + frames.size() / kLineBytes);
+  throw;
+}
+
+// As after a full disk. Lines left in the cache could land later, on another owner's rows.
+void Owner::abandon_store(const Error& error, Position at, Position end) {
+  const Position first = at - (at - tail()) % ring.capacity();  // The tail, or its place past a gap.
+  ring.publish(first, end);
+  // A word server is asked for a row's room beforehand.
+  if (error.code() == Errc::no_space && !ring.pool->costs().network)
+    free_refused_pages(holding_, ring, at, end);
 }
 
 void Owner::note_draft(Position end) {

@@ -61,6 +61,8 @@ class Owner {
   void require_room(Position at, std::size_t size, std::uint64_t spare_lines = 0);
   // Stores a frame of this grant past the tail, without flushing it. Returns its end.
   Position store(Position at, FrameHeader header, Bytes contents, Position link = 0);
+  // The same for frames that have been encoded.
+  void store_frames(Position at, Bytes frames);
   // Says that this grant will store rows up to there.
   void note_draft(Position end);
   // For rows that a full disk has refused. It ends the draft, and frees the whole pages that it may have
@@ -91,6 +93,7 @@ class Owner {
   ColumnMemory& memory;
 
  private:
+  void abandon_store(const Error& error, Position at, Position end);
   void adopt_rows_of_the_dead();
   void adopt_erasure_of_the_dead();
   void note_cut();

@@ -6,7 +6,6 @@
 #include <cstring>
 #include <mutex>
 #include <random>
-#include <ranges>
 
 #include "fabric/direct/seat_latch.hpp"
 #include "fabric/lines.hpp"
@@ -104,7 +103,8 @@ thread_local std::vector<Request> unfenced;
 
 template <class Visit>
 void for_each_cached_line(Span bytes, const Visit& visit) {
-  for (const View& view : std::span(views).first(view_count) | std::views::reverse) {
+  for (std::size_t newest = view_count; newest-- != 0;) {
+    const View& view = views[newest];
     if (bytes.data() < view.start || bytes.data() >= view.start + view.size) continue;
     const LineRange range(bytes.data() - view.start, bytes.size());
     for (Address line = range.first; line < range.end; line += kLineBytes)

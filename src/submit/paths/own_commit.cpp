@@ -1,5 +1,6 @@
 #include "submit/paths/own_commit.hpp"
 
+#include "column/row_gatherer.hpp"
 #include "column/token.hpp"
 
 namespace fablock::detail {
@@ -33,6 +34,7 @@ Position store_run(ColumnState& column, Holding& holding, Position at, const Job
   const Token token = owner.token();
   const std::vector<std::optional<Error>> refusals = ask_other_tables(holding, run);
   std::size_t next = 0;
+  RowGatherer rows(owner);
   for (Job& job : run) {
     job.receipt = {.epoch = token.epoch, .dirty = owner.grant().dirty};
     if (!refusals.empty()) job.receipt.error = refusals[next++];
@@ -58,9 +60,11 @@ Position store_run(ColumnState& column, Holding& holding, Position at, const Job
     if (job.bulk) {
       at += job.lines;
     } else {
-      job.for_each_row([&](Bytes row) { at = owner.store(at, {}, row); });
+      job.for_each_row([&](Bytes row) { at = rows.add(at, row); });
+      if (owner.ring.entry.dataset) rows.store();  // The next job may pack the log.
     }
   }
+  rows.store();
   return at;
 }
 

@@ -1,0 +1,37 @@
+// Stores consecutive rows of a column that is held, many at a time. On `direct` each store waits for the
+// memory.
+#pragma once
+
+#include "column/owner.hpp"
+
+namespace fablock::detail {
+
+class RowGatherer {
+ public:
+  explicit RowGatherer(Owner& owner) : owner_(owner) {}
+
+  // As Owner::store(), but it may wait for store(). Until then each row must start where the last ended.
+  Position add(Position at, Bytes row) {
+    const std::uint64_t lines = frame_lines(row.size());
+    if (used_ + lines * kLineBytes > frames_.size()) store();
+    if (lines * kLineBytes > frames_.size()) return owner_.store(at, {}, row);
+    if (used_ == 0) first_ = at;
+    const Ring& ring = owner_.ring;
+    encode_frame({ring.layout.salt(), ring.entry.index, ring.entry.generation}, at,
+                 {.epoch = owner_.grant().epoch}, row, std::span(frames_).subspan(used_, lines * kLineBytes));
+    used_ += lines * kLineBytes;
+    return at + lines;
+  }
+
+  void store() {
+    if (used_ != 0) owner_.store_frames(first_, std::span(frames_).first(std::exchange(used_, 0)));
+  }
+
+ private:
+  Owner& owner_;
+  Position first_ = 0;
+  std::size_t used_ = 0;
+  std::array<std::byte, 8192> frames_;
+};
+
+}  // namespace fablock::detail
