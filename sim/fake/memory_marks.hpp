@@ -22,7 +22,7 @@ class MemoryMarks final : public StripeMarks {
     return std::max(highest, mark_.rank.restore) + 1;
   }
   void note_floors() override {}
-  void save(Rank rank) override { mark_.rank = std::max(mark_.rank, rank); }
+  void save(CopyRank rank) override { mark_.rank = std::max(mark_.rank, rank); }
   void note_flush(std::uint64_t end, bool writes) override {
     mark_.rank.count = std::max(mark_.rank.count, end);
     if (writes) mark_.written = {starts_, end};

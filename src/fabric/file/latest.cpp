@@ -75,7 +75,7 @@ Claim::Has Claim::has_last_write(const Mark& mark) const {
 std::optional<Doubt> Testimony::doubt(const Claim& file) const {
   using enum Doubt::Kind;
   if (file.rank < highest) {
-    const bool lacks_writes = highest == Rank{file.rank.restore, Rank::kCondemned};
+    const bool lacks_writes = highest == CopyRank{file.rank.restore, CopyRank::kCondemned};
     return Doubt{lacks_writes ? condemned : outranked, highest_mark};
   }
   if (file.rank.restore == 0 && file.entry < entry) return Doubt{outranked, path};
@@ -150,11 +150,11 @@ Testimony Marks::read(Reach reach) const {
     if (mark.floors.epoch > said.floors.epoch) said.floors_mark = path;
     said.floors = said.floors.raised_to(mark.floors);
     if (mark.pool_id == pool_id_) said.of_this_pool.emplace_back(mark, path);
-    Rank rank = mark.rank;
+    CopyRank rank = mark.rank;
     // Another pool's count says nothing of this one. Files of earlier formats have no restore numbers to go
     // by, so the one that was upgraded here stays the latest.
     const bool upgraded = mark.pool_id != 0 && mark.rank.restore == 0 && !mark.format_2;
-    if (mark.pool_id != pool_id_) rank.count = upgraded ? Rank::kCondemned - 1 : 0;
+    if (mark.pool_id != pool_id_) rank.count = upgraded ? CopyRank::kCondemned - 1 : 0;
     if (mark.format_2 && of_server_) said.entry = std::exchange(rank.count, 0);
     if (rank <= said.highest) return;
     said.highest = rank;
@@ -203,7 +203,7 @@ std::vector<DistantMark> Marks::of_path_to_hear() const {
 OpenMarks Marks::write_distant(const Mark& mark) const {
   OpenMarks open{.distant = DistantMark(state_folder_, path_, place_).write(mark)};
   // What has been written over a condemned file may be another table, or an older copy.
-  if (mark.rank.count == Rank::kCondemned) return open;
+  if (mark.rank.count == CopyRank::kCondemned) return open;
   if (of_server_) {
     open.of_path = mark_path(mark);
   } else if (mark.rank.restore == 0 || mark.floors.epoch != 0) {  // Or no earlier file has this table.

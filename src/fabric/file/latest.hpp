@@ -48,7 +48,7 @@ struct Stint {
 
 // What a file says of itself.
 struct Claim {
-  Rank rank{};
+  CopyRank rank{};
   std::uint64_t marked_at = 0;      // The Marks::place() where it last made its mark, or 0.
   std::uint64_t entry = 0;          // A server's last, which is what its marks counted in format 2.
   std::span<const Stint> stints{};  // Its latest, oldest first.
@@ -72,7 +72,7 @@ struct Doubt {
 
 // What the marks said at one moment.
 struct Testimony {
-  Rank highest{};
+  CopyRank highest{};
   std::string highest_mark{};
   std::uint64_t entry = 0;  // As in Claim.
   RestoredTo floors{};

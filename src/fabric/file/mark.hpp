@@ -8,13 +8,13 @@
 
 namespace fablock::detail {
 
-struct Rank {
+struct CopyRank {
   static constexpr std::uint64_t kCondemned = ~std::uint64_t{0};  // A count that no file reaches.
 
   std::uint64_t restore = 0;  // The restore number. It is 0 in what format 2 left.
   std::uint64_t count = 0;
 
-  auto operator<=>(const Rank&) const =
+  auto operator<=>(const CopyRank&) const =
       default;  // NOLINT(modernize-use-nullptr): it takes the 0 for a pointer.
 };
 
@@ -35,7 +35,7 @@ struct LastWrite {
 
 struct Mark {
   std::uint64_t pool_id = 0;
-  Rank rank{};
+  CopyRank rank{};
   RestoredTo floors{};  // The highest of the files that have been used here.
   LastWrite written{};
   bool staged = false;    // A copy was restored here, and nothing has been used here yet.

@@ -32,7 +32,7 @@ Testimony Visits::testimony_for_latest(Vouched vouched, Marks::Reach reach) cons
 }
 
 std::optional<Doubt> Visits::doubt_by(const Testimony& said, std::uint64_t marked_at) const {
-  const Rank rank{restore_number(medium_), true_count()};
+  const CopyRank rank{restore_number(medium_), true_count()};
   const RestoredTo floors = restored_to(medium_);
   const std::array stints{Stint{stamped_identity(medium_)}};
   std::optional<Doubt> doubt = said.doubt({rank, marked_at, 0, stints, floors});
@@ -153,7 +153,7 @@ void Visits::condemn() const {
   Mark mark = mark_after(said ? *said : Testimony{});
   // What has been written over the file may have an earlier restore number than the file had.
   if (said) mark.rank.restore = std::max(mark.rank.restore, said->highest.restore);
-  mark.rank.count = Rank::kCondemned;
+  mark.rank.count = CopyRank::kCondemned;
   marks_.write(mark, Marks::Sync::yes);
 }
 

@@ -36,7 +36,7 @@ struct Ledger {
   BlockNumber erase_below = 0;  // Lower blocks may still hold bytes that were discarded.
 
   // Version 2 ended here.
-  std::uint64_t restore = 0;    // The area's Rank::restore. The state's is what clients know.
+  std::uint64_t restore = 0;    // The area's CopyRank::restore. The state's is what clients know.
   std::uint64_t marked_at = 0;  // As in Claim.
   std::uint64_t used = 0;       // A client had written by the ledger's position.
   std::uint64_t mapped = 0;     // The file had been used by path before it was first served.

@@ -126,7 +126,7 @@ void Store::condemn(std::string why) {
   if (parts.fault) return;
   parts.raise({Kind::old_disk, std::move(why)});
   if (StripeMarks* const marks = options().marks)
-    std::ignore = attempt([&] { marks->save({parts.ledger.restore, Rank::kCondemned}); });
+    std::ignore = attempt([&] { marks->save({parts.ledger.restore, CopyRank::kCondemned}); });
   parts.when_quiet([&parts] {
     parts.ledger.fault = fault_number(Kind::old_disk);
     std::ignore = attempt([&] { parts.ledger_record.save(parts.ledger.stored()); });

@@ -23,7 +23,7 @@ class StripeMarks {
   virtual std::uint64_t next_restore(std::uint64_t highest) = 0;
 
   // Raises the marks durably, and makes them if need be.
-  virtual void save(Rank rank) = 0;
+  virtual void save(CopyRank rank) = 0;
   // After save(): the log is on disk up to that block. `writes` says that a client's are among the new ones.
   virtual void note_flush(std::uint64_t end, bool writes) = 0;
   // After save(): the file may have a restore's floors that the marks lack.

@@ -29,7 +29,7 @@ std::uint64_t FileMarks::begin_stint(std::span<const Stint> earlier) {
   return stint_;
 }
 
-void FileMarks::save(Rank rank) {
+void FileMarks::save(CopyRank rank) {
   const std::lock_guard lock(mutex_);
   if (mark_.written.stint == 0 || rank.restore > mark_.rank.restore) mark_.written = last_write_at(rank);
   mark_.rank = std::max(mark_.rank, rank);
@@ -38,7 +38,7 @@ void FileMarks::save(Rank rank) {
 
 // A start that no client writes in must not part the file from a copy that was moved away before it. But
 // the file must never forget the stint that its marks name.
-LastWrite FileMarks::last_write_at(Rank rank) const {
+LastWrite FileMarks::last_write_at(CopyRank rank) const {
   LastWrite last;
   for (const auto& [mark, path] : testimony_.of_this_pool) {
     if (mark.rank.restore == rank.restore && mark.written.count > last.count) last = mark.written;

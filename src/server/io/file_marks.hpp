@@ -19,12 +19,12 @@ class FileMarks final : public StripeMarks {
   RestoredTo floors() const override;
   std::uint64_t begin_stint(std::span<const Stint> earlier) override;
   std::uint64_t next_restore(std::uint64_t highest) override;
-  void save(Rank rank) override;
+  void save(CopyRank rank) override;
   void note_flush(std::uint64_t end, bool writes) override;
   void note_floors() override;
 
  private:
-  LastWrite last_write_at(Rank rank) const;
+  LastWrite last_write_at(CopyRank rank) const;
   RestoredTo floors_in_file() const { return floors().raised_to(table_floors_()); }
   void write();
 
