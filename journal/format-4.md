@@ -70,7 +70,7 @@ That left two holes, in mailboxes that format 3 closed and in regions that both 
 
 ## Room for what is to come
 
-None of this is built. The needs are those of the designs' reviews, and the room was counted in the code.
+This was written before any of it was built, and [the offices went elsewhere](office-space.md). The needs are those of the designs' reviews, and the room was counted in the code.
 
 | Need | What it stores | Where there is room | Migration |
 |---|---|---|---|

@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "capacity/delegated_columns.hpp"
 #include "capacity/locked_domains.hpp"
 #include "capacity/mended_entries.hpp"
 #include "capacity/still.hpp"
@@ -26,10 +27,15 @@ constexpr Duration kLongestHold = 1s;
 constexpr int kMostRounds = 12;
 constexpr Duration kFirstHushPause = 25ms;
 constexpr Duration kLastHushPause = 400ms;
+// How long stewards are kept waiting in the first round, if one of them does not rest.
+constexpr Duration kLongestRest = 100ms;
+constexpr int kMostLooksForColumnsLetGo = 4;
 
 // Why a round found no moment, or empty.
 using Obstacle = std::string;
 constexpr const char* kChangingCatalogue = "the catalogue keeps changing";
+constexpr const char* kColumnLetGo = "an office keeps letting go of columns";
+constexpr const char* kRestlessSteward = "a steward does not rest";
 
 // One that serves offers gives way to a waiter, unless it has stopped.
 bool is_same_hold(const Record& earlier, const Record& now) {
@@ -52,6 +58,7 @@ class Backup {
   BackedUp run(const std::function<Obstacle()>& round) {
     const SeenThrough seen_through(platform_, source_, deadline_);
     for (int rounds = 1;; ++rounds) {
+      rest_patience_ += kLongestRest;
       const Result<Obstacle> obstacle = attempt(round);
       if (obstacle && obstacle->empty()) break;
       const bool may_pass = obstacle || obstacle.is(Errc::timeout);
@@ -73,22 +80,23 @@ class Backup {
     const std::shared_ptr<Tenure> tenure = peer.tenure(deadline_);
     return peer.during(*tenure, [&] {
       LockedDomains locks(peer, tenure, deadline_);
+      DelegatedColumns delegated(tenure->locks, source_);
       list();
       copy_ahead({});
-      copy_ahead(find_long_holds(locks, *tenure->member));
-      if (const DomainEntry* busy = locks.take(wanted_locks(), long_hold_)) {
-        std::erase(obstacles_, busy->index);
-        obstacles_.push_back(busy->index);
-        return held_by_another(*busy);
-      }
+      find_delegated(delegated);
+      copy_ahead(find_long_holds(locks, delegated, *tenure->member));
+      find_delegated(delegated);
+      if (const DomainEntry* busy = locks.take(wanted_locks(delegated), long_hold_))
+        return note_obstacle(*busy);
       Obstacle obstacle;
       with_catalogue(tenure->locks, std::min(deadline_, platform_.now() + long_hold_), [&](Hold& catalogue) {
         make_catalogue_whole(*tenure->member, catalogue);
         tenure->member->fabric.complete();
-        obstacle = copy_at_the_moment(locks, *tenure->member);
+        obstacle = copy_at_the_moment(locks, delegated, *tenure->member);
       });
-      if (obstacle.empty()) copy_and_unlock(locks);
-      return obstacle;
+      if (!obstacle.empty()) return obstacle;
+      copy_and_unlock(locks);
+      return copy_delegated(delegated);
     });
   }
 
@@ -98,11 +106,11 @@ class Backup {
     copy_ahead({});
     const std::map<DomainIndex, Epoch> earlier = owners();
     if (!earlier.empty()) platform_.sleep_until(platform_.now() + long_hold_);
-    Obstacle obstacle = copy_if_still(all());
+    Obstacle obstacle = copy_if_still(all(), nullptr);
     long_held_.clear();
     for (const DomainEntry& entry : entries_) {
       const Record& record = copier_.record(entry.index);
-      if (!record.owned || record.serving()) continue;
+      if (!record.owned || record.serving() || record.delegated()) continue;
       if (!earlier.contains(entry.index) || earlier.at(entry.index) != record.epoch)
         return held_by_another(entry);
       long_held_.insert(entry.index);
@@ -114,6 +122,13 @@ class Backup {
  private:
   static Obstacle held_by_another(const DomainEntry& entry) {
     return text("domain '", entry.name, "' is held by another owner");
+  }
+
+  // The next round takes its lock first, even from an office.
+  Obstacle note_obstacle(const DomainEntry& entry) {
+    std::erase(obstacles_, entry.index);
+    obstacles_.push_back(entry.index);
+    return held_by_another(entry);
   }
 
   template <class Wanted>
@@ -129,13 +144,18 @@ class Backup {
     return those([](const DomainEntry&) { return true; });
   }
 
-  bool needs_lock(const DomainEntry& entry) const {
-    return !long_held_.contains(entry.index) && unlockable_[entry.index] == 0;
+  void find_delegated(DelegatedColumns& delegated) const {
+    delegated.find_among(
+        those([&](const DomainEntry& entry) { return std::ranges::count(obstacles_, entry.index) == 0; }));
+  }
+
+  bool needs_lock(const DomainEntry& entry, const DelegatedColumns& delegated) const {
+    return !long_held_.contains(entry.index) && unlockable_[entry.index] == 0 && !delegated.has(entry);
   }
 
   // The holder that was in the way may have been waiting for a lock that came earlier, so its own goes first.
-  Entries wanted_locks() const {
-    Entries wanted = those([&](const DomainEntry& entry) { return needs_lock(entry); });
+  Entries wanted_locks(const DelegatedColumns& delegated) const {
+    Entries wanted = those([&](const DomainEntry& entry) { return needs_lock(entry, delegated); });
     for (const DomainIndex index : obstacles_)
       std::stable_partition(wanted.begin(), wanted.end(),
                             [&](const DomainEntry* entry) { return entry->index == index; });
@@ -175,7 +195,8 @@ class Backup {
   }
 
   // Tries every lock, holding no other, until only those that stay with one holder are left.
-  std::vector<std::optional<Epoch>> find_long_holds(LockedDomains& locks, Member& member) {
+  std::vector<std::optional<Epoch>> find_long_holds(LockedDomains& locks, const DelegatedColumns& delegated,
+                                                    Member& member) {
     std::vector<std::optional<Epoch>> grants(layout_.geometry().domains + 1);
     std::vector<std::optional<Record>> holders(grants.size());
     Duration patience{};
@@ -194,9 +215,10 @@ class Backup {
         return holder.reset();
       }
       const Record record = read_record(member.fabric, layout_, entry.index);
+      if (record.delegated()) return holder.reset();
       holder = is_same_hold(holder.value_or(record), record) ? std::optional(record) : std::nullopt;
     };
-    for_each(all(), try_lock);
+    for_each(those([&](const DomainEntry& one) { return !delegated.has(one); }), try_lock);
     patience = long_hold_ / 32;  // A free lock may need a repair first, for which a mere try has no time.
     const auto suspects = [&] { return those([&](const DomainEntry& one) { return holders[one.index]; }); };
     for (const Time until = platform_.now() + long_hold_; !suspects().empty() && platform_.now() < until;) {
@@ -210,37 +232,54 @@ class Backup {
     return grants;
   }
 
-  Obstacle copy_at_the_moment(LockedDomains& locks, Member& member) {
+  // An office may let go of a column before it has heard that it should keep them.
+  Obstacle copy_at_the_moment(LockedDomains& locks, DelegatedColumns& delegated, Member& member) {
     list();
-    const auto is_new = [&](const DomainEntry& one) { return !locks.has(one) && needs_lock(one); };
+    for (int looks = 1;; ++looks) {
+      delegated.keep();
+      find_delegated(delegated);
+      Obstacle obstacle = lock_or_copy_the_rest(locks, delegated, member);
+      if (obstacle != kColumnLetGo || looks == kMostLooksForColumnsLetGo) return obstacle;
+    }
+  }
+
+  Obstacle lock_or_copy_the_rest(LockedDomains& locks, DelegatedColumns& delegated, Member& member) {
+    const auto is_new = [&](const DomainEntry& one) { return !locks.has(one) && needs_lock(one, delegated); };
     // They are out of order, so their holders may be waiting for this peer.
-    if (const DomainEntry* busy = locks.take(those(is_new), long_hold_ / 64)) return held_by_another(*busy);
+    if (const DomainEntry* busy = locks.take(those(is_new), long_hold_ / 64))
+      return read_record(source_, layout_, busy->index).delegated() ? kColumnLetGo : held_by_another(*busy);
     platform_.mark("backup.moment", entries_.size());
     if (!copier_.copy_catalogue()) return kChangingCatalogue;
-    const Entries unlocked = those([&](const DomainEntry& entry) { return !locks.has(entry); });
-    const Obstacle obstacle = copy_if_still(unlocked);
-    return obstacle.empty() ? obstacle : copy_in_a_hush(unlocked, member);
+    const Entries unlocked =
+        those([&](const DomainEntry& one) { return !locks.has(one) && !delegated.has(one); });
+    const Obstacle obstacle = copy_if_still(unlocked, &delegated);
+    return a_hush_may_help(obstacle) ? copy_in_a_hush(unlocked, delegated, member) : obstacle;
+  }
+
+  static bool a_hush_may_help(const Obstacle& obstacle) {
+    return !obstacle.empty() && obstacle != kColumnLetGo && obstacle != kRestlessSteward;
   }
 
   // Nobody answers. A holder hears of it within two of its beats.
-  Obstacle copy_in_a_hush(const Entries& entries, Member& member) {
+  Obstacle copy_in_a_hush(const Entries& entries, DelegatedColumns& delegated, Member& member) {
     HushRequest hush(member);
     for (Duration pause = kFirstHushPause;; pause *= 2) {
       hush.ask();
       platform_.sleep_until(std::min(deadline_, platform_.now() + pause));
-      Obstacle obstacle = copy_if_still(entries);
-      if (obstacle.empty() || pause >= kLastHushPause) return obstacle;
+      Obstacle obstacle = copy_if_still(entries, &delegated);
+      if (!a_hush_may_help(obstacle) || pause >= kLastHushPause) return obstacle;
     }
   }
 
   // All are copied before any is compared. Those that have changed are copied again at one instant, which is
   // the moment if the rest are still the same afterwards.
-  Obstacle copy_if_still(Entries resting) {
+  Obstacle copy_if_still(Entries resting, DelegatedColumns* delegated) {
     const Result<> copied =
         attempt([&] { for_each(resting, [&](const DomainEntry& one) { copier_.copy(one.index, {}); }); });
     if (copied.is(Errc::truncated) || copied.is(Errc::deleted)) return copied.error().what();
     copied.value();
     for (Entries moving;;) {
+      if (Obstacle obstacle = find_instant(moving, delegated); !obstacle.empty()) return obstacle;
       const std::size_t known = moving.size();
       std::erase_if(resting, [&](const DomainEntry* entry) {
         if (copier_.change_since_copy(entry->index) == Copier::Change::none) return false;
@@ -248,9 +287,18 @@ class Backup {
         return true;
       });
       if (moving.size() == known) return {};
-      if (!copy_at_one_instant(moving))
-        return text("domain '", moving.back()->name, "' keeps changing, and its lock cannot be had");
     }
+  }
+
+  Obstacle find_instant(const Entries& moving, DelegatedColumns* delegated) {
+    using enum DelegatedColumns::Instant;
+    bool copied = true;
+    const auto copy = [&] { copied = moving.empty() || copy_at_one_instant(moving); };
+    const auto instant =
+        delegated != nullptr ? delegated->find_instant(rest_patience_, copy) : (copy(), found);
+    if (instant != found) return instant == let_go ? kColumnLetGo : kRestlessSteward;
+    return copied ? Obstacle()
+                  : text("domain '", moving.back()->name, "' keeps changing, and its lock cannot be had");
   }
 
   // For a column that only gains rows, it is when its tail is read.
@@ -282,11 +330,25 @@ class Backup {
     });
   }
 
+  Obstacle copy_delegated(const DelegatedColumns& delegated) {
+    std::vector<char> spoilt(layout_.geometry().domains + 1);
+    const Entries entries = those([&](const DomainEntry& entry) { return delegated.has(entry); });
+    for_each(entries,
+             [&](const DomainEntry& one) { spoilt[one.index] = delegated.copy(copier_, one) ? 0 : 1; });
+    Obstacle obstacle;
+    for (const DomainEntry* entry : entries) {
+      long_held_.erase(entry->index);
+      if (spoilt[entry->index] != 0) obstacle = note_obstacle(*entry);
+    }
+    return obstacle;
+  }
+
   Platform& platform_;
   Pool& pool_;
   const Layout& layout_;
   const Time deadline_;
   const Duration long_hold_;
+  Duration rest_patience_{};
   Still still_;
   MendedEntries source_;
   const std::unique_ptr<Fabric> target_;

@@ -7,6 +7,8 @@
 // A lock that stays with one holder, such as a leader, is not waited for. Its domain is copied during step 2
 // and then compared with the copy, which must show that it stood still. If it did not, its holder is asked to
 // rest: see membership/hush.hpp.
+//
+// A column that an office holds is not locked either: see delegated_columns.hpp.
 #pragma once
 
 #include "capacity/copier.hpp"

@@ -30,6 +30,10 @@ bool is_same_redo(const std::optional<Redo>& one, const std::optional<Redo>& oth
   return one && other ? one->epoch == other->epoch && one->serial == other->serial : !one && !other;
 }
 
+bool was_overtaken(const Result<>& copied) {
+  return copied.is(Errc::corrupt) || copied.is(Errc::deleted) || copied.is(Errc::truncated);
+}
+
 // Where those positions are: one range, or two if they wrap.
 std::vector<AddressRange> ranges_in(const Ring& ring, Position from, Position to) {
   std::vector<AddressRange> ranges;
@@ -44,14 +48,10 @@ std::vector<AddressRange> ranges_in(const Ring& ring, Position from, Position to
 
 }  // namespace
 
-// The source's offices may lie elsewhere than those of a new table. The restore fills them in.
+// The source's offices may lie elsewhere than those of a new table.
 Copier::Copier(Pool& pool, MendedEntries& source, const Layout& layout, Pool& target_pool, Fabric& target)
     : pool_(pool), source_(source), layout_(layout), target_pool_(target_pool), target_(target) {
-  for (std::uint32_t stripe = 0; stripe < layout.geometry().stripes; ++stripe) {
-    const Extent offices = office_extent(target, layout, stripe);
-    if (offices.size != 0) erase(target_pool, target, first_pages(offices, offices.size));
-  }
-  target.complete();
+  erase_offices(target_pool, target, layout);
 }
 
 void Copier::track(std::span<const DomainEntry> entries) {
@@ -141,13 +141,19 @@ void Copier::copy_damaged(Progress& progress) {
   copy_range(source_, {area.address, area.address + area.size}, target_, area.address);
 }
 
-void Copier::copy_intact(Progress& progress, std::optional<Epoch> grant) {
+void Copier::copy_intact(Progress& progress, std::optional<Epoch> grant, const Record* as_of) {
   if (progress.damaged) start_again(progress);
   const Ring ring{source_, layout_, progress.entry, &pool_};
   const Result<> copied = attempt([&] {
     // Its origin, by which its rows are found, may have been mended wrongly.
     if (source_.is_mended(ring.entry.index)) fail(Errc::corrupt, "its entry is damaged");
-    read_outcome(progress, ring);
+    if (as_of == nullptr) {
+      read_outcome(progress, ring);
+    } else {
+      progress.lines = read_column_lines(ring.entry, *as_of);
+      progress.tail = tail_of(as_of->cargo);
+      progress.redo.reset();
+    }
     if (progress.tail == ring.entry.origin) return copy_plain_bytes(progress, ring, grant);
     copy_rows(progress, ring);
     const AddressRange cuts = spilled_cuts_in(ring);
@@ -165,8 +171,28 @@ void Copier::copy_ahead(DomainIndex index, std::optional<Epoch> grant) {
     if (grant || tail_of(read_record(source_, layout_, index).cargo) != entry.origin)
       copy_intact(progress_.at(index), grant);
   });
-  const bool overtaken = copied.is(Errc::corrupt) || copied.is(Errc::deleted) || copied.is(Errc::truncated);
-  if (!overtaken) copied.value();
+  if (!was_overtaken(copied)) copied.value();
+}
+
+// A truncation or a growth changes a line before it erases anything, and a deletion changes the record. A
+// dataset's blocks change only under its lock.
+bool Copier::copy_as_it_was(DomainIndex index, const Lines& then) {
+  Progress& progress = progress_.at(index);
+  const auto has_only_gained_rows = [&](const Lines& now) {
+    const bool never_lent = now.record.delegated() && now.record.epoch == then.record.epoch;
+    return now.head == then.head && now.deliveries == then.deliveries &&
+           now.record.cargo.stamp == then.record.cargo.stamp && phase_of(now.record.cargo) == Phase::none &&
+           (never_lent || !progress.entry.dataset);
+  };
+  if (progress.lines.record == then.record && has_only_gained_rows(progress.lines)) return true;
+  bool exact = false;
+  const Result<> copied = attempt([&] {
+    copy_intact(progress, std::nullopt, &then.record);
+    exact = has_only_gained_rows(read_lines(progress.entry));
+  });
+  if (!was_overtaken(copied)) copied.value();
+  if (!exact) start_again(progress);
+  return exact;
 }
 
 // The head is read after the tail, so the rows between them fit in the ring. Any that it passes later are
@@ -261,6 +287,8 @@ void Copier::post_committed_redo(Progress& progress) {
 }
 
 void Copier::write_locks() {
+  const Result<> made = attempt([&] { post_new_offices(target_, layout_, highest_); });
+  if (!made.is(Errc::corrupt)) made.value();  // If it is not known where they lie, the restore makes them.
   const auto post_lock = [&](DomainIndex index, const Record& record) {
     default_protocol().post_new_domain(target_, layout_, index, record);
   };

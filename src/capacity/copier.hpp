@@ -18,6 +18,13 @@ namespace fablock::detail {
 
 class Copier {
  public:
+  struct Lines {
+    Record record;
+    Line head{};
+    Line deliveries{};
+    Line dataset_heads{};
+  };
+
   // The target has an empty table of the same layout, and zeros for data.
   Copier(Pool& pool, MendedEntries& source, const Layout& layout, Pool& target_pool, Fabric& target);
 
@@ -30,6 +37,8 @@ class Copier {
   void copy(DomainIndex index, std::optional<Epoch> grant);
   // The same, for a copy that writers may spoil.
   void copy_ahead(DomainIndex index, std::optional<Epoch> grant);
+  // For a column whose record had no phase. False if it has since had more done to it than appends.
+  bool copy_as_it_was(DomainIndex index, const Lines& then);
   const Record& record(DomainIndex index) const { return progress_.at(index).lines.record; }
   bool is_plain(DomainIndex index) const {
     return progress_.at(index).tail <= progress_.at(index).entry.origin;
@@ -44,12 +53,6 @@ class Copier {
   void write_locks();
 
  private:
-  struct Lines {
-    Record record;
-    Line head{};
-    Line deliveries{};
-    Line dataset_heads{};
-  };
   // Every hold that writes changes the record's line, and no two transactions start the redo area alike.
   struct Version {
     Line record{};
@@ -71,7 +74,7 @@ class Copier {
     std::optional<Line> raw_record{};  // If damage hides what it stands for.
   };
 
-  void copy_intact(Progress& progress, std::optional<Epoch> grant);
+  void copy_intact(Progress& progress, std::optional<Epoch> grant, const Record* as_of = nullptr);
   void copy_damaged(Progress& progress);
   void read_outcome(Progress& progress, const Ring& ring);
   Lines read_lines(const DomainEntry& entry);

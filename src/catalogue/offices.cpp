@@ -110,19 +110,26 @@ void place_offices(Fabric& fabric, const Layout& layout, DomainIndex highest) {
     write_root(fabric, layout, root);
     for (const auto& [stripe, space] : placed) post_office_space(fabric, layout, stripe, space);
     fabric.fence();
-    if (was_whole) rebuild_catalogue(fabric, layout, highest);
+    if (was_whole) rebuild_free_lists(fabric, layout, highest);
   }
   write_default_domain_pages(fabric, layout, share);
 }
 
-void wipe_offices(Fabric& fabric, const Layout& layout, DomainIndex highest) {
+void erase_offices(Pool& pool, Fabric& fabric, const Layout& layout) {
+  for (std::uint32_t stripe = 0; stripe < layout.geometry().stripes; ++stripe) {
+    const Extent offices = office_extent(fabric, layout, stripe);
+    if (offices.size != 0) erase(pool, fabric, first_pages(offices, offices.size));
+  }
+  fabric.complete();
+}
+
+void post_new_offices(Fabric& fabric, const Layout& layout, DomainIndex highest) {
   OfficeSpaces spaces(layout);
   for (std::uint32_t stripe = 0; stripe < layout.geometry().stripes; ++stripe) {
-    const Extent extent = extent_of(layout, spaces.on(fabric, stripe));
-    if (extent.size == 0) continue;
-    fabric.discard(extent.address, extent.size);
+    const std::vector<OfficeMap> offices = offices_on(spaces, fabric, {}, stripe);
+    for (const OfficeMap& map : offices) fabric.discard(map.term(), map.ring(0) - map.term());
     fabric.fence();
-    for (const OfficeMap& map : offices_on(spaces, fabric, {}, stripe)) post_new_office_lock(fabric, map);
+    for (const OfficeMap& map : offices) post_new_office_lock(fabric, map);
     for (DomainIndex index = stripe; index <= highest; index += layout.geometry().stripes)
       post_new_office_slot(fabric, spaces, index);
   }

@@ -17,8 +17,11 @@ void post_office_space(Fabric& fabric, const Layout& layout, std::uint32_t strip
 // Gives offices to each stripe that has none, if it has room, and writes nothing in them. After a crash,
 // another call goes on.
 void place_offices(Fabric& fabric, const Layout& layout, DomainIndex highest);
-// Starts the writes that make them all offices that nobody has used, whatever they held.
-void wipe_offices(Fabric& fabric, const Layout& layout, DomainIndex highest);
+// Leaves only zeros in them, so that no row stays in a ring.
+void erase_offices(Pool& pool, Fabric& fabric, const Layout& layout);
+// Starts the writes that make them all offices that nobody has used, whatever they held. It leaves the
+// rings as they are.
+void post_new_offices(Fabric& fabric, const Layout& layout, DomainIndex highest);
 // Starts the write of that index's office slot, as a clear one.
 void post_new_office_slot(Fabric& fabric, OfficeSpaces& spaces, DomainIndex index);
 

@@ -45,12 +45,16 @@ void rebuild_chains(Change& change, std::span<const DomainEntry> entries, Domain
   }
 }
 
+void plan_free_lists(Change& change, std::span<const DomainEntry> entries, DomainIndex highest) {
+  for (std::uint32_t stripe = 0; stripe < change.layout().geometry().stripes; ++stripe)
+    ExtentAllocator(change, stripe).rebuild(entries, highest);
+}
+
 // Leaves the lines in `change`.
 std::vector<DomainEntry> plan_rebuilding(Change& change, DomainIndex highest) {
   std::vector<DomainEntry> entries = live_entries(change, highest);
   rebuild_chains(change, entries, highest);
-  for (std::uint32_t stripe = 0; stripe < change.layout().geometry().stripes; ++stripe)
-    ExtentAllocator(change, stripe).rebuild(entries, highest);
+  plan_free_lists(change, entries, highest);
   return entries;
 }
 
@@ -79,13 +83,20 @@ void format_catalogue(Fabric& fabric, const Layout& layout, const Floors& floors
   rebuild_catalogue(fabric, layout, 0);
   reserve_offer_space(fabric, layout);
   place_offices(fabric, layout, 0);
-  wipe_offices(fabric, layout, 0);
+  post_new_offices(fabric, layout, 0);
 }
 
 void rebuild_catalogue(Fabric& fabric, const Layout& layout, DomainIndex highest) {
   Root root = read_root(fabric, layout);
   Change change(fabric, layout);
   plan_rebuilding(change, highest);
+  while_changing(fabric, layout, root, [&] { change.write(); });
+}
+
+void rebuild_free_lists(Fabric& fabric, const Layout& layout, DomainIndex highest) {
+  Root root = read_root(fabric, layout);
+  Change change(fabric, layout);
+  plan_free_lists(change, live_entries(change, highest), highest);
   while_changing(fabric, layout, root, [&] { change.write(); });
 }
 

@@ -13,8 +13,10 @@ void format_catalogue(Fabric& fabric, const Layout& layout, const Floors& floors
 // For the catalogue's owner, or a region that nobody has open. Look-ups may go on meanwhile. Fails with
 // Errc::corrupt, having changed nothing, if an entry is damaged.
 void rebuild_catalogue(Fabric& fabric, const Layout& layout, DomainIndex highest);
+// The same, but it leaves the chains of names alone.
+void rebuild_free_lists(Fabric& fabric, const Layout& layout, DomainIndex highest);
 
-// The same, and finishes or undoes whatever else a change that was cut short has left.
+// Rebuilds both, and finishes or undoes whatever else a change that was cut short has left.
 void recover_catalogue(Pool& pool, Fabric& fabric, const Layout& layout, DomainIndex highest);
 
 }  // namespace fablock::detail

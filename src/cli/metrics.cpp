@@ -99,6 +99,14 @@ void add_counts(Metrics& metrics, const SeatCounts& counts) {
   commits.add({}, so_far, "_count");
 }
 
+Labels with_process(Labels labels, const Who& who) {
+  const Occupant occupant = who.occupant.value_or(Occupant{});
+  labels.insert({{"life", std::to_string(who.life)},
+                 {"host", printable(occupant.host)},
+                 {"pid", std::to_string(occupant.process.number)}});
+  return labels;
+}
+
 void add_peers(Metrics& metrics, const Report& report) {
   Family& info = metrics.gauge("peer_info", "Who sits in a seat.");
   Family& silence =
@@ -107,15 +115,11 @@ void add_peers(Metrics& metrics, const Report& report) {
       metrics.gauge("peer_revocation_held_up", "1 if a revocation of the peer cannot complete.");
   Family& holds = metrics.gauge("peer_holds", "Domains that the peer holds.");
   for (const PeerReport& peer : report.peers) {
-    Labels labels{{"seat", std::to_string(peer.who.seat)}};
+    const Labels labels{{"seat", std::to_string(peer.who.seat)}};
     silence.add(labels, peer.silence);
     held_up.add(labels, !peer.obstacle.empty());
     holds.add(labels, peer.holds);
-    const Occupant occupant = peer.who.occupant.value_or(Occupant{});
-    labels.insert({{"life", std::to_string(peer.who.life)},
-                   {"host", printable(occupant.host)},
-                   {"pid", std::to_string(occupant.process.number)}});
-    info.add(labels, 1);
+    info.add(with_process(labels, peer.who), 1);
   }
   Family& revoked =
       metrics.gauge("seat_revoked_life", "The seat's last life to end, if it did not simply leave.");
@@ -123,6 +127,31 @@ void add_peers(Metrics& metrics, const Report& report) {
     revoked.add(
         {{"seat", std::to_string(revocation.victim.seat)}, {"cause", std::string(name(revocation.cause))}},
         revocation.victim.life);
+  }
+}
+
+void add_offices(Metrics& metrics, const Report& report) {
+  Family& info = metrics.gauge("office_info", "Who holds an office, for each that is held.");
+  Family& terms = metrics.counter("office_terms_total", "How often the office has been taken.");
+  Family& columns = metrics.gauge("office_columns", "Columns that the office holds.");
+  Family& rows = metrics.counter("office_rows_total", "Rows that its steward has committed in this term.");
+  Family& bytes = metrics.counter("office_bytes_total", "The bytes of those rows.");
+  Family& passes = metrics.counter("office_passes_total", "Passes in this term.");
+  Family& bounces = metrics.counter("office_bounces_total", "Times that it has sent rows back in this term.");
+  for (const OfficeReport& office : report.offices) {
+    Labels labels{{"stripe", std::to_string(office.map.stripe())},
+                  {"shard", std::to_string(office.map.shard())}};
+    if (office.term.is_sound()) terms.add(labels, office.term.number);
+    columns.add(labels, office.columns);
+    if (office.counts) {
+      rows.add(labels, office.counts->rows);
+      bytes.add(labels, office.counts->bytes);
+      passes.add(labels, office.counts->passes);
+      bounces.add(labels, office.counts->bounces);
+    }
+    if (!office.holder) continue;
+    labels.insert({"rank", std::string(name(office.term.rank))});
+    info.add(with_process(labels, *office.holder), 1);
   }
 }
 
@@ -184,6 +213,7 @@ int print_metrics(const MetricsArguments& arguments) {
     add_space(metrics, sight.table->space);
     if (sight.table->counts) add_counts(metrics, *sight.table->counts);
     add_peers(metrics, *sight.table);
+    add_offices(metrics, *sight.table);
     if (!arguments.no_domains) add_domains(metrics, *sight.table);
   }
   if (!sight.mirrors.empty()) add_mirrors(metrics, sight.mirrors);

@@ -60,6 +60,26 @@ Json peer_json(const PeerReport& peer) {
   return json;
 }
 
+Json office_json(const OfficeReport& office) {
+  Json holder;
+  if (office.holder) {
+    holder = to_json(*office.holder);
+    holder["rank"] = name(office.term.rank);
+    if (is_office_seat(office.holder->seat)) holder["seat"] = nullptr;
+  }
+  const StewardCounts counts = office.counts.value_or(StewardCounts{});
+  return {{"stripe", office.map.stripe()},
+          {"shard", office.map.shard()},
+          {"state", office.state()},
+          {"term", office.term.number},
+          {"holder", holder},
+          {"columns", office.columns},
+          {"rows", counts.rows},
+          {"bounces", counts.bounces},
+          {"rows_per_s", rounded(office.rows_per_s)},
+          {"passes_per_s", rounded(office.passes_per_s)}};
+}
+
 Json revocation_json(const RevocationReport& revocation) {
   Json json = to_json(revocation.victim);
   json.update({{"by_seat", revocation.by ? Json(*revocation.by) : Json()},
@@ -81,6 +101,7 @@ Json totals_json(const Report& report) {
   return {{"peers", report.peers.size()},
           {"domains", totals.domains},
           {"held", totals.held},
+          {"delegated", totals.delegated},
           {"waiters", totals.waiters},
           {"dirty", totals.dirty},
           {"damaged", totals.damaged},
@@ -112,6 +133,7 @@ Json to_json(const std::string& region, const Report& report, bool all) {
             {"totals", totals_json(report)},
             {"disks", array(report.space.disks, disk_json)},
             {"peers", array(report.peers, peer_json)},
+            {"offices", array(report.offices, office_json)},
             {"revocations", array(report.revocations, revocation_json)},
             {"hottest", array(hottest(report, kHottest), hot_json)}};
   Json& domains = json["domains"] = Json::array();

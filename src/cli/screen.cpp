@@ -22,7 +22,7 @@ std::string heartbeat_cell(const PeerReport& peer) {
 }
 
 std::string holder_cell(const DomainReport& domain) {
-  if (!domain.holder) return "-";
+  if (!domain.holder) return domain.delegated ? "its office" : "-";
   const Who& who = domain.holder->who;
   return fmt::format("seat {} ({} pid {})", who.seat, host(who), pid(who));
 }
@@ -64,6 +64,17 @@ Cells peer_row(const PeerReport& peer) {
           std::to_string(peer.holds),
           std::to_string(peer.waits) +
               (peer.queue.threads == 0 ? "" : ", and " + counted(peer.queue.threads, "thread"))};
+}
+
+Cells office_row(const OfficeReport* office) {
+  const std::optional<Who>& who = office->holder;
+  return {fmt::format("{}.{}", office->map.stripe(), office->map.shard()),
+          std::string(office->state()),
+          std::to_string(office->term.number),
+          who ? fmt::format("{} ({} pid {})", name(office->term.rank), host(*who), pid(*who)) : "-",
+          std::to_string(office->columns),
+          fmt::format("{:.0f}", office->rows_per_s),
+          fmt::format("{:.0f}", office->passes_per_s)};
 }
 
 Cells fill_row(const DomainReport* domain) {
@@ -161,6 +172,12 @@ Lines draw(const std::string& region, const Report& report, bool all, const RowL
   }
   add_table(lines, {"DOMAIN", "STATE", "EPOCH", "HOLDER", "HELD", "WAITING"}, shown, limits.domains,
             domain_row);
+  std::vector<const OfficeReport*> offices;
+  for (const OfficeReport& office : report.offices) {
+    if (office.notable()) offices.push_back(&office);
+  }
+  add_table(lines, {"OFFICE", "STATE", "TERM", "STEWARD", "COLUMNS", "ROWS/S", "PASSES/S"}, offices,
+            limits.offices, office_row);
   add_table(lines, {"HOTTEST", "GRANTS/S", "EPOCH"}, hottest(report, limits.hottest), SIZE_MAX, hot_row);
 
   add_table(lines, {"FULLEST", "FILL", "ROWS TAKE", "SIZE"},

@@ -11,6 +11,7 @@ struct RowLimits {
   std::size_t hottest = 10;
   std::size_t peers = SIZE_MAX;
   std::size_t revocations = SIZE_MAX;
+  std::size_t offices = SIZE_MAX;
 };
 
 // Unless `all`, the table of domains has only those that are held, awaited, dirty or damaged.

@@ -21,7 +21,7 @@ struct TopArguments {
 
 // Lets every table grow by the same number of rows until the screen is full.
 std::vector<std::string> fit(const Sight& sight, std::size_t height) {
-  const auto with_rows = [&](std::size_t rows) { return sight.draw(false, {rows, rows, rows, rows}); };
+  const auto with_rows = [&](std::size_t rows) { return sight.draw(false, {rows, rows, rows, rows, rows}); };
   std::size_t fitting = 1;
   for (std::size_t step = std::bit_floor(height); step != 0; step /= 2) {
     if (with_rows(fitting + step).size() <= height) fitting += step;

@@ -6,6 +6,7 @@
 #include "fabric/locate.hpp"
 #include "inspect/batches.hpp"
 #include "inspect/columns.hpp"
+#include "inspect/offices.hpp"
 #include "inspect/report.hpp"
 #include "lock/census.hpp"
 #include "membership/check.hpp"
@@ -37,6 +38,7 @@ class Checker {
         add("seat", {}, fault);
     });
     if (!looked.is(Errc::corrupt)) looked.value();
+    for (const std::string& fault : check_offices(region_)) add("office", {}, fault);
     list();
     check_extents();
     const std::size_t batch = kLinesPerBatch / (layout_.seats() + DomainLines::kFixedLines);

@@ -24,6 +24,7 @@ bool comes_first(const DomainReport& one, const DomainReport& other) {
 std::string_view DomainReport::state() const {
   if (damaged) return "damaged";
   if (orphaned()) return "orphaned";
+  if (delegated) return "delegated";
   return holder ? "held" : "free";
 }
 
@@ -42,6 +43,11 @@ void summarize(Report& report) {
     if (domain.entry.index == kCatalogueIndex) continue;
     totals.domains += 1;
     totals.held += domain.holder ? 1 : 0;
+    if (domain.delegated) {
+      ++totals.delegated;
+      for (OfficeReport& office : report.offices)
+        office.columns += office.map.covers(domain.entry.index) ? 1 : 0;
+    }
     totals.waiters += domain.waiters.size();
     totals.dirty += domain.dirty ? 1 : 0;
     totals.row_bytes += domain.row_bytes;

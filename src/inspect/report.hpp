@@ -2,6 +2,7 @@
 #pragma once
 
 #include "catalogue/catalogue.hpp"
+#include "inspect/offices.hpp"
 #include "inspect/seats.hpp"
 #include "inspect/space.hpp"
 #include "table/seat_counts.hpp"
@@ -36,6 +37,7 @@ struct DomainReport {
   std::vector<Party> waiters{};  // The longest first.
   double grants_per_s = 0;       // How fast the epoch rose. Repairs count too.
   bool damaged = false;
+  bool delegated = false;       // Its office holds it.
   std::uint64_t row_bytes = 0;  // How much of the extent its rows take.
 
   double fill() const {
@@ -43,7 +45,7 @@ struct DomainReport {
   }
   bool orphaned() const { return holder && !holder->age; }
   bool notable() const { return damaged || dirty || holder || !waiters.empty(); }
-  // "free", "held", "orphaned" or "damaged".
+  // "free", "held", "delegated", "orphaned" or "damaged".
   std::string_view state() const;
 };
 
@@ -58,6 +60,7 @@ struct RevocationReport {
 struct Totals {
   std::size_t domains = 0;
   std::size_t held = 0;
+  std::size_t delegated = 0;
   std::size_t waiters = 0;
   std::size_t dirty = 0;
   std::size_t damaged = 0;
@@ -76,6 +79,7 @@ struct Report {
   // Damaged, orphaned, awaited, held and dirty ones first, and within each kind the hottest first. The
   // catalogue's own lock is among them only while it is held or damaged.
   std::vector<DomainReport> domains{};
+  std::vector<OfficeReport> offices{};
   std::vector<RevocationReport> revocations{};
   std::vector<std::string> catalogue_faults{};  // Entries that are missing from `domains`.
   std::optional<SeatCounts> counts{};           // The sum over all seats, if the region has room for them.

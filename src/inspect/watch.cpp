@@ -57,6 +57,7 @@ Report Watch::report() {
   hear();
   add_seats(report);
   add_counts(report);
+  add_offices(report);
   add_domains(report);
   summarize(report);
   return report;
@@ -103,6 +104,22 @@ void Watch::add_counts(Report& report) const {
     std::ranges::transform(sum.revocations, counts.revocations, sum.revocations.begin(), std::plus());
     std::ranges::transform(sum.tally, counts.tally, sum.tally.begin(), std::plus());
   }
+}
+
+void Watch::add_offices(Report& report) {
+  const Time earlier = std::exchange(offices_at_, now());
+  const double seconds = std::chrono::duration<double>(offices_at_ - earlier).count();
+  report.offices = view_offices(region_, seats_);
+  for (OfficeReport& office : report.offices) {
+    const auto last =
+        std::ranges::find(offices_, office.term.id, [](const OfficeReport& one) { return one.term.id; });
+    if (last == offices_.end() || !last->counts || !office.counts ||
+        office.counts->passes < last->counts->passes)
+      continue;
+    office.rows_per_s = static_cast<double>(office.counts->rows - last->counts->rows) / seconds;
+    office.passes_per_s = static_cast<double>(office.counts->passes - last->counts->passes) / seconds;
+  }
+  offices_ = report.offices;
 }
 
 void Watch::add_domains(Report& report) {
@@ -152,7 +169,8 @@ DomainReport Watch::describe(DomainEntry entry, const Census& census) const {
   DomainReport domain{.entry = std::move(entry),
                       .epoch = census.record.epoch,
                       .dirty = census.record.dirty,
-                      .damaged = !census.damage.empty()};
+                      .damaged = !census.damage.empty(),
+                      .delegated = census.record.delegated()};
   if (domain.damaged) return domain;
   for (const SeatedSlot& slot : census.holders) {
     // A successor that carries on the news of a death in its seat is not the holder.

@@ -34,6 +34,7 @@ class Watch {
   void hear();
   void add_seats(Report& report) const;
   void add_counts(Report& report) const;
+  void add_offices(Report& report);
   void add_domains(Report& report);
   DomainReport describe(DomainEntry entry, const Census& census) const;
   Party party(const SeatedSlot& slot) const;
@@ -43,6 +44,8 @@ class Watch {
   std::vector<SeatView> seats_;
   std::vector<Pulse> pulses_;      // By seat.
   std::vector<Reading> readings_;  // By domain index.
+  std::vector<OfficeReport> offices_;
+  Time offices_at_{};
   Time heard_at_{};
   Time reported_at_{};
 };

@@ -28,7 +28,7 @@ void find_room_for_offices(Fabric& fabric, const Layout& layout) {
 }
 
 void furnish_offices(Fabric& fabric, const Layout& layout) {
-  unless_catalogue_is_damaged([&] { wipe_offices(fabric, layout, highest_index(fabric, layout)); });
+  unless_catalogue_is_damaged([&] { post_new_offices(fabric, layout, highest_index(fabric, layout)); });
 }
 
 }  // namespace fablock::detail

@@ -38,6 +38,25 @@ Record free_and_dirty(Epoch epoch, const Cargo& cargo) {
   return {.epoch = epoch, .dirty = true, .cargo = cargo};
 }
 
+void put_record(Fabric& fabric, const Layout& layout, DomainIndex index, const Record& record) {
+  const Address address = layout.domain(index).record();
+  const Line stored = read_line(fabric, address);
+  const Bits bits = pack(record);
+  const std::optional<Reading> reading = best_reading(layout, index, stored);
+  Cell cell = reading ? reading->cell : Cell(address, layout.salt());
+  if (reading) {
+    if (reading->line != stored) write_line(fabric, address, reading->line);
+    cell.post(fabric, bits);
+  } else {
+    wipe_values(fabric, address, stored);
+    cell.post_first(fabric, bits);
+  }
+  fabric.fence();
+  // Once more, or damage that turns the record back by one write would undo the restore.
+  cell.post(fabric, bits);
+  fabric.fence();
+}
+
 }  // namespace
 
 std::optional<Record> salvage_record(const Layout& layout, DomainIndex index, const Line& stored) {
@@ -56,22 +75,13 @@ bool is_held_by_a_slot(Fabric& fabric, const Layout& layout, DomainIndex index, 
 
 void replace_record(Fabric& fabric, const Layout& layout, DomainIndex index, Epoch epoch,
                     const Cargo& cargo) {
-  const Address address = layout.domain(index).record();
-  const Line stored = read_line(fabric, address);
-  const Bits bits = pack(free_and_dirty(epoch, cargo));
-  const std::optional<Reading> reading = best_reading(layout, index, stored);
-  Cell cell = reading ? reading->cell : Cell(address, layout.salt());
-  if (reading) {
-    if (reading->line != stored) write_line(fabric, address, reading->line);
-    cell.post(fabric, bits);
-  } else {
-    wipe_values(fabric, address, stored);
-    cell.post_first(fabric, bits);
-  }
-  fabric.fence();
-  // Once more, or damage that turns the record back by one write would undo the restore.
-  cell.post(fabric, bits);
-  fabric.fence();
+  put_record(fabric, layout, index, free_and_dirty(epoch, cargo));
+}
+
+void replace_delegated_record(Fabric& fabric, const Layout& layout, DomainIndex index, Epoch epoch,
+                              const Cargo& cargo) {
+  put_record(fabric, layout, index,
+             {.epoch = epoch, .owned = true, .request = kOfficesRequest, .cargo = cargo});
 }
 
 void reset_lock(Fabric& fabric, const Layout& layout, DomainIndex index, Epoch epoch, const Cargo& cargo) {

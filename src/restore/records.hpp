@@ -13,6 +13,9 @@ bool is_held_by_a_slot(Fabric& fabric, const Layout& layout, DomainIndex index, 
 
 // Makes the lock free and dirty. If that is cut short, the record is salvaged as it was before, or as this.
 void replace_record(Fabric& fabric, const Layout& layout, DomainIndex index, Epoch epoch, const Cargo& cargo);
+// The same, but it stays delegated.
+void replace_delegated_record(Fabric& fabric, const Layout& layout, DomainIndex index, Epoch epoch,
+                              const Cargo& cargo);
 // The same, and starts the writes that make the lock's other lines anew.
 void reset_lock(Fabric& fabric, const Layout& layout, DomainIndex index, Epoch epoch, const Cargo& cargo);
 

@@ -204,7 +204,8 @@ class Restorer {
       place_offices(*fabric_, layout_, salvage_.highest);
       make_durable(pool_, *fabric_);
     }
-    wipe_offices(*fabric_, layout_, salvage_.highest);
+    erase_offices(pool_, *fabric_, layout_);
+    post_new_offices(*fabric_, layout_, salvage_.highest);
   }
 
   void jump() {

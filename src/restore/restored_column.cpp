@@ -145,8 +145,10 @@ void RestoredColumn::write_deliveries() const {
 void RestoredColumn::write_head_and_record(Epoch if_damaged) const {
   write_in_order(ring_.fabric, head_line(ring_.layout, entry().index),
                  encode_head_line(ring_.layout, entry(), line_));
-  replace_record(ring_.fabric, ring_.layout, entry().index,
-                 domain_.record ? domain_.record->epoch : if_damaged, cargo_);
+  const std::optional<Record>& record = domain_.record;
+  // A second run must still know that an office had it. See was_never_committed().
+  const auto replace = record && record->delegated() ? replace_delegated_record : replace_record;
+  replace(ring_.fabric, ring_.layout, entry().index, record ? record->epoch : if_damaged, cargo_);
 }
 
 // Gives the bounds that it asks for, or zeros.
@@ -225,8 +227,10 @@ bool RestoredColumn::was_never_committed(const FoundFrame& row) const {
   const Epoch epoch = row.header.epoch;
   if (!record || epoch == 0 || row.position < bounds().tail) return false;
   if (losses_.options().ordered_writes) {
-    return epoch <= record->epoch || (epoch == record->holder_epoch() &&
-                                      is_held_by_a_slot(ring_.fabric, ring_.layout, entry().index, *record));
+    // A term's epoch reaches a delegated record only with its first row.
+    return epoch <= record->epoch || record->delegated() ||
+           (epoch == record->holder_epoch() &&
+            is_held_by_a_slot(ring_.fabric, ring_.layout, entry().index, *record));
   }
   // A restore frees a held lock in the same epoch, but leaves it dirty.
   return epoch < record->epoch || (epoch == record->epoch && !record->owned && !record->dirty);

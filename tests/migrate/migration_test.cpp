@@ -11,6 +11,7 @@
 #include "fablock/column.hpp"
 #include "fabric/access.hpp"
 #include "fabric/locate.hpp"
+#include "lock/office/term_lines.hpp"
 #include "lock/protocol.hpp"
 #include "membership/check.hpp"
 #include "membership/join.hpp"
@@ -102,6 +103,19 @@ class OldWorld : public sim::World {
     EXPECT_TRUE(table.domain("new", Layout::kPageBytes));
     EXPECT_THAT(check_seats(memory(), *onlooker.pool(), old), testing::IsEmpty());
     EXPECT_THAT(check_catalogue(memory(), old), testing::IsEmpty());
+    expect_new_offices();
+  }
+
+  void expect_new_offices() {
+    for (std::uint32_t stripe = 0; stripe < old.geometry().stripes; ++stripe) {
+      const OfficeSpace space = read_office_space(memory(), old, stripe);
+      EXPECT_TRUE(space || old.stripe_bytes() < 1 << 20);
+      for (const OfficeMap& map : offices_in(old, space, {})) {
+        EXPECT_FALSE(load_term(memory(), map).open);
+        EXPECT_EQ(load_term(memory(), map).number, 0U);  // No repair has found a slot that was not clear.
+        for (Seat seat = 0; seat <= old.seats(); ++seat) EXPECT_EQ(load_flag(memory(), map, seat), 0U);
+      }
+    }
   }
 
   // An old peer in a free seat. It has read the header, and writes as its version did.

@@ -101,9 +101,12 @@ std::optional<OfficeMap> office_of(OfficeSpaces& spaces, Fabric& fabric, const C
 
 std::vector<OfficeMap> offices_on(OfficeSpaces& spaces, Fabric& fabric, const Costs& costs,
                                   std::uint32_t stripe) {
-  const OfficeSpace space = spaces.on(fabric, stripe);
+  return offices_in(spaces.layout(), spaces.on(fabric, stripe), costs);
+}
+
+std::vector<OfficeMap> offices_in(const Layout& layout, const OfficeSpace& space, const Costs& costs) {
   if (!space) return {};
-  std::vector<OfficeMap> offices{{spaces.layout(), space, costs}};
+  std::vector<OfficeMap> offices{{layout, space, costs}};
   while (offices.size() < offices.front().shards())
     offices.push_back(offices.front().sibling(offices.size()));
   return offices;

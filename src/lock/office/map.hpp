@@ -2,7 +2,8 @@
 //
 // On memory a stripe's columns are dealt among all of its offices. Through servers the first has them all.
 //
-// A format, a migration and a restore leave the slots clear, the flags lowered, the term closed, and zeros.
+// A format, a migration and a restore leave the slots clear, the flags lowered, the term closed, and zeros in
+// all else but the rings.
 #pragma once
 
 #include <optional>
@@ -128,6 +129,7 @@ class OfficeMap {
 std::optional<OfficeMap> office_of(OfficeSpaces& spaces, Fabric& fabric, const Costs& costs,
                                    DomainIndex index);
 // Those of a stripe that this back end uses.
+std::vector<OfficeMap> offices_in(const Layout& layout, const OfficeSpace& space, const Costs& costs);
 std::vector<OfficeMap> offices_on(OfficeSpaces& spaces, Fabric& fabric, const Costs& costs,
                                   std::uint32_t stripe);
 

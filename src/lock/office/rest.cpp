@@ -14,7 +14,8 @@ CheckedWord word_of(const OfficeMap& map) { return {map.rest(), 0, 32, map.salt(
 
 }  // namespace
 
-RestRequest::RestRequest(Platform& platform, Pool& pool, Fabric& fabric, std::vector<OfficeMap> offices)
+RestRequest::RestRequest(Platform& platform, Pool& pool, Fabric& fabric,
+                         std::map<OfficeId, OfficeMap> offices)
     : platform_(platform),
       pool_(pool),
       fabric_(fabric),
@@ -42,7 +43,7 @@ void RestRequest::run() {
 }
 
 void RestRequest::post(std::uint64_t wish) {
-  for (const OfficeMap& map : offices_) {
+  for (const auto& [id, map] : offices_) {
     const Line line{word_of(map).encode((platform_.random() & ~(kKeep | kRest)) | wish)};
     AccessBatch batch(pool_.spec(), map.stripe());
     batch.write_volatile(map.rest(), std::as_bytes(std::span(line)));

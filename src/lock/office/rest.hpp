@@ -4,6 +4,8 @@
 // and one that is not repeated soon ends.
 #pragma once
 
+#include <map>
+
 #include "fabric/batch_stream.hpp"
 #include "lock/office/map.hpp"
 #include "platform/signal.hpp"
@@ -14,7 +16,7 @@ namespace fablock::detail {
 class RestRequest {
  public:
   // The stewards are asked to keep their columns at once.
-  RestRequest(Platform& platform, Pool& pool, Fabric& fabric, std::vector<OfficeMap> offices);
+  RestRequest(Platform& platform, Pool& pool, Fabric& fabric, std::map<OfficeId, OfficeMap> offices);
   ~RestRequest();
 
   // Whether they should also commit nothing. It does not wait.
@@ -27,7 +29,7 @@ class RestRequest {
   Platform& platform_;
   Pool& pool_;
   Fabric& fabric_;
-  const std::vector<OfficeMap> offices_;
+  const std::map<OfficeId, OfficeMap> offices_;
   std::atomic<bool> resting_{false}, ended_{false};
   Signal changed_{platform_};
   const std::unique_ptr<Activity> thread_;

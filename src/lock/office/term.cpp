@@ -43,7 +43,6 @@ bool Term::close_other_back_ends(Candidate& candidate, const OfficeMap& map) {
     return !term.open || term.shards == map.shards();
   });
   return std::ranges::all_of(others, [&](const OfficeMap& other) {
-    candidate.platform_.mark("term.other_back_end", other.shard());
     const std::unique_ptr<Term> term = take_alone(candidate, other, {});
     if (term) term->close();
     return term != nullptr;

@@ -24,6 +24,8 @@ struct TermLine {
   Rank rank = Rank::passer_by;
   bool takes_fenced_rows = false;
   std::uint32_t shards = 0;  // As the holder's back end has them. 0 if that is unknown.
+
+  bool is_sound() const { return !open || id != 0; }
 };
 
 void post_term(Fabric& fabric, const OfficeMap& map, const TermLine& term);

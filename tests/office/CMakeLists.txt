@@ -1,0 +1,1 @@
+fablock_tests(office_tests fablock_sim fablock_inspect)
