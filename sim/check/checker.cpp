@@ -37,6 +37,10 @@ Checker::Checker(World& world, const FormatOptions& options, const detail::Proto
   world.on_mark([this](Process&, std::string_view branch, std::uint64_t subject) {
     if (branch == "lock.announced") announced(static_cast<DomainIndex>(subject));
     if (branch == "lock.left_queue") withdrew(static_cast<DomainIndex>(subject));
+    if (branch == "office.took_column") {
+      const auto index = static_cast<DomainIndex>(subject);
+      taken_by_an_office_[world_.layout().domain(index).record()] = index;
+    }
     if (branch != "wait.interrupted") return;
     for (const auto& [index, ledger] : ledgers_) withdrew(index);
   });
@@ -71,7 +75,8 @@ void Checker::visited(const Party& party, DomainIndex index, detail::Manner mann
   if (looked && missed >= detail::kGrantsPastALook)
     fail(fmt::format("{} only looked at domain {} again, after {} grants had passed it", party, index,
                      missed));
-  const bool got_on = !looked || visit.grant || (visit.record && visit.record->serving());
+  const bool got_on =
+      !looked || visit.grant || (visit.record && (visit.record->serving() || visit.record->delegated()));
   missed = got_on ? 0 : missed + (visit.record ? visit.passed : 0);
 }
 
@@ -134,8 +139,8 @@ void Checker::returned(const Party& party, DomainIndex index, const std::optiona
   dirty_grants_ += grant->dirty ? 1 : 0;
   if (grant->epoch <= ledger.epoch) return check_overtaken_grant(party, index, *grant);
 
-  check_grant(party, index, *grant);
-  count_bypasses(index, caller);
+  check_grant(&party, index, *grant);
+  count_bypasses(index, &caller);
   note_reclaim(index);
   ledger.epoch = ledger.released_epoch = grant->epoch;
   ledger.owner = party;
@@ -147,7 +152,7 @@ void Checker::returned(const Party& party, DomainIndex index, const std::optiona
 }
 
 // A peer stops waiting at its deadline, though a pause may keep it from returning until much later.
-void Checker::count_bypasses(DomainIndex index, const Waiter& winner) {
+void Checker::count_bypasses(DomainIndex index, const Waiter* winner) {
   for (Waiter& waiter : ledgers_[index].waiters) {
     if (world_.now() >= waiter.deadline || !waiter.party.process->alive() || revoked(waiter.party)) continue;
     if (waiter.announced_at == kNever) {
@@ -156,9 +161,9 @@ void Checker::count_bypasses(DomainIndex index, const Waiter& winner) {
     }
     // Over a network a claim is decided by the batch that also begins its release, and returns only later.
     // A winner that has asked for no line since the announcement had sent that batch before it.
-    const bool decided_before = !std::exchange(waiter.passed, true) && winner.party.process->ever_remote() &&
-                                winner.announced_at == kNever &&
-                                winner.thread->requested_at < waiter.announced_at;
+    const bool decided_before = !std::exchange(waiter.passed, true) && winner != nullptr &&
+                                winner->party.process->ever_remote() && winner->announced_at == kNever &&
+                                winner->thread->requested_at < waiter.announced_at;
     waiter.bypasses += decided_before ? 0 : 1;
     extremes_.merge({.bypasses = waiter.bypasses, .bypasses_from_call = ++waiter.bypasses_from_call});
     if (within_bypass_bound(waiter.bypasses, waiter.peers)) continue;
@@ -170,15 +175,16 @@ void Checker::count_bypasses(DomainIndex index, const Waiter& winner) {
   }
 }
 
-void Checker::check_grant(const Party& party, DomainIndex index, const Grant& grant) {
+void Checker::check_grant(const Party* party, DomainIndex index, const Grant& grant) {
   const Ledger& ledger = ledgers_[index];
   const auto broken = [&](std::string_view what) {
-    fail(fmt::format("{}: {} was granted domain {} at epoch {}, after epoch {}", what, party, index,
-                     grant.epoch, ledger.epoch));
+    fail(fmt::format("{}: {} was granted domain {} at epoch {}, after epoch {}", what,
+                     party != nullptr ? fmt::format("{}", *party) : "the office", index, grant.epoch,
+                     ledger.epoch));
   };
   const bool survived = ledger.owner && !revoked(*ledger.owner);
   const Succession succession{.last_epoch = ledger.epoch,
-                              .last_still_held = ledger.inside && survived,
+                              .last_still_held = ledger.delegated || (ledger.inside && survived),
                               .last_unfinished = ledger.inside || ledger.left_dirty,
                               .epoch = grant.epoch,
                               .told_dirty = grant.dirty};
@@ -268,6 +274,8 @@ void Checker::note_revocation(Seat seat, const detail::Revocation& revocation) {
 
 void Checker::note_landing(const Landing& landing) {
   attendance_.note_landing(landing);
+  if (const auto taken = taken_by_an_office_.find(landing.line); taken != taken_by_an_office_.end())
+    note_offices_record(taken->second);
   if (orphans_.empty()) return;
   const auto orphan = orphans_.find(landing.line);
   if (orphan == orphans_.end()) return;
@@ -275,6 +283,44 @@ void Checker::note_landing(const Landing& landing) {
   const auto now =
       detail::attempt([&] { return detail::read_record(world_.memory(), world_.layout(), orphan->second); });
   if (now && now->holder_epoch() > ledgers_[orphan->second].epoch) note_reclaim(orphan->second);
+}
+
+void Checker::note_offices_record(DomainIndex index) {
+  detail::Cell cell(world_.layout().domain(index).record(), world_.layout().salt());
+  const auto now =
+      detail::attempt([&] { return detail::unpack<detail::Record>(cell.read(world_.memory())); });
+  if (!now || cell.torn() || !ledgers_.contains(index)) return;
+  Ledger& ledger = ledgers_[index];
+  const auto expect = [&](bool kept, std::string_view what) {
+    if (!kept)
+      fail(fmt::format("{} domain {} at epoch {}, after epoch {}", what, index, now->epoch, ledger.epoch));
+  };
+  if (!now->delegated()) {
+    if (!std::exchange(ledger.delegated, false)) return;
+    expect(now->let_go(), "promise 1: the office was robbed of");
+    expect(now->cargo == ledger.cargoes.back(), "promise 2: the office changed the cargo as it let go of");
+    return expect(now->dirty == ledger.left_dirty,
+                  "promise 3: the office changed the notice as it let go of");
+  }
+  if (ledger.delegated) {
+    const detail::Cargo last = ledger.cargoes.back();
+    expect(now->epoch >= ledger.epoch && now->cargo.value >= last.value && now->cargo.stamp == last.stamp,
+           "promise 2: the office turned back");
+    expect(now->dirty == ledger.left_dirty || (!now->dirty && now->cargo != last),
+           "promise 3: with no row that asked, the office changed the notice of");
+  } else {
+    check_grant(nullptr, index, {now->epoch, now->dirty, now->cargo});
+  }
+  if (now->epoch > ledger.epoch) {
+    count_bypasses(index, nullptr);
+    ledger.history.push_back({now->epoch, now->dirty});
+  }
+  ledger.epoch = ledger.released_epoch = now->epoch;
+  ledger.owner.reset();
+  ledger.inside = ledger.leaving = false;
+  ledger.delegated = true;
+  ledger.left_dirty = now->dirty;
+  ledger.cargoes.assign(1, now->cargo);
 }
 
 void Checker::note_reclaim(DomainIndex index) {

@@ -6,7 +6,8 @@
 //   ... any calls of the library, and any faults ...
 //   EXPECT_EQ(checker.report(), "");
 //
-// It sees every grant, the catalogue's and those inside a column's append too.
+// It sees every grant, the catalogue's and those inside a column's append too. An office has no caller, and
+// its rows count once the record shows them. So each epoch of a delegated record is judged as a grant.
 #pragma once
 
 #include <map>
@@ -104,6 +105,7 @@ class Checker {
     bool inside = false;         // The owner has not begun to release.
     bool leaving = false;        // It has, and is not through. A release that times out is begun again.
     bool left_dirty = false;
+    bool delegated = false;              // The office has it, and so there is no `owner`.
     std::vector<detail::Cargo> cargoes;  // The durable one, then those in doubt.
     std::vector<Section> history;        // In order of epoch.
     std::vector<Waiter> waiters;
@@ -115,11 +117,13 @@ class Checker {
   bool speaks_for(const Ledger& ledger, const Party& party) const;
   void announced(DomainIndex index);
   void withdrew(DomainIndex index);
-  void count_bypasses(DomainIndex index, const Waiter& winner);
-  void check_grant(const Party& party, DomainIndex index, const detail::Grant& grant);
+  // Null stands for the office.
+  void count_bypasses(DomainIndex index, const Waiter* winner);
+  void check_grant(const Party* party, DomainIndex index, const detail::Grant& grant);
   void check_overtaken_grant(const Party& party, DomainIndex index, const detail::Grant& grant);
   void note_revocation(Seat seat, const detail::Revocation& revocation);
   void note_landing(const Landing& landing);
+  void note_offices_record(DomainIndex index);
   void note_reclaim(DomainIndex index);
   std::optional<DomainIndex> abandoned_domain();
   detail::Record record(DomainIndex index);
@@ -129,9 +133,10 @@ class Checker {
   std::string report_;
   Attendance attendance_{world_};
   std::map<DomainIndex, Ledger> ledgers_;
-  std::map<Seat, Party> occupants_;         // The latest life to open a lock in each seat.
-  std::map<Address, DomainIndex> orphans_;  // By the address of the record.
-  std::set<Seat> lost_seats_;               // Their latest revocation was not a departure.
+  std::map<Seat, Party> occupants_;                    // The latest life to open a lock in each seat.
+  std::map<Address, DomainIndex> orphans_;             // By the address of the record.
+  std::map<Address, DomainIndex> taken_by_an_office_;  // Ever, and likewise.
+  std::set<Seat> lost_seats_;                          // Their latest revocation was not a departure.
   std::map<const Process*, std::vector<Party>> lives_;
   bool patient_visitors_ = false;
   Time calm_from_{};

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "lock/census.hpp"
+#include "lock/office/slot.hpp"
 #include "membership/seats.hpp"
 
 namespace fablock::detail {
@@ -24,6 +25,15 @@ bool may_be_under_repair(Fabric& fabric, const Layout& layout, DomainIndex index
          (pool == nullptr || std::ranges::any_of(read_seats(fabric, *pool, layout), &SeatState::needs_sweep));
 }
 
+// An office says so before it writes over a tear that its last holder left.
+bool office_is_leaving(Fabric& fabric, const Layout& layout, DomainIndex index) {
+  if (index == kCatalogueIndex) return false;
+  OfficeSpaces spaces(layout);
+  const std::optional<OfficeMap> office = office_of(spaces, fabric, {}, index);
+  return office && decode_office_slot(*office, index, read_line(fabric, office->slot(index))).state ==
+                       OfficeSlotState::leaving;
+}
+
 }  // namespace
 
 Record read_undamaged_record(Fabric& fabric, const Layout& layout, DomainIndex index, Pool* pool) {
@@ -34,6 +44,7 @@ Record read_undamaged_record(Fabric& fabric, const Layout& layout, DomainIndex i
     fabric.secure(address);
     const auto record = unpack<Record>(bits);
     if (!cell.torn_repeatedly() || may_be_under_repair(fabric, layout, index, record, pool)) return record;
+    if (office_is_leaving(fabric, layout, index)) return record;
     if (cell.read(fabric) == bits && cell.torn_repeatedly())
       fail(Errc::corrupt, "the lock line at byte ", address, " of the region is damaged");
   }

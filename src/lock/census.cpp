@@ -29,7 +29,7 @@ Sign load_sign(Fabric& fabric, Address line) {
 
 Seats Census::worth_reading(std::span<const Seat> seats) const {
   Seats wanted = idle() ? Seats() : Seats(seats.begin(), seats.end());
-  if (record.owned || record.favours()) wanted.push_back(record.seat);
+  if ((record.owned && !record.delegated()) || record.favours()) wanted.push_back(record.seat);
   return wanted;
 }
 
@@ -88,8 +88,8 @@ void Survey::load_slot_of(Seat seat, Census& census) {
   });
 }
 
-// A door that is shut on a free record opens only for a later one. But the census may have read the door
-// first, and so have an earlier record's.
+// A door that is shut on a free record opens only for a later one, unless the office has yet to open it. But
+// the census may have read the door first, and so have an earlier record's.
 std::vector<Epoch> spent_epochs(Fabric& fabric, const Layout& layout, std::span<const Census> censuses) {
   const auto in_doubt = [](const Census& census) { return !census.record.owned && !census.idle(); };
   for (const Census& census : censuses) {
@@ -98,9 +98,11 @@ std::vector<Epoch> spent_epochs(Fabric& fabric, const Layout& layout, std::span<
   fabric.fence();
   std::vector<Epoch> epochs;
   for (const Census& census : censuses) {
-    const bool shut = in_doubt(census) &&
-                      load_sign(fabric, layout.domain(census.index).door()) != Sign::open_door(census.record);
-    epochs.push_back(shut ? census.record.holder_epoch() : census.record.epoch);
+    const Record& record = census.record;
+    const Sign open = Sign::open_door(record);
+    const Sign door = in_doubt(census) ? load_sign(fabric, layout.domain(census.index).door()) : open;
+    const bool may_open = record.let_go() && door != Sign::blank() && door.epoch() < record.epoch;
+    epochs.push_back(door == open || may_open ? record.epoch : record.holder_epoch());
   }
   return epochs;
 }

@@ -1,5 +1,6 @@
 #include "lock/domain_view.hpp"
 
+#include "lock/office/map.hpp"
 #include "membership/patience.hpp"
 #include "platform/fail.hpp"
 
@@ -48,6 +49,16 @@ void DomainView::limit_tear(TearWatch& watch, std::uint64_t version, Address lin
   if (!watch.lasted(member_, version)) return;
   fail(Errc::corrupt, "the lock line at byte ", line,
        " of the region is damaged: it has stayed half written");
+}
+
+std::function<bool()> DomainView::read_office_slot_later() {
+  std::optional<OfficeMap> office;
+  if (index_ != kCatalogueIndex)
+    office = office_of(member_.office_spaces, fabric(), member_.pool.costs(), index_);
+  if (!office) return [] { return false; };
+  return [this, clear = office->clear_slot(index_), line = fabric().read_later(office->slot(index_))] {
+    return met_the_office_ = line() != clear;
+  };
 }
 
 std::optional<Heir> DomainView::live_ringer(const Bell& bell) const {

@@ -130,6 +130,12 @@ class DomainView {
   Bell read_bell() const { return Bell(read_line(fabric(), lines_.bell())); }
   void write_bell(const Bell& bell) const { write_line(fabric(), lines_.bell(), bell.line()); }
 
+  // Starts a read of the office's slot, which comes before this thread's later accesses. The result waits for
+  // it, and says whether the slot may be set.
+  std::function<bool()> read_office_slot_later();
+  // Whether the last such read found it so.
+  bool met_the_office() const { return met_the_office_; }
+
   // The other live peer that the bell names, if any.
   std::optional<Heir> live_ringer(const Bell& bell) const;
   // The live seat whose slot a releaser looks at, from `cursor` on.
@@ -153,7 +159,10 @@ class DomainView {
   Fabric& fabric() const { return member_.fabric; }
   Record examine(const Bits& bits) {
     const auto record = unpack<Record>(bits);
-    if (std::exchange(holder_epoch_, record.holder_epoch()) != record.holder_epoch()) flag_met_at_ = kNever;
+    if (std::exchange(holder_epoch_, record.holder_epoch()) != record.holder_epoch()) {
+      flag_met_at_ = kNever;
+      met_the_office_ = false;
+    }
     if (record_torn()) {
       limit_tear(record_tear_, record.epoch + record.cargo.value, lines_.record());
     } else {
@@ -172,6 +181,7 @@ class DomainView {
   Slot mine_;
   Epoch holder_epoch_ = 0;     // At the last look.
   Time flag_met_at_ = kNever;  // First, in that epoch.
+  bool met_the_office_ = false;
   TearWatch record_tear_;
   TearWatch slot_tear_;
   std::atomic<std::uint64_t> last_heir_{0};  // Seat and life; life 0 is nobody.

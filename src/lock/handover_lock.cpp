@@ -8,6 +8,7 @@
 //           loop:  slot = waiting;  ring the bell, once for each holder
 //                  r = record
 //                  if r names my request, or r is free and I win its splitter: enter
+//                  if the column's office has it: ask that to let go, and stand in if it has no live holder
 //                  if r has stood still for a while, and no live peer accounts for it: repair
 //           at the deadline:  slot = idle;  try once more, with a repair if need be
 //           once inside, if the epoch is below the call's floor:  record = owned by me, at the floor
@@ -23,7 +24,7 @@
 // A comment in [brackets] marks a step that tests/sim/removal takes out, to see that a test notices.
 //
 // I1  At most one peer enters on each opening of the door. Only the owner or the one repairer opens it, and
-//     before it frees the record.
+//     before it frees the record. The office opens it just after, while its slot still keeps repairers out.
 // I2  A holder's slot shows it, from before it enters until its release has landed.
 // I3  A withdrawn request is never entered, and a seat's request numbers only grow.
 // I4  A death inside a domain stays on record until an owner marks it clean: in the dead life's slot, then in
@@ -35,6 +36,7 @@
 // I9  A torn record is replaced only while nobody is inside on the write that it may hide.
 #include "lock/handover_lock.hpp"
 
+#include "lock/office/asker.hpp"
 #include "lock/repair.hpp"
 #include "platform/fail.hpp"
 
@@ -88,14 +90,18 @@ bool HandoverLock::lock(const Call& call) {
   for (Pace pace(member_, call);;) {
     if (!queues) drop_lost_claim();
     const bool stranger = attempt_.visit.record && call.is_stranger(*attempt_.visit.record);
-    if ((call.manner != Manner::wait && served_by_the_living()) || stranger) {
+    if ((call.manner != Manner::wait && rows_are_taken()) || stranger) {
       if (queues) view_.mark("lock.left_queue");
       return false;
     }
     if (!queues && attempt_.visit.passed >= kGrantsPastALook) return false;
-    if (pace.expired()) return queues && last_try(/*had_no_time=*/call.deadline <= attempt_.visit.since);
+    if (pace.expired()) return queues && last_try(call);
 
-    if (!queues || !announce(pace)) pace.pause(view_.index(), record_);
+    // One that has to ask must not park.
+    const bool announced = queues && announce(pace);
+    const bool asks = ask_office(call);
+    if (!announced && asks) pace.pause();
+    if (!announced && !asks) pace.pause(view_.index(), record_);
     const bool may_enter = poll();
     if (may_enter && try_enter()) return true;
     if (record_.holder_epoch() != pace.epoch()) {
@@ -103,10 +109,30 @@ bool HandoverLock::lock(const Call& call) {
       attempt_.behind_since = view_.now();
     }
     if (may_enter && view_.tuning().waits_outside(view_.now() - attempt_.behind_since)) step_outside();
-    if (!out_of_patience(call.manner)) continue;
-    if (view_.record_torn()) say_outside(true);  // [outside]
-    if (stuck()) repair(pace);
+    if (needs_repair(call.manner)) repair(pace);
   }
+}
+
+// False unless the office is in the way. The first request goes alone, since a steward is most often there.
+bool HandoverLock::ask_office(const Call& call) {
+  if (!record_.delegated() && !(view_.met_the_office() && view_.read_office_slot_later()())) return false;
+  attempt_.hurried = 0;
+  const bool again = attempt_.asking.begun();
+  if (!attempt_.asking.due(view_.now(), member_.pool.costs().access) || call.office == nullptr) return true;
+  const DomainIndex index = view_.index();
+  call.office->request(index);                    // [office-request]
+  if (again) call.office->stand_in({&index, 1});  // [office-stand-in]
+  return true;
+}
+
+// The office leaves its waiters to repair, so after it they need no patience.
+bool HandoverLock::needs_repair(Manner manner) {
+  if (record_.delegated() || view_.met_the_office()) return false;
+  if (record_.let_go() && std::exchange(attempt_.hurried, record_.holder_epoch()) != record_.holder_epoch())
+    return attempt_.asking.begun() || stuck();
+  if (!out_of_patience(manner)) return false;
+  if (view_.record_torn()) say_outside(true);  // [outside]
+  return stuck();
 }
 
 // The caller hears of that epoch only once the record has it, since a repair goes past nothing else. There
@@ -151,12 +177,17 @@ bool HandoverLock::first_try() {
 // Such calls can spoil each other's claims and repairs. Each gives up only for a rival that it sees after it
 // has withdrawn. That rival will look later and no longer see it, so the last of them goes on until it is
 // inside.
-bool HandoverLock::last_try(bool had_no_time) {
+bool HandoverLock::last_try(const Call& call) {
+  const bool had_no_time = call.deadline <= attempt_.visit.since;
   withdraw();
   std::optional<Time> until;
   for (int round = 0; round < Tuning::kRoundsOfALastTry; ++round) {
     if (poll_twice() && try_enter()) return true;
     withdraw();
+    if (ask_office(call)) {
+      if (outwait_office(call)) continue;
+      break;
+    }
     const Duration a_repair = view_.tuning().brief_repair(member_.roster.live_count());
     if (const std::optional<Slot> rival = find_rival()) {
       if (!until) until = view_.now() + view_.tuning().longest_repair(member_.roster.live_count());
@@ -172,7 +203,17 @@ bool HandoverLock::last_try(bool had_no_time) {
   return false;
 }
 
-// A sweeper is no rival: it leaves the domain free. False if a holder is in the way, or the repair lasts.
+// The office is no rival: it lets go of whatever it is asked for. False if that takes too long.
+bool HandoverLock::outwait_office(const Call& call) {
+  const Time until = attempt_.asking.since() + view_.tuning().longest_lending();
+  for (Pace pace(member_, {.deadline = until, .cancel = call.cancel}); pace.pause();) {
+    poll();
+    if (!ask_office(call)) return true;
+  }
+  return false;
+}
+
+// Nor is a sweeper a rival: it leaves the domain free. False if a holder is in the way, or the repair lasts.
 bool HandoverLock::outwait_repairer(Time until) {
   for (Pace pace(member_, until);;) {
     const Slot slot = view_.read_slot(attempt_.obstacle);
@@ -287,6 +328,10 @@ bool HandoverLock::stays_outside() const {
   if (view_.mine().queue != Queue::outside) return false;
   if (!record_.owned) return record_.holder_epoch() == attempt_.lost;
   return record_.seat != view_.me() || record_.request != attempt_.request;
+}
+
+bool HandoverLock::rows_are_taken() {
+  return (attempt_.visit.record && attempt_.visit.record->delegated()) || served_by_the_living();
 }
 
 // The record names no life. Unless the seat has an unswept death, it can only be the present one.

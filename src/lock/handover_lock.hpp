@@ -26,6 +26,7 @@ class HandoverLock final : public DomainLock {
   void serve() override { hold_.serving = true; }
   void request_bell() override { view_.request_bell(); }
   bool wanted() override;
+  bool met_the_office() const override { return view_.met_the_office(); }
 
   void release(const Grant& outcome) override;
   bool resumes_release() const override { return true; }
@@ -47,6 +48,8 @@ class HandoverLock final : public DomainLock {
     Epoch lost = 0;           // The last epoch that it has given up on entering without a grant.
     Seat obstacle = kNoSeat;  // Whom to ask first why the record stands still.
     Seat turns_end = 0;       // The slots after this seat's, up to here, came with the last look.
+    Epoch hurried = 0;        // The last epoch after the office's for which it has skipped its patience.
+    AskingPace asking{};
   };
   struct Tenancy {
     Time since{};
@@ -63,7 +66,8 @@ class HandoverLock final : public DomainLock {
   bool lock(const Call& call);
   void skip_to(Epoch floor);
   bool first_try();
-  bool last_try(bool had_no_time);
+  bool last_try(const Call& call);
+  bool outwait_office(const Call& call);
   bool outwait_repairer(Time until);
   bool poll();
   // A record caught changing is most often just being freed.
@@ -78,6 +82,9 @@ class HandoverLock final : public DomainLock {
   void step_outside();
   bool stays_outside() const;
   bool served_by_the_living();
+  bool rows_are_taken();
+  bool ask_office(const Call& call);
+  bool needs_repair(Manner manner);
   bool note_stillness();
   bool out_of_patience(Manner manner);
   bool stuck();

@@ -1,6 +1,7 @@
 #include "lock/lock_table.hpp"
 
 #include "fabric/order.hpp"
+#include "lock/office/asker.hpp"
 #include "lock/tuning.hpp"
 #include "membership/patience.hpp"
 #include "platform/fail.hpp"
@@ -99,6 +100,13 @@ void Hold::release_by(const Grant& outcome, Time deadline) {
   if (!released.is(Errc::timeout) || member.over) released.value();
 }
 
+LockTable::LockTable(Member& member, const Protocol& protocol)
+    : member_(member),
+      protocol_(protocol),
+      office_asker_(std::make_unique<OfficeAsker>(member, candidate_)) {}
+
+LockTable::~LockTable() = default;
+
 LocalLock& LockTable::open(DomainIndex index) { return *open(std::span(&index, 1)).front(); }
 
 std::vector<LocalLock*> LockTable::open(std::span<const DomainIndex> domains) {
@@ -157,6 +165,7 @@ void refuse_wait_for_own_job(Member& member, DomainIndex index, Time deadline) {
 
 Visit LockTable::visit(LocalLock& local, Call call) {
   if (local.index != kCatalogueIndex) call.floor = floor_.load(std::memory_order_relaxed);
+  call.office = office_asker_.get();
   const bool brief = call.brief(member_.platform.now());
   if (!member_.job_locks.empty()) refuse_wait_for_own_job(member_, local.index, call.deadline);
   if (!local.gate.try_enter() && (brief || !queue_at(local, member_, call))) {

@@ -100,12 +100,14 @@ enum class Stake {
 
 class LockTable {
  public:
-  LockTable(Member& member, const Protocol& protocol) : member_(member), protocol_(protocol) {}
+  LockTable(Member& member, const Protocol& protocol);
+  ~LockTable();
 
   Member& member() const { return member_; }
   const Protocol& protocol() const { return protocol_; }
-  OfficeSpaces& office_spaces() { return office_spaces_; }
+  OfficeSpaces& office_spaces() { return member_.office_spaces; }
   Candidate& candidate() { return candidate_; }
+  OfficeAsker& office_asker() { return *office_asker_; }
 
   // The references last as long as the table.
   LocalLock& open(DomainIndex index);
@@ -116,6 +118,7 @@ class LockTable {
     floor_.store(floor, std::memory_order_relaxed);
     has_floor_ = true;
   }
+  Epoch floor() const { return floor_.load(std::memory_order_relaxed); }
   bool has_floor() const { return has_floor_; }
 
   // Empty if the deadline passes.
@@ -163,8 +166,8 @@ class LockTable {
 
   Member& member_;
   const Protocol& protocol_;
-  OfficeSpaces office_spaces_{member_.layout};
   Candidate candidate_{member_.platform, member_.pool, member_.fabric, member_.seat, member_.life};
+  const std::unique_ptr<OfficeAsker> office_asker_;
   std::atomic<Epoch> floor_{0};
   std::atomic<bool> has_floor_{false};
   std::mutex mutex_;

@@ -45,4 +45,24 @@ class Pace {
   bool dozing_ = false;
 };
 
+// When a caller repeats its request that the office let go.
+class AskingPace {
+ public:
+  bool begun() const { return since_ != kNever; }
+  Time since() const { return since_; }
+  // True the first time, and then ever less often.
+  bool due(Time now, Duration access) {
+    constexpr std::chrono::microseconds kShortestGap{250};
+    constexpr std::chrono::milliseconds kLongestGap{8};
+    if (now < next_) return false;
+    since_ = std::min(since_, now);
+    next_ = now + std::clamp<Duration>(std::max(3 * access, (now - since_) / 2), kShortestGap, kLongestGap);
+    return true;
+  }
+
+ private:
+  Time since_ = kNever;
+  Time next_ = Time::min();
+};
+
 }  // namespace fablock::detail

@@ -11,6 +11,8 @@
 
 namespace fablock::detail {
 
+class OfficeAsker;
+
 struct Grant {
   Epoch epoch = 0;
   bool dirty = false;
@@ -20,7 +22,8 @@ struct Grant {
 // A visitor that only looks goes away once this many grants have passed it.
 inline constexpr Epoch kGrantsPastALook = 4;
 
-// How a caller asks for a domain. All but `wait` return as soon as a live holder is seen to be serving.
+// How a caller asks for a domain. All but `wait` return as soon as a live holder is seen to be serving, or
+// the record to be delegated.
 enum class Manner {
   wait,   // As DomainLock::acquire().
   queue,  // It announces itself, and so has the bound on bypasses.
@@ -33,7 +36,8 @@ struct Call {
   const std::atomic<bool>* cancel = nullptr;  // Once set, it acts as the deadline.
   // If the record has neither stamp, the lock may be another domain's by now, and the caller does not wait.
   std::optional<std::array<std::uint32_t, 2>> stamps{};
-  Epoch floor = 0;  // A grant below it skips to it.
+  Epoch floor = 0;                // A grant below it skips to it.
+  OfficeAsker* office = nullptr;  // Without one it can only wait for an office to let go.
 
   bool is_stranger(const Record& record) const {
     return stamps && std::ranges::count(*stamps, record.cargo.stamp) == 0;
@@ -88,6 +92,8 @@ class DomainLock {
   // slots at a time, so a waiter that is not running may take several calls to find.
   virtual void request_bell() {}
   virtual bool wanted() { return true; }
+  // Whether the last repair stopped for the column's office, which must then be asked to let go.
+  virtual bool met_the_office() const { return false; }
 
   // Any thread may call the rest.
   //

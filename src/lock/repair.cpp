@@ -74,6 +74,7 @@ Repair::Repair(DomainView& view, const Record& stuck, Seat likely, Time deadline
       offset_before_(view.mine().repair_offset),
       holder_died_(view.mine().reports_death(stuck)),
       writer_died_(holder_died_ || !roster_.known_swept(view.me(), view.mine().repairer().value_or(0))) {
+  if (stuck_.delegated()) return;  // [not-delegated]
   Member& member = view_.member();
   const bool every_slot = view_.tuning().reads_every_slot(member.layout.seats(), roster_.live_count());
   if (!every_slot) member.keep_roster_recent();  // Or a joiner would make this start over.
@@ -85,7 +86,10 @@ Repair::Repair(DomainView& view, const Record& stuck, Seat likely, Time deadline
   if (!life_) return;
   view_.mark("repair.began");
   set_flag(true, member.life - life_->life);
+  // The office opens the door after it has freed the record, and so must be seen to have finished (I1).
+  if (stuck_.let_go()) office_reads_.push_back(view_.read_office_slot_later());  // [office-before]
   view_.write_repairers_signs(stuck_.holder_epoch(), /*may_be_free=*/!stuck_.owned);
+  if (!stuck_.owned) office_reads_.push_back(view_.read_office_slot_later());  // [office-after]
   if (every_slot) {
     seats_ = every_seat(member.layout);
   } else {
@@ -139,7 +143,7 @@ void Repair::drop_damaged_empty_seats() {
 }
 
 bool Repair::scan(Pace* pace) {
-  if (!life_) return false;
+  if (!life_ || office_is_in_the_way()) return false;
   drop_damaged_empty_seats();
   if (!pass_all(seats_, pace)) return false;
   if (!dead_seats_.empty() && !(holder_died_ && writer_died_)) {
@@ -150,6 +154,13 @@ bool Repair::scan(Pace* pace) {
   view_.request_record();
   if (!read_every_slot()) view_.member().request_roster_bell();
   view_.fence();
+  return true;
+}
+
+bool Repair::office_is_in_the_way() {
+  if (std::ranges::none_of(std::exchange(office_reads_, {}), [](const auto& is_set) { return is_set(); }))
+    return false;
+  view_.mark("repair.found_office");
   return true;
 }
 
@@ -259,6 +270,9 @@ bool Repair::finish() {
     return false;
   }
   if (view_.record_torn()) {
+    // The tear may be the office's, or may hide a record that it has taken.
+    office_reads_.push_back(view_.read_office_slot_later());  // [office-torn]
+    if (office_is_in_the_way()) return false;
     // Damage to a tag looks like a torn write, and would turn the record back a step.
     if (!writer_died_) fail(Errc::corrupt, "the domain's record is torn, and nobody died writing it");
     if (!mend()) return false;

@@ -1,7 +1,9 @@
 // Moves on a record that nobody else will: its holder died, its grant came too late, or nobody won its
 // splitter.
 //
-//   repair(r)  slot = repairing;  if r is free: shut the door;  overwrite the claim
+//   repair(r)  if r is delegated: stop
+//              slot = repairing;  if r is free: shut the door;  overwrite the claim
+//              if r is free and the office's slot is set: stop
 //              read the slot of every seat on the roster:
 //                a live peer that may be inside, or a repairer in a lower seat: stop
 //                a repairer in a higher seat: wait for it
@@ -56,6 +58,7 @@ class Repair {
   bool missed_a_joiner();
   bool revoked(Seat seat, Life life);
   void consider(Seat seat, const Slot& slot);
+  bool office_is_in_the_way();
   bool mend();
   Cargo cut_short() const;
   template <class Writes>
@@ -72,6 +75,7 @@ class Repair {
   bool in_doubt_ = false;             // A write of that life may still land.
   std::vector<Seat> seats_;           // Those that it reads at once.
   std::vector<Seat> dead_seats_;      // Those that could only say "dirty" again.
+  std::vector<std::function<bool()>> office_reads_;
   std::optional<Heir> heir_;
   std::optional<Heir> behind_;  // A waiter that the cursor has passed already.
   bool holder_died_;

@@ -43,6 +43,7 @@ struct Slot {
   }
   // Whether `life`, sitting in `seat`, may be inside the domain while the record stands like this (I2).
   bool may_hold(Seat seat, const Record& record) const {
+    if (record.delegated()) return false;
     if (torn) return !record.owned || record.seat == seat;  // [holds-torn]
     if (record.owned)
       // [holds-owned]

@@ -20,7 +20,9 @@ Seats dead_holders(const Roster& roster, const Census& census) {
   return seats;
 }
 
+// The office never dies, and no seat is inside while it has a column.
 bool abandoned(const Roster& roster, const Census& census) {
+  if (census.record.delegated()) return false;  // [sweep-delegated]
   const bool grant_untaken = census.record.owned && census.holders.empty();
   return !whole(census) || grant_untaken || !dead_holders(roster, census).empty();
 }

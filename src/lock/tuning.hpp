@@ -73,6 +73,13 @@ class Tuning {
            (network() ? std::min<Duration>(500 * costs_.access, milliseconds(100)) : Duration{});
   }
 
+  // How long it waits for an office to let go. That is enough to revoke a silent steward, and stand in for
+  // it.
+  Duration longest_lending() const {
+    return std::max<Duration>(std::chrono::milliseconds(250),
+                              std::min<Duration>(64 * costs_.access, std::chrono::seconds(1)));
+  }
+
   // Whether a wait behind so many grants shows a queue that should be left to empty, if each was held that
   // long. Over a network a waiter needs no core until its turn, so a long queue does no harm while it moves.
   bool is_convoy(Duration waited, std::uint64_t grants, Duration hold) const {

@@ -13,7 +13,7 @@
 #include "membership/roster.hpp"
 #include "platform/fail.hpp"
 #include "platform/yield_policy.hpp"
-#include "region/layout.hpp"
+#include "region/office_space.hpp"
 
 namespace fablock::detail {
 
@@ -77,6 +77,7 @@ class Member {
   Lookout lookout;
   MetFlags met_flags;
   Obstacles obstacles;
+  OfficeSpaces office_spaces{layout};
   Roster roster;
   RepairLives repair_lives{*this};
   Hush hush{*this};

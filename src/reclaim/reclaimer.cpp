@@ -4,6 +4,7 @@
 #include <deque>
 
 #include "fabric/access.hpp"
+#include "lock/office/asker.hpp"
 #include "lock/tuning.hpp"
 #include "membership/patience.hpp"
 #include "platform/fail.hpp"
@@ -31,6 +32,8 @@ class SweepersPassage {
   }
   SweepersPassage(const SweepersPassage&) = delete;
   ~SweepersPassage() { local_.being_swept = false; }
+
+  const LocalLock& local() const { return local_; }
 
  private:
   LocalLock& local_;
@@ -120,7 +123,16 @@ bool Reclaimer::repair(std::span<const Suspect> suspects) {
       opened[i]->lock->urge(suspects[i].record.holder_epoch());
     }
   }
-  return locks_.protocol().reclaim(idle) == suspects.size();
+  if (locks_.protocol().reclaim(idle) == suspects.size()) return true;
+
+  Domains with_an_office;
+  for (const SweepersPassage& passage : passages) {
+    if (passage.local().lock->met_the_office()) with_an_office.push_back(passage.local().index);
+  }
+  passages.clear();
+  for (const DomainIndex index : with_an_office) locks_.office_asker().request(index);
+  locks_.office_asker().stand_in(with_an_office);  // [sweep-stands-in]
+  return false;
 }
 
 }  // namespace fablock::detail

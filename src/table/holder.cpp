@@ -30,6 +30,7 @@ std::string name_holder(Member& member, DomainIndex index) {
       take_census(member.fabric, member.layout, {&index, 1}, roster.present_seats(), [&](Seat seat) {
         return roster.state(seat).swept;
       }).front();
+  if (census.record.delegated()) return text("the steward of its stripe, epoch ", census.record.epoch);
   if (census.holders.empty()) return {};
   // A slot that only reports the death of its seat's last life stands for that life.
   std::vector<SeatedLife> lives;

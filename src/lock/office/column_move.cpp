@@ -176,6 +176,7 @@ void ColumnMove::release(AccessBatch& batch) {
              .cursor = record_.cursor,
              .cargo = record_.cargo};
   slot_.free_epoch = record_.epoch;
+  slot_.last_tail = record_.cargo.value;
   write_slot(batch, OfficeSlotState::leaving);  // [office-leaving]
   write_record(batch);
   write_slot(batch, OfficeSlotState::passing);                                         // [office-left]

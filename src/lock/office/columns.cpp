@@ -102,7 +102,6 @@ bool OfficeColumns::conclude(DomainIndex index, Entry& entry) {
   if (move->outcome() == held && entry.unwanted) {
     start(index, entry, {});
   } else if (move->outcome() == held) {
-    platform_.mark("office.took_column", index);
     entry.policy.taken();
     entry.held = move->held();
     ++held_count_;
@@ -112,6 +111,7 @@ bool OfficeColumns::conclude(DomainIndex index, Entry& entry) {
     move->outcome() == declined ? entry.policy.declined(platform_.now())
                                 : entry.policy.found_occupied(platform_.now());
   }
+  if (move->outcome() == held) platform_.mark("office.took_column", index);
   if (move->outcome() == let_go) platform_.mark("office.let_go", index);
   return true;
 }

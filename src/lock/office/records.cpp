@@ -1,11 +1,23 @@
 #include "lock/office/records.hpp"
 
 namespace fablock::detail {
+namespace {
+
+// Readers take one tear on top of another for damage, unless the slot explains it. The column is then let go
+// at its next use.
+void announce_mending(Fabric& fabric, const OfficeMap& map, DomainIndex index) {
+  OfficeSlot slot = decode_office_slot(map, index, read_line(fabric, map.slot(index)));
+  slot.state = OfficeSlotState::leaving;
+  write_line(fabric, map.slot(index), encode_office_slot(map, index, slot));
+}
+
+}  // namespace
 
 void redo_records(Fabric& fabric, const OfficeMap& map, std::span<const RecordUpdate> updates) {
   for (const RecordUpdate& update : updates) request_line(fabric, map.layout().domain(update.index).record());
   fabric.fence();
   std::vector<std::pair<Cell, Record>> behind;
+  std::vector<DomainIndex> torn;
   for (const RecordUpdate& update : updates) {
     Cell cell(map.layout().domain(update.index).record(), map.salt());
     const Result<Record> stored = attempt([&] { return unpack<Record>(cell.load(fabric)); });
@@ -15,8 +27,11 @@ void redo_records(Fabric& fabric, const OfficeMap& map, std::span<const RecordUp
     next.epoch = update.epoch;
     next.dirty = update.dirty;
     next.cargo.value = update.tail;
-    if (next != *stored) behind.emplace_back(cell, next);
+    if (next == *stored) continue;
+    behind.emplace_back(cell, next);
+    if (cell.torn()) torn.push_back(update.index);
   }
+  for (const DomainIndex index : torn) announce_mending(fabric, map, index);
   for (auto& [cell, next] : behind) cell.post(fabric, pack(next));
   fabric.complete();
 }

@@ -5,7 +5,7 @@
 namespace fablock::detail {
 namespace {
 
-enum Word : std::uint8_t { kState, kStateAgain, kGeneration, kAddress, kSize, kOrigin, kDataset };
+enum Word : std::uint8_t { kState, kStateAgain, kGeneration, kAddress, kSize, kOrigin, kDataset, kLastTail };
 constexpr unsigned kStateBits = 2;
 constexpr unsigned kValueBits = 52;
 
@@ -21,6 +21,7 @@ Line encode_office_slot(const OfficeMap& map, DomainIndex index, const OfficeSlo
   const auto put = [&](Word word, std::uint64_t value) { word_of(map, index, word).put(line, value); };
   for (const Word copy : {kState, kStateAgain})
     put(copy, slot.free_epoch << kStateBits | static_cast<std::uint8_t>(slot.state));
+  if (slot.last_tail) put(kLastTail, *slot.last_tail);
   if (!slot.place) return line;
   put(kGeneration, slot.place->generation);
   put(kAddress, slot.place->extent.address);
@@ -42,6 +43,7 @@ OfficeSlot decode_office_slot(const OfficeMap& map, DomainIndex index, const Lin
     slot.state = std::max(slot.state, static_cast<OfficeSlotState>(*value & low_bits(kStateBits)));
     slot.free_epoch = *value >> kStateBits;
   }
+  slot.last_tail = get(kLastTail);
   const auto generation = get(kGeneration), address = get(kAddress), size = get(kSize);
   const auto origin = get(kOrigin), dataset = get(kDataset);
   if (generation && address && size && origin && dataset)

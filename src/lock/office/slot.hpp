@@ -29,11 +29,13 @@ struct OfficeSlot {
   OfficeSlotState state = OfficeSlotState::clear;
   Epoch free_epoch = 0;  // Of the free record that it took, or is leaving.
   std::optional<ColumnPlace> place{};
+  std::optional<std::uint64_t> last_tail{};  // Of a column that it is leaving.
 
   // Whether the office has the lock, with the record like this. A tear of a delegated record that the redo
   // has left is damage, unless the release made it.
   bool owns(const Record& record, bool torn) const {
-    if (record.delegated()) return !torn || state == OfficeSlotState::leaving;
+    if (record.delegated())
+      return !torn || (state == OfficeSlotState::leaving && last_tail == record.cargo.value);
     return state >= OfficeSlotState::holding && !record.owned && record.epoch <= free_epoch;
   }
 };
