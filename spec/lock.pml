@@ -37,8 +37,7 @@
 #ifdef OFFICE
 #include "office/lines.pml"
 #else
-#define MAY_LEND(r) true
-#define MAY_MEND true
+#define OFFICE_IN_THE_WAY false
 #endif
 #include "lock/promises.pml"
 
@@ -47,7 +46,9 @@ inline die() {
     revoked[me] = life[me];
     note_death();
 #ifdef OFFICE
-    if :: HOLDS_OFFICE -> end_term(); office_cut_short = 1 :: else -> forget_source() fi;
+    if :: HOLDS_OFFICE -> leave_office() :: else -> forget_source() fi;
+    lock_user_died = lock_user_died || slot[me].waiting || slot[me].claiming || slot[me].dashing ||
+      slot[me].repairing || slot[me].torn;
 #endif
     forget_call(); forget_repair(); forget_bias(); clear_slot(mine)
   }
@@ -116,18 +117,22 @@ end_idle:
     :: atomic { !calm && repairs < REPAIRS -> repairs++; copy(stuck, record); goto repair }
     :: atomic { !calm && repairs < REPAIRS && ANY_UNSWEPT -> repairs++; goto and_sweep }
     :: atomic {
-         calm && timeout && ANY_UNSWEPT && NOBODY_WAITS && (!torn || MAY_LEND(record) && MAY_MEND) ->
+         calm && timeout && ANY_UNSWEPT && NOBODY_WAITS && (IS_DELEGATED(record) || !OFFICE_IN_THE_WAY) ->
          count_calm_repair(); goto and_sweep
        }
 #ifdef OFFICE
     :: atomic { !calm && terms < TERMS && office == NOBODY -> terms++; office = me; goto take_office }
-    :: atomic { calm && torn && IS_DELEGATED(record) && office == NOBODY -> office = me; goto take_office }
-    :: atomic { !calm && HOLDS_OFFICE -> end_term(); goto end_idle }
+    :: atomic { !calm && HOLDS_OFFICE -> close_term(); goto end_idle }
+    :: atomic { !calm && HOLDS_OFFICE && moves < MOVES -> moves++; goto look_at_column }
     :: atomic { !calm && HOLDS_OFFICE && seal < sent -> goto and_pass }
-    :: atomic { !calm && HOLDS_OFFICE && chores < CHORES && IS_DELEGATED(record) && !torn -> chores++; goto chore }
-    :: atomic {  /* It lends the column on request. */
-         calm && timeout && HOLDS_OFFICE && (torn || IS_DELEGATED(record) && !NOBODY_WAITS) ->
-         count_calm_repair(); copy(stuck, record); goto repair
+    :: atomic { !calm && HOLDS_OFFICE && chores < CHORES && term_epoch > 0 -> chores++; goto chore }
+    :: atomic {  /* A sweeper stands in. */
+         calm && timeout && office == NOBODY && ANY_UNSWEPT && OFFICE_IN_THE_WAY && !IS_DELEGATED(record) ->
+         office = me; goto take_office
+       }
+    :: atomic {  /* It lets go on request. */
+         calm && timeout && HOLDS_OFFICE && OFFICE_IN_THE_WAY && (!NOBODY_WAITS || !IS_DELEGATED(record)) ->
+         count_calm_repair(); goto look_at_column
        }
 #ifdef FENCED
     :: atomic { !calm && HOLDS_OFFICE && !serving -> goto start_serving }
@@ -146,6 +151,7 @@ end_idle:
 #include "lock/mend.pml"
 #ifdef OFFICE
 #include "office/term.pml"
+#include "office/columns.pml"
 #include "office/pass.pml"
 #include "office/owner.pml"
 #endif

@@ -159,16 +159,17 @@ not_yet:
          repairs++; copy(stuck, seen); goto and_repair
        }
     :: atomic {
-         calm && timeout && !ACCOUNTED_FOR && MAY_LEND(seen) && (!torn || MAY_MEND) ->
+         calm && timeout && !ACCOUNTED_FOR && !OFFICE_IN_THE_WAY ->
          count_calm_repair(); copy(stuck, seen); goto and_repair
        }
 #ifdef OFFICE
     :: atomic {
-         SLOT_IS_CURRENT && !MUST_RING && IS_DELEGATED(seen) && office == NOBODY && (calm || terms < TERMS) &&
+         SLOT_IS_CURRENT && !MUST_RING && OFFICE_IN_THE_WAY && office == NOBODY && (calm || terms < TERMS) &&
          KEEP(CALLER_TAKING_THE_OFFICE) ->
          terms = terms + !calm; office = me; goto take_office
        }
-    :: atomic { !calm && HOLDS_OFFICE -> end_term(); goto not_yet }
+    :: atomic { !calm && HOLDS_OFFICE -> close_term(); goto not_yet }
+    :: atomic { calm && timeout && HOLDS_OFFICE && OFFICE_IN_THE_WAY -> count_calm_repair(); goto look_at_column }
 #endif
     :: atomic {  /* withdraw(). The rest of last_try() is like a repair and a call by an idle peer. */
          !calm && TIMEOUTS ->

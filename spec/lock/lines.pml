@@ -5,11 +5,12 @@
 typedef Record { byte epoch, seat, request, cursor; bit owned, dirty, biased }
 typedef Slot { byte life, request, epoch; bit waiting, claiming, dashing, inherited, repairing, outside, torn }
 
-/* Of office.pml. A delegated record is owned by a request that no call uses, plus the office's count of deaths. */
+/* Of office.pml. The office's records have a request that no call uses. */
+#define THE_OFFICE 254
 #define DELEGATION 100
-#define IS_DELEGATED(r) (r.owned && r.request >= DELEGATION && r.request != NOBODY)
+#define IS_DELEGATED(r) (r.owned && r.request == DELEGATION)
 #ifdef DELEGATED
-typedef Delegated { byte epoch = 1, seat, request = DELEGATION, cursor; bit owned = 1, dirty, biased }
+typedef Delegated { byte epoch = 2, seat, request = DELEGATION, cursor; bit owned = 1, dirty, biased }
 Delegated record;
 #else
 Record record;
@@ -32,11 +33,7 @@ hidden Record repaired;
 #define SIGN(epoch, seat) ((epoch) * PEERS + (seat))
 #define OPEN_DOOR(r) SIGN(r.epoch, r.seat)
 #define HOLDER_EPOCH(r) (r.epoch + 1 - r.owned)
-#ifdef OFFICE
-#define SAME(a, b) (a.epoch == b.epoch && a.owned == b.owned && a.request == b.request)
-#else
 #define SAME(a, b) (a.epoch == b.epoch && a.owned == b.owned)  /* Enough, since each write raises one (I6). */
-#endif
 
 #define DASHES(s, at) (s.dashing && s.life > swept[at])  /* Slot::expire() */
 #define TORN(s, at) (s.torn && s.life > swept[at])

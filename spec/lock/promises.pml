@@ -1,5 +1,9 @@
 /* What is checked. The protocol never reads these variables. */
+#ifdef DELEGATED
+byte holder = THE_OFFICE;
+#else
 byte holder = NOBODY;   /* From entering until the release has landed. */
+#endif
 byte last_epoch;
 bit damaged;            /* A holder died, and no owner has marked the domain clean since. */
 byte passed[PEERS];     /* 0 unless the peer has announced; then 1 + the grants to others since. */
@@ -11,6 +15,9 @@ inline note_entry() {
   assert(HOLDER_EPOCH(seen) > last_epoch);     /* Epochs rise. */
   assert(!damaged || seen.dirty);              /* The dirty notice (I4), */
   assert(kills > 0 || !seen.dirty);            /* and no alarm without a death. */
+#ifdef OFFICE
+  assert(lock_user_died || !seen.dirty);       /* J5 */
+#endif
   holder = me;
   last_epoch = HOLDER_EPOCH(seen);
 #ifdef BYPASS
@@ -33,11 +40,8 @@ inline note_announcement() {
 
 inline note_orphan() { orphan_seat = me; orphan_life = life[me] }
 
-/* A dead steward leaves a whole record to the office's next holder, and not to the sweep. */
-inline note_abandoned() { if :: !IS_DELEGATED(record) -> note_orphan() :: else fi }
-
 inline note_death() {
-  if :: holder == me -> holder = NOBODY; damaged = 1; note_abandoned() :: else fi;
+  if :: holder == me -> holder = NOBODY; damaged = 1; note_orphan() :: else fi;
   passed[me] = 0
 }
 
@@ -54,7 +58,7 @@ inline note_swept() { assert(struck || orphan_life == 0 || orphan_seat != victim
 inline count_calm_repair() {
   calm_repairs++;
 #ifdef OFFICE
-  assert(calm_repairs <= PEERS + 2 * (kills > KILLS -> kills : KILLS) + 1)  /* One more lends the column. */
+  assert(calm_repairs <= PEERS + 2 * (kills > KILLS -> kills : KILLS) + 2)  /* The office lets go, and a repair follows. */
 #else
   assert(calm_repairs <= PEERS + 2 * KILLS)
 #endif

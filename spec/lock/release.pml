@@ -40,14 +40,6 @@ inside:
 #ifdef OFFICE
     :: atomic { !calm && seen.owned && HAS_ROOM -> rows++; goto append }
     :: atomic { !calm && chores < CHORES -> chores++; goto chore }
-    :: atomic {
-         !calm && HOLDS_OFFICE && !bell_rung ->
-         TURN_FROM(other, (seen.cursor == 0 -> PEERS : seen.cursor));
-         if
-         :: other == PEERS || !KEEP(DELEGATING_ONLY_AT_REST) -> other = 0; goto delegate
-         :: else -> other = 0; goto inside
-         fi
-       }
 #endif
 #ifdef ANY_HEIR
     :: atomic {

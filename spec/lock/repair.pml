@@ -1,5 +1,6 @@
 /* src/lock/repair.cpp, and the sweep of suspects.cpp and sweep.cpp for one dead life at a time. Any peer may
  * sweep at any time. sweep.pml has several deaths, and their sweepers' duties. */
+#define met_office suspect_holds  /* It is free until the scan. */
 #define SET_FLAG(flag) stop_claiming(); mine.repairing = flag; write_slot()
 #ifdef ANY_HEIR
 #define CONSIDER(s) if :: s.waiting -> heir = other; heir_request = s.request :: !s.waiting || heir_request > 0 fi
@@ -39,10 +40,10 @@ and_sweep:
       fi;
       victim_life = revoked[victim];
       copy(stuck, record);
-      if :: torn && KEEP(SWEEP_HEEDING_TORN_RECORDS) -> goto reclaim :: else fi
 #ifdef OFFICE
-      ; if :: IS_DELEGATED(stuck) -> goto record_swept :: else fi
+      if :: IS_DELEGATED(stuck) -> goto record_swept :: else fi;
 #endif
+      if :: torn && KEEP(SWEEP_HEEDING_TORN_RECORDS) -> goto reclaim :: else fi
     }
     atomic {
       if
@@ -63,21 +64,29 @@ and_repair:
       writer_died = holder_died;
 #ifdef OFFICE
       if
-      :: !MAY_LEND(stuck) ->
+      :: IS_DELEGATED(stuck) && KEEP(REPAIR_HEEDING_DELEGATION) ->
          forget_repair();
          if :: request == 0 -> forget_call(); goto end_idle :: else -> goto not_yet fi
       :: else
       fi;
-      holder_died = holder_died || MISSED_A_DEATH(stuck) && KEEP(LENDING_COMPARING_DEATHS);
-      leave_column();
-      if :: KEEP(FORGETTING_AT_LENDING) -> forget_source() :: else fi;
 #endif
       SET_FLAG(KEEP(REPAIR_FLAG));
       if :: stuck.owned -> goto take_claim :: else fi
     }
+#ifdef OFFICE
+    met_office = stuck.request == DELEGATION && office_slot != CLEAR && KEEP(OFFICE_SLOT_BEFORE_SIGNS);
+#endif
     door = (KEEP(REPAIR_SHUTTING_THE_DOOR) -> NOBODY : door);
 take_claim:
     atomic { claim = (KEEP(REPAIR_TAKING_THE_CLAIM) -> NOBODY : claim); PASS_MYSELF }
+#ifdef OFFICE
+    atomic {
+      if
+      :: met_office || !stuck.owned && office_slot != CLEAR && KEEP(OFFICE_SLOT_AFTER_SIGNS) -> forget_repair(); goto gave_up
+      :: else
+      fi
+    }
+#endif
 
 scan:
     if
@@ -106,8 +115,8 @@ scan:
          fi;
          assert(!torn || writer_died || struck);  /* No false report of damage. */
          if
-         :: torn && (!writer_died || !MAY_MEND) -> forget_repair(); goto gave_up
-         :: torn && writer_died && MAY_MEND && KEEP(MENDING) -> holder_died = 0; writer_died = 0; goto mend
+         :: torn && !writer_died -> forget_repair(); goto gave_up
+         :: torn && writer_died && KEEP(MENDING) -> holder_died = 0; writer_died = 0; goto mend
          :: else -> writer_died = 0
          fi;
          if :: heir_request > 0 -> goto write_repaired :: else -> goto finish fi

@@ -1,11 +1,18 @@
 /* The office, the column's rows and the sender's mailbox. */
 
-#define MISSED_A_DEATH(r) (IS_DELEGATED(r) && r.request != DELEGATION + deaths)
+#define CLEAR 0
+#define PASSING 1
+#define HOLDING 2
+#define LEAVING 3
 
 byte office = NOBODY;
-bit office_cut_short;        /* The dirty notice of the office's own lock. */
-byte deaths;                 /* The office's cargo, with the next. */
-bit serving;                 /* This term takes fenced rows. */
+bit term_open;
+#ifdef DELEGATED
+byte office_slot = HOLDING;
+#else
+byte office_slot;
+#endif
+byte free_epoch;             /* The rest of that slot. Here it stands for the slot's tail too. */
 
 typedef Frame { byte end, offset }  /* The tail that covers it, and its source's offset or 0 for a plain row. */
 Frame frame[RING];
@@ -13,7 +20,7 @@ byte head;
 byte tail;                   /* The record's cargo. It lands with the record, but damage does not hide it. */
 byte offset_at_head, opening;
 
-bit journal_whole;
+bit journal_whole, journal_dirty;
 byte journal_parcel, journal_tail, journal_epoch;  /* The last two are 0 if the parcel was bounced. */
 byte seal;                   /* The last parcel that the sender may take for decided. */
 #ifdef FENCED
@@ -24,24 +31,25 @@ byte sent;
 bit declared, sender_revoked, farewell;
 
 /* What the office's holder remembers. There is one at a time, so it need not be local. */
-bit entered;                 /* It has committed rows here in this term, under an epoch of its own. */
-bit takes_fenced_rows;
+byte term_epoch;             /* 0 unless it may commit rows in the column. */
+bit entered;                 /* It has done so under that epoch. */
+bit serving, takes_fenced_rows;
+bit look_torn, look_rung, door_open;
 
 /* Only the checks read these. */
 byte committed, committed_offset, decided;
 bit guard_passed_on;
-bit term_awaited;            /* By the repairer of the sender's guard. It stands for the term's number. */
-byte terms, rows, chores;
+bit lock_user_died;
+byte terms, moves, rows, chores;
 hidden byte position;
 
 #define OWNERS_LOCALS bit knows_source; byte known_offset, known_opening
 #define NEXT_FRAME frame[tail % RING]
 #define HAS_ROOM (rows < ROWS && (tail - head < RING || !KEEP(HEAD_BEFORE_REUSE)))
 #define HOLDS_OFFICE (office == me)
-#define OFFICE_IS_ANOTHERS (office != NOBODY && office != me)
-/* Whether this peer may repair or mend a record. A tear may hide a delegation, whose steward shows in no slot. */
-#define MAY_LEND(r) (!IS_DELEGATED(r) || HOLDS_OFFICE || !KEEP(ONLY_THE_OFFICE_LENDING))
-#define MAY_MEND (!OFFICE_IS_ANOTHERS || !KEEP(MEND_HEEDING_THE_OFFICE))
+#define OFFICE_IN_THE_WAY (IS_DELEGATED(record) || office_slot != CLEAR && (!record.owned || torn))
+#define JOURNAL_COUNTS (journal_whole || !KEEP(REDOING_ONLY_A_WHOLE_JOURNAL))
+#define JOURNAL_IS_AHEAD (JOURNAL_COUNTS && IS_DELEGATED(record) && journal_tail > tail && journal_epoch >= record.epoch)
 
 inline forget_source() { knows_source = 0; known_offset = 0; known_opening = 0 }
 
@@ -75,7 +83,7 @@ inline write_any_frame() { if :: write_frame(true) :: CHORES > 0 -> write_frame(
 
 inline note_commit() {
   d_step {
-    assert(holder == me && tail == committed && NEXT_FRAME.end == committed + 1);  /* J2 */
+    assert(tail == committed && NEXT_FRAME.end == committed + 1);  /* J2 */
     if
     :: NEXT_FRAME.offset > 0 ->
        assert(NEXT_FRAME.offset == committed_offset + 1 && known_opening == opening);  /* S1 */
@@ -88,12 +96,38 @@ inline note_commit() {
 
 inline move_tail(to) { assert(to >= tail && to <= committed); tail = to }  /* J2 */
 
-/* The office's holder stops being the column's. */
-inline leave_column() {
-  if :: entered && HOLDS_OFFICE -> entered = 0; holder = (holder == me -> NOBODY : holder) :: else fi
+/* With the write of the record that covers the journal's row. */
+inline show_row() {
+  assert(!guard_passed_on);  /* F1 */
+  move_tail(journal_tail); damaged = damaged && record.dirty
 }
 
-inline end_term() {
-  leave_column(); forget_source();
-  office = NOBODY; serving = 0; takes_fenced_rows = 0; term_awaited = 0
+inline redone(behind) {
+  copy(repaired, behind);
+  repaired.epoch = (KEEP(REDOING_THE_EPOCH) -> journal_epoch : behind.epoch); repaired.dirty = journal_dirty
 }
+
+inline write_seal() {
+  seal = journal_parcel;
+  assert(seal <= decided);  /* J1 */
+  assert(tail >= journal_tail)  /* J4 */
+}
+
+inline forget_column() {
+  term_epoch = 0; entered = 0;
+  if :: KEEP(FORGETTING_AT_LENDING) -> forget_source() :: else fi
+}
+
+inline forget_move() { look_torn = 0; look_rung = 0; door_open = 0; claim = (claim == THE_OFFICE -> NOBODY : claim) }
+
+inline leave_office() { forget_column(); forget_source(); forget_move(); office = NOBODY; serving = 0; takes_fenced_rows = 0 }
+
+inline close_term() { leave_office(); term_open = 0 }
+
+/* A tear is left to the office's next holder, and not to the sweep. */
+#define OFFICE_WRITES(basis, next) \
+  note_record_write(basis, next); \
+  if \
+  :: d_step { land(next) } \
+  :: !calm && kills < KILLS && MORTAL(me) -> kills++; torn = 1; die(); goto end_dead \
+  fi

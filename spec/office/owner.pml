@@ -1,5 +1,5 @@
 /* What a caller of lock() does to the rows, and the upkeep that the office's holder does with no lending. */
-#define END_CHORE if :: holder == me && !(entered && HOLDS_OFFICE) -> goto inside :: else -> goto end_idle fi
+#define END_CHORE if :: holder == me -> goto inside :: else -> goto end_idle fi
 
 append:  /* It commits by the record alone. */
     atomic { write_any_frame() }
@@ -7,7 +7,7 @@ append:  /* It commits by the record alone. */
 
 chore:
     atomic {
-      assert(holder == NOBODY || holder == me);
+      assert(holder == THE_OFFICE || holder == me);
       d_step { learn_source() }
       if
       :: opening == 0 ->  /* The source is opened again, and is told its offset. */

@@ -1,31 +1,23 @@
-/* One pass over one parcel, of one row. `stuck` is the record as read, and `seen` the one that the pass leaves. */
+/* One pass over one parcel, of one row. `stuck` is the record before it, and `seen` the one that it leaves. */
 #ifdef FENCED
 #define MAY_COMMIT (takes_fenced_rows || !serving && !KEEP(OTHER_HOLDERS_BOUNCING))
 #else
 #define MAY_COMMIT true
 #endif
 #define OPEN_JOURNAL(new_tail, epoch) \
-  journal_whole = 0; journal_parcel = seal + 1; journal_tail = new_tail; journal_epoch = epoch
+  journal_whole = 0; journal_parcel = seal + 1; journal_tail = new_tail; journal_epoch = epoch; journal_dirty = 0
 #define CLOSE_JOURNAL assert(journal_parcel == decided + 1); decided++; journal_whole = 1  /* J1 */
-#define WRITE_TAIL WRITE_RECORD(stuck, seen); move_tail(journal_tail); damaged = damaged && seen.dirty
+#define WRITE_TAIL OFFICE_WRITES(stuck, seen); show_row()
 
     atomic {
       skip;
 and_pass:
       if
-      :: IS_DELEGATED(record) && (entered || !torn || !KEEP(MENDING_BEFORE_SERVING)) && HAS_ROOM && MAY_COMMIT ->
-         rows++; copy(stuck, record);
-         if :: entered -> goto put_frame :: else fi
-      :: goto bounce  /* Its column is lent, torn or full, or the row is not its source's next. */
-      fi
-    }
-    atomic { if :: bell_rung && KEEP(BELL_BEFORE_FIRST_ROW) -> clear_record(stuck); goto bounce :: else fi }
-put_frame:
-    atomic {
-      forget_bias(); copy(seen, stuck);
-      seen.epoch = stuck.epoch + (!entered && KEEP(FIRST_ROW_RAISING_THE_EPOCH));
-      seen.dirty = stuck.dirty || MISSED_A_DEATH(stuck) && KEEP(FIRST_ROW_COMPARING_DEATHS);
-      seen.request = DELEGATION + deaths;
+      :: term_epoch > 0 && HAS_ROOM && MAY_COMMIT -> rows++
+      :: goto bounce  /* Its column is lent or full, or the row is not its source's next. */
+      fi;
+      if :: torn -> copy(stuck, previous) :: else -> copy(stuck, record) fi;  /* It remembers what damage hides. */
+      forget_bias(); copy(seen, stuck); seen.epoch = term_epoch;
       if :: KEEP(FRAME_BEFORE_JOURNAL) -> write_any_frame() :: else fi
     }
     atomic { OPEN_JOURNAL(tail + 1, seen.epoch) }
@@ -37,17 +29,20 @@ put_frame:
 #endif
     atomic {  /* The commit. */
       CLOSE_JOURNAL;
-      if :: !entered -> note_entry(); entered = 1 :: else fi;
+      assert(holder == THE_OFFICE);
+      if :: !entered -> holder = NOBODY; note_entry(); holder = THE_OFFICE; entered = 1 :: else fi;
       note_commit();
       assert(!guard_passed_on);  /* F1 */
-      if :: seen.dirty -> seen.dirty = 0 :: skip fi  /* The row may ask to mark the column clean. */
+      if :: seen.dirty -> seen.dirty = 0 :: skip fi;  /* The row may ask to mark the column clean. */
+      journal_dirty = seen.dirty
     }
-    if  /* These two share a fence. */
-    :: atomic { WRITE_TAIL } atomic { seal = journal_parcel; clear_record(stuck); clear_record(seen); goto end_idle }
-    :: seal = journal_parcel; atomic { WRITE_TAIL; clear_record(stuck); clear_record(seen); goto end_idle }
-    fi;
+#if !KEEP(RECORD_BEFORE_SEAL)
+    atomic { write_seal() }
+#endif
+    atomic { WRITE_TAIL; clear_record(stuck); clear_record(seen) }
+    atomic { write_seal(); goto end_idle }
 
 bounce:
     atomic { OPEN_JOURNAL(0, 0) }
     atomic { CLOSE_JOURNAL }
-    atomic { seal = journal_parcel; goto end_idle }
+    atomic { write_seal(); goto end_idle }
