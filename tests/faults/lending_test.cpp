@@ -187,8 +187,7 @@ TEST_P(Lending, ARedoWritesOnlyARecordThatIsBehindIt) {
   ASSERT_TRUE(steward.take());
   const Record taken = record();
   const auto redo = [&](std::uint64_t rows, detail::Epoch epoch) {
-    const detail::RecordUpdate update{kDomainIndex, taken.cargo.value + rows, epoch};
-    redo_records(world.memory(), steward.map(), {&update, 1});
+    steward.redo({kDomainIndex, taken.cargo.value + rows, epoch});
     return record().cargo.value - taken.cargo.value;
   };
   EXPECT_EQ(redo(5, taken.epoch + 1), 5U);

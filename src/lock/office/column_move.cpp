@@ -35,6 +35,9 @@ std::size_t ColumnMove::add_step(AccessBatch& batch) {
     case Step::claim:
       claim(batch);
       break;
+    case Step::confirm:
+      confirm(batch);
+      break;
     case Step::end_round:
       end_round(batch);
       break;
@@ -47,7 +50,7 @@ std::size_t ColumnMove::add_step(AccessBatch& batch) {
     case Step::withdraw:
       write_slot(batch, OfficeSlotState::clear);
       // A winner must hear that its door may have been overwritten.
-      if (door_open_) write_in_turn(batch, lines_.bell(), Bell::knock(record_.holder_epoch()).line());
+      if (door_written_) write_in_turn(batch, lines_.bell(), Bell::knock(record_.holder_epoch()).line());
       outcome_ = Outcome::occupied;
       break;
   }
@@ -56,7 +59,10 @@ std::size_t ColumnMove::add_step(AccessBatch& batch) {
 
 void ColumnMove::see_results(AccessBatch& batch) {
   if (step_ == Step::look) return see_look(batch);
-  if (step_ == Step::end_round) {
+  if (step_ == Step::claim) {
+    const bool as_before = door_open_ == (sign_of(batch, reads_.door) == Sign::open_door(record_));
+    step_ = as_before ? Step::confirm : Step::withdraw;  // [office-door]
+  } else if (step_ == Step::end_round) {
     rung_ = any_slot(batch, [&](Seat seat, const Slot& slot) { return waits(seat, slot); });
     step_ = rung_ ? Step::release : Step::delegate;
   } else if (!has_won(batch)) {
@@ -121,14 +127,18 @@ void ColumnMove::consider_claim() {
   step_ = Step::claim;
 }
 
-// Behind a shut door it acts as a repairer does, with its slot for a flag (I6).
+// A batch's read may see the writes after it, so the door is shut only by the next.
 void ColumnMove::claim(AccessBatch& batch) {
-  const Line sign{Sign::office(record_.holder_epoch()).word()};
   write_slot(batch, OfficeSlotState::passing);  // [office-passing]
-  write_in_turn(batch, lines_.claim(), sign);
-  reads_.door = read_in_turn(batch, lines_.door());
+  write_in_turn(batch, lines_.claim(), {Sign::office(record_.holder_epoch()).word()});
+  reads_.door = batch.read(lines_.door(), kLineBytes);
+}
+
+// Behind a shut door it acts as a repairer does, with its slot for a flag (I6).
+void ColumnMove::confirm(AccessBatch& batch) {
   if (door_open_) {
-    write_in_turn(batch, lines_.door(), sign);
+    write_in_turn(batch, lines_.door(), {Sign::office(record_.holder_epoch()).word()});
+    door_written_ = true;
     reads_.claim = read_in_turn(batch, lines_.claim());
     if (record_.favours()) read_slots(batch, record_.seat, 1);  // [office-favourite]
   } else {
@@ -139,7 +149,6 @@ void ColumnMove::claim(AccessBatch& batch) {
 }
 
 bool ColumnMove::has_won(AccessBatch& batch) const {
-  if ((sign_of(batch, reads_.door) == Sign::open_door(record_)) != door_open_) return false;  // [office-door]
   // [office-claim]
   if (door_open_ && sign_of(batch, reads_.claim) != Sign::office(record_.holder_epoch())) return false;
   const auto in_the_way = [&](Seat seat, const Slot& slot) {

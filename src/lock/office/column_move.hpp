@@ -63,13 +63,14 @@ class ColumnMove {
   HeldColumn held() const { return {cell_, record_, slot_.place.value(), column_lines_}; }
 
  private:
-  enum class Step : std::uint8_t { look, claim, end_round, delegate, release, withdraw };
+  enum class Step : std::uint8_t { look, claim, confirm, end_round, delegate, release, withdraw };
 
   void look(AccessBatch& batch);
   void see_look(AccessBatch& batch);
   void keep_or_release();
   void consider_claim();
   void claim(AccessBatch& batch);
+  void confirm(AccessBatch& batch);
   bool has_won(AccessBatch& batch) const;
   void end_round(AccessBatch& batch);
   void delegate(AccessBatch& batch);
@@ -95,7 +96,7 @@ class ColumnMove {
   Record record_;
   OfficeSlot slot_;
   ColumnLines column_lines_{};
-  bool door_open_ = false, rung_ = false, bell_cleared_ = false;
+  bool door_open_ = false, door_written_ = false, rung_ = false, bell_cleared_ = false;
 
   struct Reads {
     ReadSlot record, claim, door, bell, column_lines, office_slot, slots;
