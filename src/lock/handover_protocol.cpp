@@ -25,7 +25,11 @@ class HandoverProtocol final : public Protocol {
       request_line(member.fabric, member.layout.domain(index).slot(member.seat));
       if (member.pool.costs().network) request_line(member.fabric, member.layout.domain(index).door());
     }
+    // For their repairs. A sweep's domains are all of one stripe.
+    const std::uint32_t stripe = domains.empty() ? 0 : member.layout.stripe_of(domains.front());
+    if (!domains.empty()) member.office_spaces.request(member.fabric, stripe);
     member.fabric.fence();
+    if (!domains.empty()) member.office_spaces.load(member.fabric, stripe);
     std::vector<std::unique_ptr<DomainLock>> locks;
     locks.reserve(domains.size());
     for (const DomainIndex index : domains) locks.push_back(std::make_unique<HandoverLock>(member, index));

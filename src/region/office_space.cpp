@@ -55,6 +55,17 @@ OfficeSpace read_office_space(Fabric& fabric, const Layout& layout, std::uint32_
   return decode_office_space(layout, stripe, line);
 }
 
+void OfficeSpaces::request(Fabric& fabric, std::uint32_t stripe) {
+  if (known_.at(stripe) == 0) request_line(fabric, office_space_line(layout_, stripe));
+}
+
+void OfficeSpaces::load(Fabric& fabric, std::uint32_t stripe) {
+  if (known_.at(stripe) != 0) return;
+  const Line line = load_line(fabric, office_space_line(layout_, stripe));
+  if (const auto space = attempt([&] { return decode_office_space(layout_, stripe, line); }))
+    known_[stripe] = packed(*space) | kKnown;
+}
+
 OfficeSpace OfficeSpaces::on(Fabric& fabric, std::uint32_t stripe) {
   std::atomic<std::uint64_t>& known = known_.at(stripe);
   if (known.load(std::memory_order_relaxed) == 0)

@@ -44,6 +44,9 @@ class OfficeSpaces {
 
   const Layout& layout() const { return layout_; }
   OfficeSpace on(Fabric& fabric, std::uint32_t stripe);
+  // With a fence between them, these spare a later on() its round trip. Damage is left for that to report.
+  void request(Fabric& fabric, std::uint32_t stripe);
+  void load(Fabric& fabric, std::uint32_t stripe);
 
  private:
   const Layout layout_;

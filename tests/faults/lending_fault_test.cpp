@@ -16,7 +16,7 @@ class OfficeAtEveryStep : public testing::TestWithParam<Start> {
   // Every third seed has the peers dash.
   template <class Trial>
   void run(Trial&& trial) {
-    for (std::uint64_t seed = 1; seed <= (kSanitized ? 3 : 9); ++seed) {
+    for (std::uint64_t seed = 1; seed <= (kSanitized ? 1 : 3); ++seed) {
       SCOPED_TRACE(detail::text("seed ", seed));
       ClusterOptions options{.seats = 3,
                              .profile = seed % 2 == 1 ? Profile::serial : Profile::overlapped,

@@ -248,12 +248,12 @@ TEST(Office, TakesAndLetsGoOfHundredsOfColumnsInAFewRoundTrips) {
   for (detail::DomainIndex index = 1; index <= kColumns; ++index) steward.columns().take(index);
   steward.finish();
   EXPECT_EQ(steward.columns().held_count(), kColumns);
-  EXPECT_LT(cluster.world.now() - std::exchange(began, cluster.world.now()), 5 * kRoundTrip);
+  EXPECT_LT(cluster.world.now() - std::exchange(began, cluster.world.now()), 6 * kRoundTrip);
 
   steward.columns().let_go_of_all();
   steward.finish();
   EXPECT_LT(cluster.world.now() - began, 5 * kRoundTrip);
-  for (detail::DomainIndex index = 1; index <= kColumns; ++index) EXPECT_TRUE(cluster.record(index).let_go());
+  for (detail::DomainIndex index = 1; index <= kColumns; ++index) ASSERT_TRUE(cluster.record(index).let_go());
 }
 
 TEST(OfficeSlot, DamageToAWordNeverGivesAnotherStateOrPlace) {

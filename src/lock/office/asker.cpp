@@ -1,5 +1,6 @@
 #include "lock/office/asker.hpp"
 
+#include "fabric/silence_limit.hpp"
 #include "lock/office/columns.hpp"
 
 namespace fablock::detail {
@@ -36,6 +37,11 @@ void OfficeAsker::stand_in(std::span<const DomainIndex> columns) {
 
 // A caller that kept the office while it waited for anything could deadlock with a steward.
 void OfficeAsker::stand_in(Office& office, std::span<const DomainIndex> columns) {
+  // Unlike a load, a wait for a batch ends at the deadline, and a call with no time must get through this.
+  const Duration enough =
+      std::max<Duration>(std::chrono::milliseconds(100), 16 * member_.pool.costs().access);
+  const Overtime overtime(member_.platform, member_.fabric,
+                          std::max(member_.fabric.deadline(), member_.platform.now() + enough));
   if (office.watch.look().held) return;
   const std::unique_ptr<Term> term = Term::try_take(candidate_, office.watch.map());
   if (!term) return;
