@@ -7,8 +7,8 @@
 #include "cli/command.hpp"
 #include "cli/output.hpp"
 #include "cli/retry.hpp"
-#include "column/token.hpp"
 #include "platform/fail.hpp"
+#include "steward/settle.hpp"
 
 namespace fablock::cli {
 namespace {
@@ -90,7 +90,7 @@ Receipt append_once(const Table& table, const Column& column, Bytes row, Deadlin
       }
       if (const std::optional<Position> position = *settled) {
         receipt.position = *position;
-        receipt.token = detail::token_at(receipt.token, *position);
+        if (!detail::sent_in(receipt.token)) receipt.token = detail::token_at(receipt.token, *position);
         return receipt;
       }
     }

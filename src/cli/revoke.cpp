@@ -8,6 +8,7 @@
 #include "cli/report_json.hpp"
 #include "fabric/job_line.hpp"
 #include "inspect/seats.hpp"
+#include "lock/office/drain.hpp"
 #include "offer/drain.hpp"
 #include "platform/fail.hpp"
 #include "platform/system.hpp"
@@ -38,14 +39,29 @@ bool matches(const RevokeArguments& wanted, const Who& who) {
          (!wanted.pid || (who.occupant && wanted.pid == who.occupant->process.number));
 }
 
-// A holder that may still commit a row that the seat's ended lives offered.
-std::optional<Seat> holder_of_old_offers(const Region& region, const SeatView& seat) {
-  if (!seat.state.needs_sweep()) return std::nullopt;
-  const std::unique_ptr<Fabric> fabric = region.pool->observe();
-  if (version_of(read_header(*fabric, region.pool->spec()).format) == 1) return std::nullopt;  // It has none.
-  return holder_of_offers(*region.pool, *fabric, region.layout, seat.seat, seat.state.swept,
-                          last_ended(seat.state.revoked));
-}
+// Who may still commit a row that a seat's ended lives handed over.
+class Committers {
+ public:
+  explicit Committers(const Region& region) : region_(region) {}
+
+  // Empty if nobody may.
+  std::string of(const SeatView& seat) {
+    if (!seat.state.needs_sweep()) return {};
+    const std::uint32_t version = version_of(read_header(*fabric_, region_.pool->spec()).format);
+    if (version == 1) return {};  // It has no mailboxes.
+    const EndedLives lives{seat.seat, seat.state.swept, last_ended(seat.state.revoked)};
+    if (const std::optional<Seat> holder =
+            holder_of_offers(*region_.pool, *fabric_, region_.layout, lives.seat, lives.swept, lives.revoked))
+      return text("the peer in seat ", *holder);
+    return version < kFormatVersion || offices_.is_final(lives) ? "" : "a steward";
+  }
+
+ private:
+  const Region& region_;
+  const std::unique_ptr<Fabric> fabric_ = region_.pool->observe();
+  OfficeSpaces spaces_{region_.layout};
+  OfficeDrain offices_{system_platform(), *region_.pool, *fabric_, spaces_};
+};
 
 // A life that has ended counts while a row of its own may still land.
 std::vector<Who> choose_victims(const Region& region, const RevokeArguments& wanted) {
@@ -53,10 +69,10 @@ std::vector<Who> choose_victims(const Region& region, const RevokeArguments& wan
     fail(Errc::invalid_argument, "the region's seats are 0 to ", region.layout.seats() - 1);
   }
   std::vector<Who> victims;
+  Committers committers(region);
   for (const SeatView& seat : view_seats(region)) {
     const Who who = seat.who(seat.state.life);
-    if (matches(wanted, who) && (seat.state.live() || holder_of_old_offers(region, seat)))
-      victims.push_back(who);
+    if (matches(wanted, who) && (seat.state.live() || !committers.of(seat).empty())) victims.push_back(who);
   }
   if (victims.empty()) fail(Errc::not_found, "no live peer matches; `fablock status` lists them");
   const auto host = [](const Who& who) { return who.occupant.value_or(Occupant{}).host; };
@@ -140,11 +156,11 @@ bool may_have_sat_in(const SeatView& seat, const Who& victim) {
 // Waits until no holder can commit a row that the revoked victim offered, in this life or an earlier one.
 // Empty, or else why one still can.
 std::string drain_offers(const Region& region, const Who& victim, Time deadline) {
+  Committers committers(region);
   for (const SeatView& seat : view_seats(region)) {
     if (!may_have_sat_in(seat, victim)) continue;
-    while (const std::optional<Seat> holder = holder_of_old_offers(region, seat)) {
-      if (Time::clock::now() >= deadline)
-        return text("the peer in seat ", *holder, " may still commit rows that it offered");
+    for (std::string who = committers.of(seat); !who.empty(); who = committers.of(seat)) {
+      if (Time::clock::now() >= deadline) return who + " may still commit rows that it offered";
       std::this_thread::sleep_for(kPollPause);
     }
   }

@@ -3,7 +3,7 @@
 #include "cli/command.hpp"
 #include "cli/output.hpp"
 #include "cli/retry.hpp"
-#include "column/token.hpp"
+#include "steward/settle.hpp"
 
 namespace fablock::cli {
 namespace {
@@ -25,9 +25,8 @@ int settle(const SettleArguments& arguments) {
       across_lives([&] { return detail::locate(table, token, deadline); }).value();
   const bool committed = position.has_value();
   if (arguments.json) {
-    // Only its sender knew how far into a parcel a later call's rows lay.
-    const bool follows = detail::offer_in(token).value_or(detail::Offered{}).follows;
-    print_json({{"committed", committed}, {"position", position && !follows ? Json(*position) : Json()}});
+    const bool exact = position && detail::is_located_exactly(token);
+    print_json({{"committed", committed}, {"position", exact ? Json(*position) : Json()}});
   } else {
     print(committed ? "committed\n" : "not committed\n");
   }

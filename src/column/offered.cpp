@@ -2,7 +2,7 @@
 
 #include "catalogue/lines.hpp"
 #include "catalogue/offer_space.hpp"
-#include "column/frame.hpp"
+#include "column/sent.hpp"
 
 namespace fablock::detail {
 namespace {
@@ -32,7 +32,7 @@ Token token_of_offer(Token hold, const Offered& offer) {
 
 std::optional<Offered> offer_in(const Token& token) {
   Offered offer{.name = token.domain >> kIndexBits, .follows = (token.position & kFollows) != 0};
-  if (offer.name == 0) return {};
+  if (offer.name % 2 == 0) return {};
   if ((token.position & kHasTrail) != 0) {
     offer.trail = Trail{static_cast<Seat>(token.position >> kPositionBits & low_bits(kSeatBits)),
                         token.generation >> kGenerationBits | token.epoch >> kEpochBits << kLowCountBits};
@@ -41,27 +41,32 @@ std::optional<Offered> offer_in(const Token& token) {
 }
 
 Token hold_in(const Token& token) {
-  if (!offer_in(token)) return token;
+  const bool sent = sent_in(token).has_value();
+  if (!sent && !offer_in(token)) return token;
   return {token.table, token.domain & low_bits(kIndexBits), token.generation & low_bits(kGenerationBits),
-          token.epoch & low_bits(kEpochBits), token.position & low_bits(kPositionBits)};
+          sent ? 0 : token.epoch & low_bits(kEpochBits), token.position & low_bits(kPositionBits)};
 }
 
-// Its caller holds the lock, so it reads many rows at a time.
+std::optional<FrameHeader> HeaderScan::at(Position position) {
+  if ((position - window_at_) * kLineBytes >= window_.size()) {
+    const std::uint64_t lines =
+        std::clamp(2 * window_.size() / kLineBytes, kFirstWindowLines, kLargestWindowLines);
+    window_.resize(std::min({lines, end_ - position, ring_.capacity()}) * kLineBytes);
+    ring_.read(window_at_ = position, window_);
+  }
+  if (window_.empty()) return std::nullopt;
+  return decode_header(ring_, position, Bytes(window_).subspan((position - window_at_) * kLineBytes));
+}
+
+void fail_no_row(const Ring& ring, Position at) {
+  fail(Errc::corrupt, "no intact row starts at position ", at, " of the column '", ring.entry.name, "'");
+}
+
 std::optional<Position> search_rows(const Ring& ring, const Token& hold, OfferName name, Position end) {
-  std::vector<std::byte> window;
-  Position window_at = hold.position;
+  HeaderScan headers(ring, end);
   for (Position at = hold.position; at < end;) {
-    if ((at - window_at) * kLineBytes >= window.size()) {
-      const std::uint64_t lines =
-          std::clamp(2 * window.size() / kLineBytes, kFirstWindowLines, kLargestWindowLines);
-      window.resize(std::min({lines, end - at, ring.capacity()}) * kLineBytes);
-      ring.read(window_at = at, window);
-    }
-    const auto header = window.empty()
-                            ? std::nullopt
-                            : decode_header(ring, at, Bytes(window).subspan((at - window_at) * kLineBytes));
-    if (!header)
-      fail(Errc::corrupt, "no intact row starts at position ", at, " of the column '", ring.entry.name, "'");
+    const std::optional<FrameHeader> header = headers.at(at);
+    if (!header) fail_no_row(ring, at);
     if (header->epoch > hold.epoch) break;
     if (header->epoch == hold.epoch && header->offer == name) return at;
     at += frame_lines(header->size);

@@ -2,7 +2,7 @@
 // before the offer. The rest goes in the bits that a token's fields have to spare.
 #pragma once
 
-#include "column/ring.hpp"
+#include "column/frame.hpp"
 #include "offer/kept_verdicts.hpp"
 
 namespace fablock::detail {
@@ -16,8 +16,24 @@ struct Offered {
 Token token_of_offer(Token hold, const Offered& offer);
 // Empty for any other token.
 std::optional<Offered> offer_in(const Token& token);
-// The token without its offer.
+// The token without its parcel.
 Token hold_in(const Token& token);
+
+// Gives headers at rising positions before `end`. Its user holds the lock, so it reads many rows at a time.
+class HeaderScan {
+ public:
+  HeaderScan(const Ring& ring, Position end) : ring_(ring), end_(end) {}
+
+  std::optional<FrameHeader> at(Position position);
+
+ private:
+  const Ring& ring_;
+  const Position end_;
+  std::vector<std::byte> window_;
+  Position window_at_ = 0;
+};
+
+[[noreturn]] void fail_no_row(const Ring& ring, Position at);
 
 // Where the offer's first row lies, if it is among those from the hold's position to `end`, which must all be
 // kept.

@@ -1,6 +1,7 @@
 #include "column/tied_call.hpp"
 
 #include "column/owner.hpp"
+#include "column/sent.hpp"
 #include "fabric/order.hpp"
 
 namespace fablock {
@@ -97,8 +98,9 @@ void TiedCall::decided() const {
 
 // After a revocation the guards are dead, and nothing more of their life lands.
 void note_if_in_doubt(const Fence& fence, const Receipt& receipt) {
-  if (receipt.outcome == Outcome::unknown && !receipt.is(Errc::revoked))
-    fence.note_in_doubt(receipt.token.domain, receipt.token.epoch);
+  if (receipt.outcome != Outcome::unknown || receipt.is(Errc::revoked)) return;
+  if (sent_in(receipt.token)) return fence.note_sent_in_doubt();
+  fence.note_in_doubt(receipt.token.domain, receipt.token.epoch);
 }
 
 std::shared_ptr<Tenure> tenure_within(const Fence& fence, Peer& peer) {

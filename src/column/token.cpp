@@ -24,26 +24,6 @@ constexpr int kHexadecimal = 16;
        " has been deleted, or lost in a restore");
 }
 
-Domain domain_of(Peer& peer, const Token& token, Time deadline) {
-  const Token hold = hold_in(token);
-  const std::shared_ptr<Tenure> tenure = peer.tenure(deadline);
-  const Member& member = *tenure->member;
-  if (hold.table != member.layout.salt() || hold.domain == 0 ||
-      hold.domain > member.layout.geometry().domains)
-    fail(Errc::invalid_argument, "the token ", token.to_string(), " is not from this table");
-  const auto entry = peer.during(*tenure, [&] {
-    const ScopedDeadline bounded(member.fabric, deadline);
-    return domain_at(member.fabric, member.layout, hold.domain);
-  });
-  if (!entry || entry->generation != hold.generation) fail_deleted(token);
-  return Access::domain(peer.open(*entry));
-}
-
-[[noreturn]] void fail_dropped(const Ring& ring) {
-  fail(Errc::truncated, "the column '", ring.entry.name,
-       "' has dropped the rows that could settle the token");
-}
-
 bool is_withdrawn(const Ring& ring, Position position, const FrameHeader& header) {
   if (header.partner == 0) return false;
   std::vector<std::byte> frame(frame_lines(header.size) * kLineBytes);
@@ -75,8 +55,7 @@ bool has_row(const Owner& owner, const Token& token, const HoldsEnd& end) {
     return true;
   }
   if (!end.sure && never_started_a_row(ring, bounds, token.position)) return false;
-  fail(Errc::corrupt, "no intact row starts at position ", token.position, " of the column '",
-       ring.entry.name, "'");
+  fail_no_row(ring, token.position);
 }
 
 // The rows tell for as long as they are there, and after that the verdict.
@@ -134,15 +113,34 @@ Result<Token> Token::parse(std::string_view text) {
   return token;
 }
 
-Result<std::optional<Position>> detail::locate_in(const Domain& column, const Token& token, Time deadline) {
+Domain detail::domain_of(Peer& peer, const Token& token, Time deadline) {
+  const Token hold = hold_in(token);
+  const std::shared_ptr<Tenure> tenure = peer.tenure(deadline);
+  const Member& member = *tenure->member;
+  if (hold.table != member.layout.salt() || hold.domain == 0 ||
+      hold.domain > member.layout.geometry().domains)
+    fail(Errc::invalid_argument, "the token ", token.to_string(), " is not from this table");
+  const auto entry = peer.during(*tenure, [&] {
+    const ScopedDeadline bounded(member.fabric, deadline);
+    return domain_at(member.fabric, member.layout, hold.domain);
+  });
+  if (!entry || entry->generation != hold.generation) fail_deleted(token);
+  return Access::domain(peer.open(*entry));
+}
+
+void detail::fail_dropped(const Ring& ring) {
+  fail(Errc::truncated, "the column '", ring.entry.name,
+       "' has dropped the rows that could settle the token");
+}
+
+Result<std::optional<Position>> detail::search_as_owner(const Domain& column, Time deadline,
+                                                        const OwnersSearch& search) {
   return attempt([&] {
     Guard guard = Access::lock_for_call(column, deadline).value();
     const std::shared_ptr<Holding> kept =
         Access::shared_holding(guard);  // Its fabric must outlast the scope.
     const SeenThrough seen_through = kept->see_through(deadline);
-    const auto outcome = as_owner(
-        guard, [&](Owner& owner) { return judge(owner, Access::open(column)->peer().pool().costs(), token); },
-        deadline);
+    const auto outcome = as_owner(guard, search, deadline);
     // The unlock proves that this life still owned the column when it looked.
     if (const Result<> unlocked = guard.unlock(); !unlocked) throw of_own_guard(unlocked.error());
     if (!outcome) throw of_own_guard(outcome.error());
@@ -150,18 +148,11 @@ Result<std::optional<Position>> detail::locate_in(const Domain& column, const To
   });
 }
 
-Result<std::optional<Position>> detail::locate(const Table& table, const Token& token, Deadline deadline) {
-  Peer& peer = Access::peer(table);
-  return peer.call([&] {
-    const Time until = deadline.from(peer.platform().now());
-    return locate_in(domain_of(peer, token, until), token, until).value();
+Result<std::optional<Position>> detail::locate_by_hold(const Domain& column, const Token& token,
+                                                       Time deadline) {
+  return search_as_owner(column, deadline, [&](const Owner& owner) {
+    return judge(owner, Access::open(column)->peer().pool().costs(), token);
   });
-}
-
-Result<Outcome> settle(const Table& table, const Token& token, Deadline deadline) {
-  const Result<std::optional<Position>> position = locate(table, token, deadline);
-  if (!position) return position.error();
-  return position->has_value() ? Outcome::committed : Outcome::not_committed;
 }
 
 }  // namespace fablock

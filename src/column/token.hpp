@@ -1,10 +1,13 @@
 // Tokens, for the layers above. One names a call's rows by the epoch of their hold and the position of the
-// first, or else by their offer: see offered.hpp.
+// first, or else by their parcel: see offered.hpp and sent.hpp.
 #pragma once
 
 #include "column/offered.hpp"
 
 namespace fablock::detail {
+
+class Owner;
+class Peer;
 
 // The token of rows that the same hold has at that position.
 inline Token token_at(const Token& token, Position position) {
@@ -13,10 +16,17 @@ inline Token token_at(const Token& token, Position position) {
   return row;
 }
 
-// settle(), which gives the position of the token's first row if it was committed. For an offer that is the
-// parcel's first.
-Result<std::optional<Position>> locate(const Table& table, const Token& token, Deadline deadline);
-// The same, for a token of this column.
-Result<std::optional<Position>> locate_in(const Domain& column, const Token& token, Time deadline);
+// Fails unless the token is from this table, and its column is still there.
+Domain domain_of(Peer& peer, const Token& token, Time deadline);
+
+// For a token that names a hold: the position of its first row, if that was committed. For an offer it is the
+// parcel's first. steward/settle.hpp takes every kind of token.
+Result<std::optional<Position>> locate_by_hold(const Domain& column, const Token& token, Time deadline);
+
+// Searches under the column's lock.
+using OwnersSearch = std::function<std::optional<Position>(const Owner&)>;
+Result<std::optional<Position>> search_as_owner(const Domain& column, Time deadline,
+                                                const OwnersSearch& search);
+[[noreturn]] void fail_dropped(const Ring& ring);
 
 }  // namespace fablock::detail

@@ -2,6 +2,7 @@
 
 #include "fabric/order.hpp"
 #include "lock/office/asker.hpp"
+#include "lock/office/drain.hpp"
 #include "lock/tuning.hpp"
 #include "membership/patience.hpp"
 #include "platform/fail.hpp"
@@ -103,9 +104,13 @@ void Hold::release_by(const Grant& outcome, Time deadline) {
 LockTable::LockTable(Member& member, const Protocol& protocol)
     : member_(member),
       protocol_(protocol),
-      office_asker_(std::make_unique<OfficeAsker>(member, candidate_)) {}
+      office_asker_(std::make_unique<OfficeAsker>(member, candidate_)),
+      office_drain_(std::make_unique<OfficeDrain>(member.platform, member.pool, member.fabric,
+                                                  member.office_spaces, &candidate_)) {
+  member.office_drain = office_drain_.get();
+}
 
-LockTable::~LockTable() = default;
+LockTable::~LockTable() { member_.office_drain = nullptr; }
 
 LocalLock& LockTable::open(DomainIndex index) { return *open(std::span(&index, 1)).front(); }
 

@@ -108,6 +108,7 @@ class LockTable {
   OfficeSpaces& office_spaces() { return member_.office_spaces; }
   Candidate& candidate() { return candidate_; }
   OfficeAsker& office_asker() { return *office_asker_; }
+  OfficeDrain& office_drain() { return *office_drain_; }
 
   // The references last as long as the table.
   LocalLock& open(DomainIndex index);
@@ -168,6 +169,7 @@ class LockTable {
   const Protocol& protocol_;
   Candidate candidate_{member_.platform, member_.pool, member_.fabric, member_.seat, member_.life};
   const std::unique_ptr<OfficeAsker> office_asker_;
+  const std::unique_ptr<OfficeDrain> office_drain_;
   std::atomic<Epoch> floor_{0};
   std::atomic<bool> has_floor_{false};
   std::mutex mutex_;

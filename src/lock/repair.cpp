@@ -145,11 +145,14 @@ void Repair::drop_damaged_empty_seats() {
 bool Repair::scan(Pace* pace) {
   if (!life_ || office_is_in_the_way()) return false;
   drop_damaged_empty_seats();
+  if (holder_died_) note_death(view_.me(), view_.member().life - 1);
   if (!pass_all(seats_, pace)) return false;
   if (!dead_seats_.empty() && !(holder_died_ && writer_died_)) {
     view_.request_slots(dead_seats_);
     view_.fence();
     if (!pass_all(dead_seats_, pace)) return false;
+  } else {
+    holder_may_be_unread_ = !dead_seats_.empty() && !stuck_.owned;
   }
   view_.request_record();
   if (!read_every_slot()) view_.member().request_roster_bell();
@@ -179,6 +182,7 @@ bool Repair::pass_all(std::span<const Seat> seats, Pace* pace) {
 bool Repair::pass(Seat seat, Pace* pace) {
   for (Slot slot = view_.load_slot(seat);; slot = view_.read_slot(seat)) {
     if (slot.reports_death(stuck_)) holder_died_ = writer_died_ = true;  // [died-earlier]
+    if (slot.reports_death(stuck_)) note_death(seat, slot.life - 1);     // [fenced-earlier]
     // A damaged slot can read as torn, and so as it was before its life entered (I2).
     if (slot.torn && !revoked(seat, slot.life)) return false;
     if (slot.may_hold(seat, stuck_)) {
@@ -186,7 +190,8 @@ bool Repair::pass(Seat seat, Pace* pace) {
         view_.mark("repair.found_holder");
         return false;
       }
-      holder_died_ = true;  // [died-inside]
+      holder_died_ = true;          // [died-inside]
+      note_death(seat, slot.life);  // [fenced-inside]
       writer_died_ |= !roster_.known_swept(seat, slot.life);
       return true;
     }
@@ -254,6 +259,22 @@ void Repair::consider(Seat seat, const Slot& slot) {
     behind_ = std::exchange(heir_, Heir{seat, slot.request, slot.life});
 }
 
+// That life, or an earlier one of its seat, may have been inside.
+void Repair::note_death(Seat seat, Life life) {
+  const EndedLives lives{seat, roster_.state(seat).swept, last_ended(life)};
+  if (lives.swept < lives.revoked)
+    died_inside_.emplace_back(lives, view_.member().office_drain->start_asking(view_.index(), lives));
+}
+
+// D5. The next owner could not wait in its place, since it may give up and pass the domain on.
+bool Repair::fenced_rows_may_land() {
+  OfficeDrain* const drain = view_.member().office_drain;
+  if (holder_may_be_unread_ && !drain->are_fenced_rows_final(view_.index(), roster_)) return true;
+  return !std::ranges::all_of(died_inside_, [&](const auto& death) {
+    return drain->are_fenced_rows_final(view_.index(), death.first, death.second);
+  });
+}
+
 Cargo Repair::cut_short() const {
   if (view_.index() == kCatalogueIndex) return stuck_.cargo;
   return {stuck_.cargo.value | Cargo::kCutShort, stuck_.cargo.stamp};
@@ -269,6 +290,7 @@ bool Repair::finish() {
     view_.mark("repair.missed_joiner");
     return false;
   }
+  if (fenced_rows_may_land()) return false;  // [fenced-waits]
   if (view_.record_torn()) {
     // The tear may be the office's, or may hide a record that it has taken.
     office_reads_.push_back(view_.read_office_slot_later());  // [office-torn]
@@ -304,13 +326,19 @@ bool Repair::mend() {
   view_.fence();
   const bool anyone_inside = std::ranges::any_of(seats_, [&](Seat seat) {
     const Slot slot = view_.load_slot(seat);
-    return slot.may_hold_after(stuck_) && !view_.member().ask_revoked(seat, slot.life);
+    if (slot.inherited) note_death(seat, slot.life - 1);
+    if (!slot.may_hold_after(stuck_)) return false;
+    if (!view_.member().ask_revoked(seat, slot.life)) return true;
+    note_death(seat, slot.life);
+    return false;
   });
   // A holder that has left since has rewritten the record.
   if (anyone_inside || view_.read_record() != stuck_ || !view_.record_torn()) {
     view_.mark("repair.tear_in_doubt");
     return false;
   }
+  holder_may_be_unread_ = !dead_seats_.empty();
+  if (fenced_rows_may_land()) return false;
   // The hidden record may be dirty, and its holder's epoch is at most this one's. Granting takes another
   // write, so that damage which hides that grant finds these epochs spent.
   view_.mark("repair.torn_record");

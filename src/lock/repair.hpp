@@ -9,6 +9,7 @@
 //                a repairer in a higher seat: wait for it
 //                a revoked life that may have been inside: dirty
 //              if the record has moved or the roster has grown: stop;  if r is torn: mend it, or stop
+//              if a steward may still commit a row that such a life's guards fenced: stop
 //              record = owned by the first waiter from the cursor on,  or open the door and record = free
 //              slot = not repairing
 //
@@ -17,6 +18,7 @@
 #pragma once
 
 #include "lock/domain_view.hpp"
+#include "lock/office/drain.hpp"
 #include "lock/pace.hpp"
 
 namespace fablock::detail {
@@ -59,6 +61,8 @@ class Repair {
   bool revoked(Seat seat, Life life);
   void consider(Seat seat, const Slot& slot);
   bool office_is_in_the_way();
+  void note_death(Seat seat, Life life);
+  bool fenced_rows_may_land();
   bool mend();
   Cargo cut_short() const;
   template <class Writes>
@@ -76,8 +80,10 @@ class Repair {
   std::vector<Seat> seats_;           // Those that it reads at once.
   std::vector<Seat> dead_seats_;      // Those that could only say "dirty" again.
   std::vector<std::function<bool()>> office_reads_;
+  std::vector<std::pair<EndedLives, LateLine>> died_inside_;
   std::optional<Heir> heir_;
-  std::optional<Heir> behind_;  // A waiter that the cursor has passed already.
+  std::optional<Heir> behind_;         // A waiter that the cursor has passed already.
+  bool holder_may_be_unread_ = false;  // It may be among the dead seats.
   bool holder_died_;
   bool writer_died_;  // A life that may have been writing the record, and whose sweep has not seen to that.
   Seat obstacle_ = kNoSeat;

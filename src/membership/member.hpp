@@ -17,6 +17,8 @@
 
 namespace fablock::detail {
 
+class OfficeDrain;
+
 class Member {
  public:
   // No lease means the region's.
@@ -78,6 +80,7 @@ class Member {
   MetFlags met_flags;
   Obstacles obstacles;
   OfficeSpaces office_spaces{layout};
+  OfficeDrain* office_drain = nullptr;  // That of its LockTable, while it has one.
   Roster roster;
   RepairLives repair_lives{*this};
   Hush hush{*this};

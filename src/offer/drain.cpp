@@ -1,6 +1,7 @@
 #include "offer/drain.hpp"
 
 #include "catalogue/offer_space.hpp"
+#include "lock/office/drain.hpp"
 #include "membership/seats.hpp"
 #include "offer/life_table.hpp"
 
@@ -85,10 +86,13 @@ bool has_drained(Member& member, const MailboxMap& map, Seat holder, Life life) 
 // A later life wipes the rings that it has taken over. If it takes one just now, a parcel that this wipes
 // goes another way.
 bool drain_and_erase(Member& member, Seat seat, Life life) {
+  const Life swept = member.roster.state(seat).swept;
+  const bool is_leaving = seat == member.seat && life == member.life;
+  if (!member.office_drain->finish({seat, swept, is_leaving ? swept : life}, life))
+    return false;  // [sweep-drains]
   const std::vector<MailboxMap> maps = mailbox_maps(member.pool, member.fabric, member.layout);
   std::vector<OpenMailbox> drained;
-  if (find_holder(member.pool, member.fabric, member.layout, maps, {seat, life},
-                  member.roster.state(seat).swept, drained))
+  if (find_holder(member.pool, member.fabric, member.layout, maps, {seat, life}, swept, drained))
     return false;
   for (const auto& [map, holder, opened_by] : drained) {
     if (opened_by <= life) member.fabric.discard(map->ring(holder, seat), map->ring_bytes());

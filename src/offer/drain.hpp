@@ -16,8 +16,8 @@ std::optional<Seat> holder_of_offers(Pool& pool, Fabric& fabric, const Layout& l
 // Whether that holder has written its last verdict for an earlier life of this seat.
 bool has_drained(Member& member, const MailboxMap& map, Seat holder, Life life);
 
-// For whoever would mark the seat's lives up to `life` as swept. False if they have such a holder. Otherwise
-// it wipes their rows out of their mailboxes.
+// For whoever would mark the seat's lives up to `life` as swept. False if they have such a holder, or a
+// steward may still commit for them. Otherwise it wipes their rows out of their mailboxes.
 bool drain_and_erase(Member& member, Seat seat, Life life);
 
 // Names each seat whose openings or farewells are damaged. It needs no seat.

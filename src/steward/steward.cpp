@@ -9,6 +9,7 @@
 
 #include "lock/office/requests.hpp"
 #include "lock/office/rest.hpp"
+#include "steward/farewells.hpp"
 #include "steward/in_flight.hpp"
 #include "steward/inbox.hpp"
 #include "steward/pass.hpp"
@@ -55,10 +56,11 @@ class Steward::Work {
         stream_(open_stream(term.fabric(), map_.stripe())),
         looks_(term.pool().spec(), map_.stripe(), kMostLooks),
         passes_(term.pool().spec(), map_.stripe(), kMostPasses),
+        farewells_(term),
         inbox_(open_inbox(term)),
         requests_(map_),
         rest_(map_),
-        columns_(term, nullptr),
+        columns_(term, [this](Seat seat, Life life) { return life <= farewells_.dismissed(seat); }),
         pass_(map_, columns_, term.line().takes_fenced_rows),
         last_parcel_(platform_.now()) {}
 
@@ -175,7 +177,7 @@ class Steward::Work {
 
   // False if the pass is full.
   bool judge_parcels_of(Seat sender) {
-    while (const std::optional<SoundParcel> parcel = inbox_.next(sender, 0)) {
+    while (const std::optional<SoundParcel> parcel = inbox_.next(sender, farewells_.dismissed(sender))) {
       if (awaits_a_column(*parcel)) break;
       if (!pass_.has_room_for(parcel->cover())) return false;
       pass_.judge(sender, *parcel, now_);
@@ -198,6 +200,7 @@ class Steward::Work {
     if (judged) write_pass(batch);
     batch.fence();  // [seals-before-reassurance]
     inbox_.add_reassurances(batch);
+    farewells_.add_to(batch);
     if (!batch.empty()) passes_.post(*stream_, now_);
     return judged;
   }
@@ -234,6 +237,7 @@ class Steward::Work {
   BatchesInFlight<LookNote> looks_;
   BatchesInFlight<std::monostate> passes_;
 
+  Farewells farewells_;
   OfficeInbox inbox_;
   RequestReader requests_;
   RestReader rest_;

@@ -8,7 +8,7 @@
 
 namespace fablock::detail {
 
-// It uses no stripe but its own, and starts no thread. Any call throws Errc::revoked once its life has ended.
+// It uses no stripe but its own. Any call throws Errc::revoked once its life has ended.
 // After any failure, destroy it and the term: the next holder finishes what is left. Not thread-safe.
 class Steward {
  public:

@@ -1,6 +1,6 @@
 #include "submit/context.hpp"
 
-#include "column/token.hpp"
+#include "steward/settle.hpp"
 
 namespace fablock::detail {
 

@@ -15,7 +15,8 @@ struct Listening {
 
 void LeftOffer::note(Peer& peer, const std::shared_ptr<Job>& job, const Receipt& receipt) {
   LeftOffer* const offer = call_locals(peer.platform()).get<Listening>().offer;
-  if (offer == nullptr || receipt.outcome != Outcome::unknown || !offer_in(receipt.token)) return;
+  if (offer == nullptr || receipt.outcome != Outcome::unknown || hold_in(receipt.token) == receipt.token)
+    return;
   offer->submitter_ = Submitter::of(peer).shared_from_this();
   offer->job_ = job;
   offer->in_doubt_ = receipt;

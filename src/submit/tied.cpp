@@ -1,5 +1,6 @@
 #include "submit/tied.hpp"
 
+#include "column/sent.hpp"
 #include "submit/submitter.hpp"
 
 namespace fablock::detail {
@@ -17,7 +18,8 @@ class TiedJob final : public Tie::Pending {
   bool has_ended(Tie& tie) override {
     if (job_->state != Job::kDone) return false;
     const Receipt& receipt = job_->receipt;
-    if (receipt.outcome == Outcome::unknown) tie.outlast(receipt.token.domain, receipt.token.epoch);
+    if (receipt.outcome == Outcome::unknown && !sent_in(receipt.token))
+      tie.outlast(receipt.token.domain, receipt.token.epoch);
     return true;
   }
 

@@ -165,6 +165,13 @@ void Fence::note_in_doubt(DomainIndex column, Epoch epoch) const {
   }
 }
 
+void Fence::note_sent_in_doubt() const {
+  if (!bonds_) return;
+  for (const Bond& bond : bonds_->all) {
+    if (bond.own && bond.kind == Kind::open_guards) bond.life->leftovers.note_sent_rows();
+  }
+}
+
 void confirm_fence_of(const Guard& guard) {
   Holding* const holding = Access::holding(guard);
   if (holding == nullptr || Access::open_guard(guard) == nullptr) return;

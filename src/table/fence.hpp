@@ -1,15 +1,17 @@
 // What binds a change to guards. The process is the owner: nothing says which of its threads work for which
 // guard, so a change is bound to every guard that the process has open on the region when the change starts.
 //
-// F1  A change that is bound to a guard of its own peer is written only in that guard's life, and is never
-//     offered. So a revocation fences it before the guard's domain is reclaimed.
+// F1  A change that is bound to a guard of its own peer is written, or sent to a steward, only in that
+// guard's
+//     life. After a revocation the guard's domain is reclaimed only once it has landed or never can: see
+//     lock/office/drain.hpp. It is never offered to another peer.
 // F2  For a guard of another Table, that life is asked while the change's own domain is held. If it still has
 //     access, no successor has begun, and whatever a successor does to that domain comes after the change.
 // F3  A change is free of a life once every guard of it that was open at the start has been unlocked. A lost
 //     guard binds it for good.
-// F4  A guard can be lost in a life that goes on, as when a commit or an unlock meets a silent server. That
-// is
-//     noted before its release, and looked for while the change's own domain is held, as in F2.
+// F4  A guard can be lost in a life that goes on, as when a commit or an unlock meets a silent server.
+//     That is noted before its release, and looked for while the change's own domain is held, as in F2.
+//     A row that is with a steward already is decided before the release.
 //
 // journal/fences.md has the argument.
 #pragma once
@@ -68,6 +70,8 @@ class Fence {
 
   // Keeps the guards of its own peer until a commit that is in doubt has been decided.
   void note_in_doubt(DomainIndex column, Epoch epoch) const;
+  // The same for rows that are with a steward.
+  void note_sent_in_doubt() const;
 
  private:
   static constexpr LifeId kNoLife = ~LifeId{0};

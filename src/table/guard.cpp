@@ -69,6 +69,7 @@ void detail::Access::release_under_caller(std::span<Guard* const> guards) {
     if (!guard->held()) continue;
     OpenGuardPointer open = std::move(guard->open_);
     if (open) open->id.life->lose(*open);
+    if (open) open->id.life->leftovers.note_sent_rows();  // [lost-guard-waits]
     const std::shared_ptr<Holding> holding = take(*guard, open.get());
     std::ignore = release_quietly(*holding, *guard, {});
     guard->open_ = std::move(open);

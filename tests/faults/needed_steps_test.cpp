@@ -1,5 +1,6 @@
 // Steps that guard against something too rare for a search to meet. Each test fails if its step is removed.
 #include "fablock/column.hpp"
+#include "lock/lock_table.hpp"
 #include "lock/repair.hpp"
 #include "membership/swept.hpp"
 #include "table/assemble.hpp"
@@ -45,6 +46,7 @@ class NeededStep : public testing::Test, public Cluster {
   sim::Process& process = world.start_process(0);
   const std::shared_ptr<detail::Pool> pool = process.pool();
   detail::Member member{process.platform(), *pool, layout, pool->attach(seat, kLife), seat, kLife};
+  const detail::LockTable locks{member, detail::default_protocol()};  // A repair asks it about stewards.
   const std::unique_ptr<Fabric> neighbour = world.start_process(0).pool()->attach(seat, kLife);
 };
 

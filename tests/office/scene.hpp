@@ -2,8 +2,8 @@
 #pragma once
 
 #include "fabric/access.hpp"
+#include "lock/office/candidacy.hpp"
 #include "sim/net/servers.hpp"
-#include "steward/candidacy.hpp"
 #include "table/open_domain.hpp"
 #include "tests/column/scene.hpp"
 

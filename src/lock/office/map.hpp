@@ -76,8 +76,9 @@ class OfficeMap {
   Address steward_flag() const { return flag(seats()); }
   Address requests(Seat asker) const { return flag(seats() + 1) + Address{asker} * kLineBytes; }
   Address opening(Seat sender) const { return requests(seats()) + Address{sender} * kLineBytes; }
+  Address declaration(Seat sender) const { return opening(seats()) + Address{sender} * kLineBytes; }
   // One line for each sender, in order, which the holder writes.
-  Address farewell(Seat sender) const { return opening(seats()) + Address{sender} * kLineBytes; }
+  Address farewell(Seat sender) const { return declaration(seats()) + Address{sender} * kLineBytes; }
 
   // One packed table, which the holder writes.
   static constexpr std::uint32_t kCursorBytes = 16;
@@ -97,9 +98,12 @@ class OfficeMap {
     return journal() + journal_bytes_ + Address{sender} * verdict_bytes();
   }
 
-  // The sender writes these. A head is two words over a network, and has a line to itself on memory.
+  // The sender writes these. Its log of steward/kept_lines.hpp is on disk where there is one.
+  std::uint32_t kept_bytes() const { return std::clamp(ring_bytes_ / 2, kLeastKeptBytes, kMostKeptBytes); }
+  Address kept(Seat sender) const { return verdicts(seats()) + Address{sender} * kept_bytes(); }
+  // A head is two words over a network, and has a line to itself on memory.
   std::uint32_t head_stride() const { return padded(kHeadBytes); }
-  Address head(Seat sender) const { return verdicts(seats()) + Address{sender} * head_stride(); }
+  Address head(Seat sender) const { return kept(seats()) + Address{sender} * head_stride(); }
   // A power of two, from 1 KiB in the smallest regions to 2 MiB.
   std::uint32_t ring_bytes() const { return ring_bytes_; }
   Address ring(Seat sender) const {
@@ -108,6 +112,7 @@ class OfficeMap {
 
  private:
   static constexpr std::uint64_t kFixedLines = 16;
+  static constexpr std::uint32_t kLeastKeptBytes = 2 << 10, kMostKeptBytes = 256 << 10;
   static constexpr std::uint32_t kLeastRingBytes = 1 << 10;
 
   std::uint32_t place_of(DomainIndex index) const { return index / layout_.geometry().stripes; }

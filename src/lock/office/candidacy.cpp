@@ -1,4 +1,4 @@
-#include "steward/candidacy.hpp"
+#include "lock/office/candidacy.hpp"
 
 #include "fabric/access.hpp"
 

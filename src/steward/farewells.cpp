@@ -1,0 +1,52 @@
+#include "steward/farewells.hpp"
+
+#include "lock/office/seal.hpp"
+#include "lock/office/sender_lines.hpp"
+
+namespace fablock::detail {
+namespace {
+
+constexpr std::chrono::milliseconds kBetweenReads{20};
+
+}  // namespace
+
+// If a later read fails, a waiter revokes this steward in the end.
+Farewells::Farewells(Term& term)
+    : term_(term),
+      revocations_(term.map().seats()),
+      revoked_(term.map().seats()),
+      written_(term.map().seats()) {
+  read_revocations();  // [first-read]
+  thread_ = term.platform().start_thread("fablock-farewell", [this, running = stop_.ticket()] {
+    for (;;) {
+      stop_.wait(running, term_.platform().now() + kBetweenReads);
+      if (stop_.ticket() != running) return;
+      std::ignore = attempt([&] { read_revocations(); });
+    }
+  });
+}
+
+Farewells::~Farewells() { stop_.raise(); }
+
+void Farewells::read_revocations() {
+  term_.pool().read_revocations_on(term_.map().stripe(), 0, revocations_);
+  for (Seat seat = 0; seat < revoked_.size(); ++seat) {
+    const Life ended = last_ended(revocations_[seat].life);
+    if (ended <= revoked_[seat]) continue;
+    revoked_[seat] = ended;
+    owed_ = true;
+  }
+}
+
+void Farewells::add_to(AccessBatch& batch) {
+  if (!owed_ || !owed_.exchange(false)) return;
+  const OfficeMap& map = term_.map();
+  batch.fence();
+  for (Seat seat = 0; seat < revoked_.size(); ++seat) {
+    const Life ended = revoked_[seat];
+    if (std::exchange(written_[seat], ended) != ended)
+      batch.write(map.farewell(seat), plain_bytes(encode_life_line(map, map.farewell(seat), ended)));
+  }
+}
+
+}  // namespace fablock::detail

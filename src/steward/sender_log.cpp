@@ -1,0 +1,60 @@
+#include "steward/sender_log.hpp"
+
+#include "fabric/access.hpp"
+#include "lock/office/sender_lines.hpp"
+
+namespace fablock::detail {
+
+void SenderLog::open() {
+  if (!inherited_) inherit();
+  inherited_ = true;
+  write_opening(member_.life);
+}
+
+void SenderLog::close() { write_opening(0); }
+
+void SenderLog::inherit() {
+  Fabric& fabric = member_.fabric;
+  const Address line = map_.opening(member_.seat);
+  if (decode_life_line(map_, line, read_line(fabric, line)) == Life{0}) return;
+  const Life last = last_ended(member_.life - 1);
+  await_final(locks_, map_, {member_.seat, last});                  // [open-waits]
+  keep(MailboxRemains(fabric, map_, member_.seat, last).unseen());  // [open-keeps]
+  fabric.discard(map_.ring(member_.seat), map_.ring_bytes());
+  fabric.fence();
+}
+
+void SenderLog::write_opening(Life life) {
+  post_life_line(member_.fabric, map_, map_.opening(member_.seat), life);
+  member_.fabric.complete();
+}
+
+void SenderLog::keep(const ParcelId& parcel, std::uint32_t run, const RunVerdict& verdict) {
+  KeptFates fates;
+  add_fates(fates, parcel, run, {&verdict, 1});
+  keep(fates);
+}
+
+void SenderLog::keep(const KeptFates& fates) {
+  if (fates.empty()) return;
+  if (!next_line_) next_line_ = read_kept_log(member_.fabric, map_, member_.seat).next;
+  for (const KeptFate& fate : fates)
+    post_kept_line(member_.fabric, map_, member_.seat, (*next_line_)++, fate);
+  member_.fabric.complete();
+}
+
+bool declare_fenced_rows(LockTable& locks) {
+  Member& member = locks.member();
+  std::vector<OfficeMap> firsts;
+  for (std::uint32_t stripe = 0; stripe < member.layout.geometry().stripes; ++stripe) {
+    const OfficeSpace space = locks.office_spaces().on(member.fabric, stripe);
+    if (!space) return false;
+    firsts.emplace_back(member.layout, space, member.pool.costs());
+  }
+  for (const OfficeMap& map : firsts)
+    post_life_line(member.fabric, map, map.declaration(member.seat), member.life);
+  member.fabric.complete();
+  return true;
+}
+
+}  // namespace fablock::detail
