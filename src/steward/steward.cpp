@@ -83,6 +83,7 @@ class Steward::Work {
 
   void run(const std::stop_token& stop, Duration idle_limit) {
     stop_ = stop;
+    last_parcel_ = platform_.now();
     while (!stop.stop_requested()) {
       const Time due = step();
       const Duration idle = inbox_.has_parcels() ? Duration{} : now_ - last_parcel_;
