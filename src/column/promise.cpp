@@ -45,16 +45,6 @@ void deliver_redo(const Ring& ring, Epoch epoch) {
   deliver(ring, &Deliveries::redo, epoch);
 }
 
-// The decider that a header would name if one of its bits were flipped back, or 0.
-DomainIndex decider_one_bit_off(const Ring& ring, Position at, Line line) {
-  for (unsigned bit = 0; bit < 8 * kHeaderBytes; ++bit) {
-    line[bit / 64] ^= std::uint64_t{1} << bit % 64;
-    if (const auto header = decode_header(ring, at, std::as_bytes(std::span(line)))) return header->decider;
-    line[bit / 64] ^= std::uint64_t{1} << bit % 64;
-  }
-  return 0;
-}
-
 // Where the decider of a column with that cargo may be. One with no rows does not keep its Phase.
 Stripes stripes_of_deciders(const Ring& ring, const Cargo& cargo) {
   const bool anywhere = phase_of(cargo) != Phase::none || tail_of(cargo) == ring.entry.origin;
@@ -113,7 +103,8 @@ Position promised_behind(const Ring& ring, Position at, const Line& line, const 
   if (line == Line{}) return 0;
   const auto written = attempt([&] { return decode_blank_start(ring.layout, ring.entry, deliveries); });
   if (at == ring.entry.origin && written && written->value_or(0) != 0) return 0;  // Plain bytes.
-  if (const DomainIndex decider = decider_one_bit_off(ring, at, line))
+  if (const DomainIndex decider =
+          decider_named_by({ring.layout.salt(), ring.entry.index, ring.entry.generation}, at, line))
     return standing_promise(ring, decider, Promise::kTail);
   const Cargo cargo = ring.read_cargo();
   if ((cargo.value & Cargo::kCutShort) == 0) return 0;
@@ -121,6 +112,17 @@ Position promised_behind(const Ring& ring, Position at, const Line& line, const 
 }
 
 }  // namespace
+
+DomainIndex decider_named_by(const FrameHome& home, Position at, Line line) {
+  const Bytes bytes = std::as_bytes(std::span(line));
+  std::optional<FrameHeader> header = decode_header(home, at, bytes);
+  for (unsigned bit = 0; !header && bit < 8 * kHeaderBytes; ++bit) {
+    line[bit / 64] ^= std::uint64_t{1} << bit % 64;
+    header = decode_header(home, at, bytes);
+    line[bit / 64] ^= std::uint64_t{1} << bit % 64;
+  }
+  return header ? header->decider : 0;
+}
 
 std::vector<Promise> read_promises(const Ring& decider, const Cargo& cargo) {
   if (phase_of(cargo) == Phase::redo) return standing_redo(decider).value_or(Redo{}).promises;

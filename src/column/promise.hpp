@@ -18,7 +18,7 @@
 // A transaction's decider keeps its promises in its redo area instead. See redo.hpp.
 #pragma once
 
-#include "column/ring.hpp"
+#include "column/frame.hpp"
 #include "lock/lock_table.hpp"
 
 namespace fablock::detail {
@@ -51,5 +51,8 @@ Position promised_by_the_dead(Tenure& tenure, const Ring& ring, const Cargo& car
 void deliver_tail(const Ring& ring, Position tail);
 // Copies out the promises of a decider that the caller owns, and whose record has this cargo.
 void deliver_promises(LockTable& locks, const Ring& decider, const Cargo& cargo, Time deadline);
+
+// The decider that a frame with this first line names, or would if one of its bits were flipped back. Or 0.
+DomainIndex decider_named_by(const FrameHome& home, Position at, Line line);
 
 }  // namespace fablock::detail

@@ -1,6 +1,7 @@
 #include "steward/served_columns.hpp"
 
 #include "column/gaps.hpp"
+#include "column/promise.hpp"
 
 namespace fablock::detail {
 namespace {
@@ -142,9 +143,9 @@ void ServedColumns::post_checks() {
 void ServedColumns::see_checks(Time now) {
   for (const auto& [column, epoch, read] : std::exchange(checks_, {})) {
     if (column->state != State::checking || column->held->epoch() != epoch) continue;
-    const auto header = decode_header({map_.salt(), column->index, column->generation}, column->held->tail(),
-                                      batch_.result(read));
-    if (header ? header->decider == 0 : line_of(batch_, read) == Line{}) {
+    const Line line = line_of(batch_, read);
+    const FrameHome home{map_.salt(), column->index, column->generation};
+    if (line == Line{} || decider_named_by(home, column->held->tail(), line) == 0) {
       column->state = State::ready;
     } else {
       refuse(*column, now);
