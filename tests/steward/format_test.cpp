@@ -1,0 +1,181 @@
+// The decoders of mailboxes and journals, on sound input and on garbage.
+#include "lock/office/journal.hpp"
+#include "steward/inbox.hpp"
+#include "steward/outbox.hpp"
+#include "tests/column/scene.hpp"
+
+namespace fablock::detail {
+namespace {
+
+using Buffer = std::vector<std::byte>;
+
+class MailboxFormat : public testing::TestWithParam<std::uint32_t> {
+ protected:
+  static constexpr Seat kSender = 1;
+  static constexpr Life kLife = 16;
+
+  // Of the batch's first write, or its last. It clears the batch.
+  Buffer written(bool last = false) {
+    const std::byte* start = batch.written();
+    for (std::size_t i = 0; last && i + 1 < batch.items().size(); ++i) start += batch.items()[i].size;
+    Buffer bytes(start, start + (last ? batch.items().back() : batch.items().front()).size);
+    batch.clear();
+    return bytes;
+  }
+
+  void write_a_parcel() {
+    OfficeOutbox outbox(map, kSender, kLife, 0, costs);
+    for (std::uint64_t run = 1 + chance.below(4); run > 0; --run) {
+      outbox.begin_run({.index = 3, .generation = 7, .origin = chance.below(2) * 99});
+      for (std::uint64_t row = chance.below(3); row > 0; --row)
+        outbox.add_row(test::bytes(test::pattern(chance.below(40))));
+    }
+    outbox.cut({});
+    outbox.add_writes(batch);
+  }
+
+  void mutate(Buffer& bytes) {
+    for (std::uint64_t change = 1 + chance.below(3); change > 0; --change)
+      bytes[chance.below(bytes.size())] =
+          static_cast<std::byte>(chance.one_in(2) ? chance.next() : chance.below(2) * 255);
+  }
+
+  static void expect_every_bit_checked(Buffer bytes, const std::function<bool(const Buffer&)>& passes) {
+    EXPECT_TRUE(passes(bytes));
+    EXPECT_FALSE(passes(Buffer(bytes.size())));
+    for (std::size_t bit = 0; bit < 8 * bytes.size(); ++bit) {
+      bytes[bit / 8] ^= std::byte{1} << bit % 8;
+      EXPECT_FALSE(passes(bytes)) << "bit " << bit;
+      bytes[bit / 8] ^= std::byte{1} << bit % 8;
+    }
+  }
+
+  const Layout layout{
+      {.table_id = 5, .seats = 2, .domains = 8, .size = 16 << 20, .dead_after = std::chrono::seconds(1)}};
+  const Costs costs{.store_granule = GetParam()};
+  const OfficeMap map{layout, {.start = 8 << 20, .ring_bytes = 4096, .offices = 1}, costs};
+  const ParcelLimits limits{map};
+  AccessBatch batch{{.stripe_bytes = layout.stripe_bytes()}, 0};
+  sim::Chance chance{1};
+};
+INSTANTIATE_TEST_SUITE_P(, MailboxFormat, testing::Values(8, 64));
+
+TEST_P(MailboxFormat, EveryBitOfAParcelAndAHeadIsChecked) {
+  write_a_parcel();
+  Buffer parcel = written();
+  parcel.resize(load_plain<ParcelCover>(parcel).bytes);
+  expect_every_bit_checked(parcel, [&](const Buffer& bytes) {
+    return SoundParcel::check(map, limits, kSender, bytes).has_value();
+  });
+  EXPECT_FALSE(SoundParcel::check(map, limits, kSender - 1, parcel));
+
+  write_a_parcel();
+  Buffer head = written(/*last=*/true);
+  head.resize(RingHead::kBytes);
+  expect_every_bit_checked(
+      head, [&](const Buffer& bytes) { return RingHead::decode(map, kSender, bytes).has_value(); });
+}
+
+TEST_P(MailboxFormat, EveryBitOfAnAnswerIsChecked) {
+  const std::vector<RunVerdict> verdicts{{RunVerdict::committed, low_bits(51), low_bits(kEpochBits), true},
+                                         {RunVerdict::deleted}};
+  Buffer stored;
+  const Seal seal = write_verdicts(batch, map, verdict_ring(map, limits, kSender),
+                                   {.checksum = 9, .life = kLife, .number = 21, .runs = 2}, verdicts, stored);
+  batch.clear();
+  expect_every_bit_checked(stored, [&](const Buffer& bytes) {
+    std::vector<RunVerdict> found(2);
+    const bool passes = decode_verdicts(seal, bytes, found);
+    EXPECT_TRUE(!passes || found == verdicts);
+    return passes;
+  });
+
+  write_seal(batch, map, kSender, seal);
+  stored = written();
+  stored.resize(Seal::kBytes);
+  EXPECT_EQ(decode_seal(map, kSender, 21, stored), seal);
+  expect_every_bit_checked(
+      stored, [&](const Buffer& bytes) { return decode_seal(map, kSender, 21, bytes).has_value(); });
+
+  write_cursor(batch, map, kSender, {kLife, 22});
+  expect_every_bit_checked(
+      written(), [&](const Buffer& bytes) { return decode_cursor(map, kSender, bytes).has_value(); });
+}
+
+TEST_P(MailboxFormat, EveryBitOfAJournalIsChecked) {
+  const PassJournal journal{{{8, low_bits(51), low_bits(kEpochBits), true}, {1, 2, 3, false}},
+                            {{kSender, {.parcel = {kLife, 4, 5}}}}};
+  journal.write(batch, map);
+  Buffer stored = written();
+  stored.resize(PassJournal::bytes_for(2, 1));
+  EXPECT_EQ(PassJournal::decode(map, stored).value().tails, journal.tails);
+  expect_every_bit_checked(stored,
+                           [&](const Buffer& bytes) { return PassJournal::decode(map, bytes).has_value(); });
+  for (int trial = 0; trial < 20'000; ++trial) {
+    Buffer spoiled = stored;
+    mutate(spoiled);
+    spoiled.resize(chance.one_in(2) ? spoiled.size() : chance.below(spoiled.size()));
+    ASSERT_EQ(PassJournal::decode(map, spoiled).has_value(), spoiled == stored);
+  }
+}
+
+TEST_P(MailboxFormat, AJournalThatNamesWhatTheOfficeDoesNotHaveIsNone) {
+  for (const PassJournal& journal :
+       {PassJournal{{{0}}, {}}, PassJournal{{{9}}, {}}, PassJournal{{}, {{2, {}}}}}) {
+    journal.write(batch, map);
+    EXPECT_FALSE(PassJournal::decode(map, written()));
+  }
+}
+
+TEST_P(MailboxFormat, AParcelOfGarbageUnderAGoodChecksumIsRefusedOrCanBeWalked) {
+  int accepted = 0, refused = 0;
+  for (int trial = 0; trial < 20'000; ++trial) {
+    write_a_parcel();
+    Buffer bytes = written();
+    bytes.resize(load_plain<ParcelCover>(bytes).bytes);
+    mutate(bytes);
+    std::ranges::copy(plain_bytes(parcel_checksum(map, kSender, bytes)), bytes.begin());
+    const auto parcel = SoundParcel::check(map, limits, kSender, bytes);
+    ++(parcel ? accepted : refused);
+    if (!parcel) continue;
+    std::size_t runs = 0, size = sizeof(ParcelCover);
+    parcel->for_each_run([&](const RunHeader& run, PackedRows rows) {
+      ++runs;
+      size += run.stored_bytes() + (run.unknown != 0 ? rows.size() : 0);
+      if (run.unknown == 0) for_each_row(rows, [&](Bytes row) { size += sizeof(RowSize) + row.size(); });
+    });
+    ASSERT_EQ(runs, parcel->cover().runs);
+    ASSERT_EQ(size, bytes.size());
+    ASSERT_LT(parcel->cover().first_verdict, limits.verdicts);
+  }
+  EXPECT_GT(std::min(accepted, refused), 1000);
+}
+
+TEST_P(MailboxFormat, AnOutboxRefusesMoreThanItHasRoomFor) {
+  OfficeOutbox outbox(map, kSender, kLife, 0, costs);
+  while (outbox.room() > 0) {
+    outbox.begin_run({});
+    outbox.cut({});
+  }
+  EXPECT_EQ(outbox.undecided(), OfficeMap::kWindow);
+  EXPECT_THROW(outbox.begin_run({}), Error);
+  std::uint32_t polls = 0;
+  while (outbox.add_poll(batch)) ++polls;
+  EXPECT_EQ(polls, OfficeOutbox::kMostPolls);
+
+  OfficeOutbox overfull(map, kSender, kLife, 0, costs);
+  overfull.begin_run({});
+  overfull.add_row(Buffer(map.ring_bytes()));
+  EXPECT_THROW(overfull.cut({}), Error);
+}
+
+TEST(SenderCursor, GoesOnWhenTheNumbersWrap) {
+  const SenderCursor cursor{16, 2};
+  EXPECT_TRUE(cursor.has_passed(16, ~ParcelNumber{0}));
+  EXPECT_FALSE(cursor.has_passed(16, 2));
+  EXPECT_TRUE(cursor.is_at(32, 0));
+  EXPECT_FALSE(cursor.is_at(32, 2));
+}
+
+}  // namespace
+}  // namespace fablock::detail
