@@ -13,7 +13,7 @@ An office needs a ring for each seat, a journal, its own lock, and a line for ea
 | A larger reserved space | Its size follows from the geometry, and in an old region domains lie right behind it |
 | **Free pages, named by a line on the stripe itself** | Built. The line also has the shape, so a full region can take a smaller one |
 
-The pages are at the far end of the largest gap. In a new region every domain and mailbox therefore starts where it would have before, but for the smaller default size. By count, 64 seats take about 460 MiB of a sparse 64 GiB region, which is 0.7%.
+The pages are at the far end of the largest gap. In a new region every domain and mailbox therefore starts where it would have before, but for the smaller default size. By count, 64 seats take under 1% of a sparse 64 GiB region.
 
 ## Decisions
 

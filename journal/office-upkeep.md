@@ -15,7 +15,10 @@ A backup's moment was "all locks held". With stewards that would lend every colu
 The request is only a hint, as a [hush](backup.md) is. What can spoil the later copy is a truncation, a growth or a deletion, and each changes a line of the column before it erases anything. So the backup compares those lines, and tries again.
 A program that truncates thousands of columns in turn would spoil every round that way. So the stewards are also asked to keep their columns until the copy is made, which delays only callers of `lock()`, as the backup's own locks did.
 
-The request is repeated every 20 ms and heeded for 100, so a killed backup needs no sweep. In the simulator, with three columns, no row waited 25 ms during a backup, on memory or through mirrors.
+The request is repeated every 20 ms and heeded for 100, so a killed backup needs no sweep.
+
+One run in the simulator had 4,096 delegated columns, 20,000 rows a second, and three mirrors 2 ms apart. The backup took 817 ms and one round. The slowest row waited 27 ms, against 17 ms just before.
+The columns were kept for 238 ms. That grows with the number of columns that gained rows, since each takes a few round trips, and it is what a caller of `lock()` would wait.
 
 ## A restore
 

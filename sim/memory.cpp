@@ -82,7 +82,11 @@ void Memory::store(Address address, std::span<const std::byte> bytes) {
 void Memory::discard(Address address, std::uint64_t size) {
   for (const Address end = address + size; address < end;) {
     const std::uint64_t piece = std::min(end - address, kPageBytes - address % kPageBytes);
-    if (!sparse_ || find(address) != nullptr) Fabric::discard(address, piece);
+    if (!sparse_ && piece == kPageBytes && find(address) == nullptr) {
+      place_of(address) = std::make_unique<Page>();
+    } else if (!sparse_ || find(address) != nullptr) {
+      Fabric::discard(address, piece);
+    }
     address += piece;
   }
 }
@@ -97,10 +101,14 @@ Line Memory::garbage(Address line) const {
   return contents;
 }
 
-Memory::Page& Memory::page_for_writing(Address address) {
+std::unique_ptr<Memory::Page>& Memory::place_of(Address address) {
   std::unique_ptr<Folder>& folder = folders_.at(address / kFolderBytes);
   if (!folder) folder = std::make_unique<Folder>();
-  std::unique_ptr<Page>& page = (*folder)[address / kPageBytes % kFolderPages];
+  return (*folder)[address / kPageBytes % kFolderPages];
+}
+
+Memory::Page& Memory::page_for_writing(Address address) {
+  std::unique_ptr<Page>& page = place_of(address);
   if (!page) {
     page = std::make_unique_for_overwrite<Page>();
     Address line = address - address % kPageBytes;

@@ -51,6 +51,7 @@ class Memory final : public detail::Fabric {
     return page != nullptr ? &page->lines[line % kPageBytes / kLineBytes] : nullptr;
   }
   Line garbage(Address line) const;
+  std::unique_ptr<Page>& place_of(Address address);
   Page& page_for_writing(Address address);
 
   detail::PoolSpec spec_;

@@ -14,7 +14,7 @@ struct OfficeId {
   std::uint32_t stripe = 0;
   std::uint32_t shard = 0;
 
-  auto operator<=>(const OfficeId&) const = default;
+  auto operator<=>(const OfficeId&) const = default;  // NOLINT(modernize-use-nullptr)
 };
 
 struct OfficeSpace {

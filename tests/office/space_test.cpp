@@ -18,6 +18,7 @@ std::vector<Extent> parts_of(const OfficeMap& map) {
           {map.seal(0, 0), lines * OfficeMap::kWindow},
           {map.journal(), map.journal_bytes()},
           {map.verdicts(0), seats * map.verdict_bytes()},
+          {map.kept(0), seats * map.kept_bytes()},
           {map.head(0), lines},
           {map.ring(0), seats * map.ring_bytes()}};
 }

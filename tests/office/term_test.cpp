@@ -62,8 +62,7 @@ struct TermFaults : testing::TestWithParam<Holder> {
         },
         "task");
     auto held = first.process.async([&] {
-      const Result<> ended =
-          attempt([&] { hold(first, [&](Term& term) { hold_alone(first.process, term); }); });
+      Result<> ended = attempt([&] { hold(first, [&](Term& term) { hold_alone(first.process, term); }); });
       over = true;
       return ended;
     });
