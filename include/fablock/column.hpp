@@ -189,7 +189,7 @@ Result<std::vector<Rows>> read_all(std::span<const Column> columns, Deadline dea
 Result<> truncate_all(std::span<const Column> columns, std::span<const Position> positions = {},
                       Deadline deadline = Deadline::never());
 
-// Whether the append was committed. It waits for the lock of one of its columns, so hold none of them.
+// Whether the append was committed. It may wait for the lock of one of its columns, so hold none of them.
 // It never guesses. It fails with Errc::deleted once the column is gone. For a row that has been dropped it
 // may fail with Errc::truncated past the horizons that docs/columns.md gives, which are thousands of crashes.
 Result<Outcome> settle(const Table& table, const Token& token, Deadline deadline = Deadline::never());

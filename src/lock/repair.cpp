@@ -338,7 +338,7 @@ bool Repair::mend() {
     return false;
   }
   holder_may_be_unread_ = !dead_seats_.empty();
-  if (fenced_rows_may_land()) return false;
+  if (fenced_rows_may_land()) return false;  // [fenced-mend]
   // The hidden record may be dirty, and its holder's epoch is at most this one's. Granting takes another
   // write, so that damage which hides that grant finds these epochs spent.
   view_.mark("repair.torn_record");

@@ -88,8 +88,8 @@ bool has_drained(Member& member, const MailboxMap& map, Seat holder, Life life) 
 bool drain_and_erase(Member& member, Seat seat, Life life) {
   const Life swept = member.roster.state(seat).swept;
   const bool is_leaving = seat == member.seat && life == member.life;
-  if (!member.office_drain->finish({seat, swept, is_leaving ? swept : life}, life))
-    return false;  // [sweep-drains]
+  const EndedLives ended{seat, swept, is_leaving ? swept : life};
+  if (!member.office_drain->finish(ended, life)) return false;  // [sweep-drains]
   const std::vector<MailboxMap> maps = mailbox_maps(member.pool, member.fabric, member.layout);
   std::vector<OpenMailbox> drained;
   if (find_holder(member.pool, member.fabric, member.layout, maps, {seat, life}, swept, drained))

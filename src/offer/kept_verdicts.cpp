@@ -163,8 +163,10 @@ KeptVerdicts::KeptVerdicts(Member& member, const MailboxMap& map) : member_(memb
   const std::optional<std::uint64_t> count = Log(map, member.seat).read_count(member.fabric);
   if (count) count_ = *count;
   if (!count) write_count(member.platform.random());
-  // Openings that are made anew no longer say which holders the seat has used.
-  if (count && !read_ever_set(member.fabric, map, map.openings(member.seat))) leave_a_gap();
+}
+
+void KeptVerdicts::check_openings() {
+  if (!read_ever_set(member_.fabric, map_, map_.openings(member_.seat))) leave_a_gap();
 }
 
 void KeptVerdicts::keep(std::span<const VerdictWords> verdicts) {

@@ -23,7 +23,7 @@ struct Trail {
 // The side of the seat's present life. Each call returns once its writes have landed.
 class KeptVerdicts {
  public:
-  // It starts a log if the seat has none. Make it before the seat's openings are mended.
+  // It starts a log if the seat has none.
   KeptVerdicts(Member& member, const MailboxMap& map);
 
   // For a parcel that is sent now.
@@ -31,6 +31,8 @@ class KeptVerdicts {
   void keep(std::span<const VerdictWords> verdicts);
   // Those of the parcels that an earlier life may have left undecided with that holder. They must be final.
   void inherit(Seat holder);
+  // Before the seat's openings are mended, since they may then no longer say which holders it has used.
+  void check_openings();
   // For a verdict that cannot be copied. No earlier token can then conclude anything from a lack of one.
   void leave_a_gap() { write_count(count_ + 1); }
 

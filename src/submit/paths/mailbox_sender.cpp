@@ -82,7 +82,10 @@ MailboxSender::Mailbox* MailboxSender::mailbox_for(const Member& member, const M
 // False while the holder may yet answer an earlier life of the seat.
 bool MailboxSender::take_over(Member& member, const MailboxMap& map, Seat holder) {
   if (!kept_) kept_.emplace(member, map);
-  if (!openings_) openings_.emplace(member.fabric, map, map.openings(member.seat), member.life);
+  if (!openings_) {
+    kept_->check_openings();
+    openings_.emplace(member.fabric, map, map.openings(member.seat), member.life);
+  }
   const Life left_open_by = std::min(openings_->found()[holder].value_or(member.life), member.life - 1);
   if (left_open_by == 0) return true;
   const bool drained = has_drained(member, map, holder, left_open_by);
