@@ -58,6 +58,7 @@ void Wires::listen(const std::string& address, Machine machine, Accept accept) {
 }
 
 std::shared_ptr<End> Wires::connect(Machine from, const std::string& address) {
+  ++calls_[from];
   std::shared_ptr<End> caller = make_end(from);
   const auto listener = listeners_.find(address);
   caller->broken_ = listener == listeners_.end();
@@ -112,6 +113,7 @@ std::vector<std::shared_ptr<End>> Wires::ends_of(Machine machine) {
 
 // Opening takes a round trip more than the bytes behind it would.
 void Wires::transmit(End& from, End::Packet::Kind kind, View bytes) {
+  ++packets_[{from.machine_, from.other_->machine_}];
   Time& sent = sending_until_[from.machine_];
   sent = std::max(sent, core_.scheduler.now()) + kPacketTime +
          byte_time_ * static_cast<Duration::rep>(bytes.size());

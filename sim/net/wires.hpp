@@ -76,6 +76,9 @@ class Wires {
   void set_byte_time(Duration each) { byte_time_ = each; }
   // Breaks the machine's connections, and loses what was on them. Quietly, the other ends are not told.
   void reset(Machine machine, bool quietly = false);
+  // How many connections the machine has tried to make, and how many packets it has sent to another.
+  std::uint64_t calls(Machine machine) { return calls_[machine]; }
+  std::uint64_t packets(Machine from, Machine to) { return packets_[{from, to}]; }
   // Tells the machine's ends to look again.
   void rouse(Machine machine);
 
@@ -107,6 +110,8 @@ class Wires {
   std::map<Machine, std::vector<std::weak_ptr<End>>> ends_;
   std::map<Machine, Time> sending_until_;
   std::map<Machine, Duration> distances_;
+  std::map<Machine, std::uint64_t> calls_;
+  std::map<std::pair<Machine, Machine>, std::uint64_t> packets_;
   std::vector<Cut> cuts_;
   std::vector<std::shared_ptr<End>> held_;
 };

@@ -130,6 +130,11 @@ std::shared_ptr<Pool> open_pool(const std::string& region, const OpenOptions& op
   return pool_in(std::move(medium), label, options);
 }
 
+std::shared_ptr<Pool> open_pool(const std::string& region, const OpenOptions& options, Time reach_by) {
+  if (!word::is_remote(region)) return open_pool(region, options);
+  return word::open_pool(region, options, reach_by);
+}
+
 std::vector<DiskUse> disk_use(Pool& pool) {
   if (auto* const served = dynamic_cast<word::WordPool*>(&pool)) return served->disk_use();
   const auto* mapped = dynamic_cast<const FilePool*>(&pool);

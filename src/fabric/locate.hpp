@@ -14,6 +14,8 @@ namespace fablock::detail {
 // To read, a file needs only that permission, and its pool may then only be observed.
 std::shared_ptr<Pool> open_pool(const std::string& region, const OpenOptions& options,
                                 Intent intent = Intent::write);
+// The same, but it waits for word servers until `reach_by`.
+std::shared_ptr<Pool> open_pool(const std::string& region, const OpenOptions& options, Time reach_by);
 
 // One for a file, one for each stripe's present server, and none for a device.
 std::vector<DiskUse> disk_use(Pool& pool);

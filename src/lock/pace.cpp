@@ -72,10 +72,19 @@ void Pace::pause(DomainIndex index, const Record& record) {
 // A look sleeps for its answer. But every look loads the server, so only the next in turn looks at once.
 Duration Pace::pause_over_a_network(Duration still) {
   constexpr int kEagerRoundTrips = 32;
+  constexpr std::uint32_t kCrowd = 64, kNearTheCursor = 4;
   dozing_ = grants_ahead_ > 1;
   // A stall of the server inflates the measured round trip for a while, and an heir must not sleep on that.
   const Duration round_trip = member_.pool.costs().access;
-  const Duration until_turn = std::min<Duration>((grants_ahead_ - 1) * round_trip * 3 / 2, 16ms);
+  Duration until_turn = std::min<Duration>((grants_ahead_ - 1) * round_trip * 3 / 2, 16ms);
+  // The looks of a crowd slow the server, and so the queue. So far from the cursor they thin out, for as long
+  // as others are served.
+  if (member_.roster.live_count() > kCrowd && seats_ahead_ > kNearTheCursor) {
+    const Duration passed_over = member_.platform.now() - began_ - still;
+    until_turn =
+        std::max(until_turn, std::min<Duration>(passed_over / 2, (seats_ahead_ - kNearTheCursor) *
+                                                                     std::min<Duration>(round_trip, 16ms)));
+  }
   return still < kEagerRoundTrips * round_trip ? until_turn : std::max(until_turn, long_nap(still));
 }
 

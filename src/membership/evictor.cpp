@@ -18,7 +18,11 @@ bool never_began(const Pool& pool, SeatedLife who, const Beat& beat) {
 
 std::vector<Evictor::Sighting> Evictor::look(std::span<const SeatedLife> lives) {
   std::vector<Seat> seats;
-  for (const SeatedLife& who : lives) seats.push_back(who.seat);
+  for (const SeatedLife& who : lives) {
+    seats.push_back(who.seat);
+    if (Suspect& watched = suspect(who); watched.neighbour)
+      watched.silence.excuse_if_held_up(*watched.neighbour);
+  }
   const std::vector<Beat> beats = read_beats(observer_, layout_, seats);
   const std::vector<std::optional<Life>> swept = read_swept(observer_, layout_, seats);
   const Time now = platform_.now();
@@ -66,6 +70,7 @@ void Evictor::watch_exit(SeatedLife who, Suspect& suspect) {
   const std::optional<Occupant> occupant =
       read_occupants(observer_, layout_, std::span(&who.seat, 1)).front();
   if (!occupant || occupant->life != who.life || !occupant->neighbour_of(me_)) return;
+  suspect.neighbour = occupant->process;
   suspect.exit_watch =
       platform_.watch_exit(occupant->name_in(layout_), [&suspect] { suspect.exited = true; });
 }

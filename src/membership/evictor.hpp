@@ -30,6 +30,7 @@ class Evictor {
     explicit Suspect(const Silence& silence) : silence(silence) {}
 
     Silence silence;
+    std::optional<ProcessId> neighbour{};
     std::atomic<bool> exited{false};
     std::unique_ptr<Activity> exit_watch{};
   };

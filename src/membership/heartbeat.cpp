@@ -11,6 +11,9 @@ namespace {
 // readings, and together they take ten cores at most, or one under strain.
 constexpr Duration kPauseBetweenReadings{120};
 constexpr int kLongerUnderStrain = 10;
+// There one core of one server answers them all.
+constexpr int kLongerOverANetwork = 30;
+constexpr std::chrono::seconds kLongestBetweenReadings{4};
 constexpr std::chrono::seconds kRestfulLease{2};
 constexpr std::chrono::seconds kIdleAfter{1};
 
@@ -49,7 +52,7 @@ bool Heartbeat::beat(std::chrono::milliseconds grace) try {
   member_.request_roster_bell();
   member_.lookout.request(fabric);
   member_.hush.request();
-  silence_watch_.look(strain_grace_, restful(), exit_watch_.seats());
+  silence_watch_.look(strain_grace_, restful(), exit_watch_);
   const std::uint64_t bell = load_word(fabric, Layout::roster_bell());
   member_.last_beat_began_ = began;  // A read after the beat has been answered, so the beat has landed.
   if (!lost.needed) member_.last_sound_beat_began_ = began;
@@ -117,7 +120,9 @@ void Heartbeat::answer(std::uint64_t bell, Time asked_at) {
     member_.revoked_when_heard_ = member_.roster.lives_revoked();
     const Duration pause = member_.roster.live_count() * member_.layout.seats() * kPauseBetweenReadings;
     not_before = asked_at + pause;
-    next_reading_ = asked_at + (strain_grace_ > Duration::zero() ? kLongerUnderStrain : 1) * pause;
+    const int longer = (strain_grace_ > Duration::zero() ? kLongerUnderStrain : 1) *
+                       (member_.pool.costs().network ? kLongerOverANetwork : 1);
+    next_reading_ = asked_at + std::min<Duration>(longer * pause, kLongestBetweenReadings);
   }
   member_.heard_at_ = asked_at;
   if (bell == 0) ring_roster_bell(member_.platform, member_.fabric);

@@ -9,8 +9,8 @@ namespace fablock::detail {
 class Heartbeat {
  public:
   // `wake` is raised when the next beat should come early.
-  Heartbeat(Member& member, const Occupant& me, Signal& wake)
-      : member_(member), silence_watch_(member), exit_watch_(member, me, wake) {}
+  Heartbeat(Member& member, const Occupant& me, Signal& wake, Assistant& assistant)
+      : member_(member), silence_watch_(member), exit_watch_(member, me, wake, assistant) {}
 
   ~Heartbeat();
 

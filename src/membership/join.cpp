@@ -9,6 +9,7 @@
 #include "membership/splitter.hpp"
 #include "membership/strain.hpp"
 #include "membership/swept.hpp"
+#include "platform/backoff.hpp"
 #include "platform/fail.hpp"
 #include "platform/job.hpp"
 #include "region/header.hpp"
@@ -178,7 +179,7 @@ std::unique_ptr<Member> take_seat(Applicant applicant, Seat first, const std::fu
     if (evictor.look(taken).size() == taken.size() && afterwards == vacancies) {
       fail(Errc::no_seat, "none of the region's ", seats, " seats is free for this process");
     }
-    platform.sleep_until(platform.now() + evictor.interval());
+    platform.sleep_until(platform.now() + with_jitter(platform, evictor.interval()));
   } while (keep_trying());
   fail(Errc::no_seat, "none of the region's ", seats, " seats came free in time");
 }

@@ -17,8 +17,10 @@ class Obstacles {
     const std::lock_guard lock(mutex_);
     stripes_[seat] |= only_stripe(stripe);
   }
+  // Gives none while a caller adds one, since a beat must not wait for a preempted thread.
   std::map<Seat, Stripes> take() {
-    const std::lock_guard lock(mutex_);
+    const std::unique_lock lock(mutex_, std::try_to_lock);
+    if (!lock) return {};
     return std::exchange(stripes_, {});
   }
 

@@ -5,6 +5,7 @@
 #include <optional>
 #include <utility>
 
+#include "membership/held_up.hpp"
 #include "membership/patience.hpp"
 #include "membership/seats.hpp"
 
@@ -29,9 +30,9 @@ class Silence {
     if (beat != last_beat_) {
       heard_ = last_beat_.has_value();
       if (now - std::exchange(changed_at_, now) >= patience::kLostStripe) forget_stripe();
-      length_ = {};
+      length_ = excused_ = {};
     } else if (now >= recovered_at + kRecoverySpread) {
-      length_ += std::min(gap, std::max(2 * interval(), lease_ / kLeastLooks));
+      length_ += std::min(gap, longest_gap());
     }
     last_beat_ = beat;
     last_read_ = now;
@@ -51,6 +52,16 @@ class Silence {
   // Until the next beat that it observes.
   void allow(Duration grace) { grace_ = std::max(grace_, grace); }
 
+  // Before observe(), since that process may get its core, and beat, at any moment. The kernel is asked only
+  // when the next observation could end the lease.
+  void excuse_if_held_up(ProcessId neighbour) {
+    const Duration longest = lease_ + kLongestExcuse;
+    if (time_left() <= longest_gap() && length_ < longest && is_held_up(neighbour))
+      excused_ = std::min(length_ + longest_gap() + lease_, longest);
+  }
+
+  // It may still be looking for the server that the observer has found.
+  bool missing_since(Time recovered_at) const { return changed_at_ < recovered_at + kRecoverySpread; }
   Life life() const { return life_; }
   Duration lease() const { return lease_; }
   Duration length() const { return length_; }
@@ -62,7 +73,7 @@ class Silence {
   bool late_by(Duration more) const { return length_ >= 2 * interval() + more; }
   bool beating() const { return heard_ && !late(); }
   // A pause may begin just before the next beat is due, so the lease runs from then.
-  Duration time_left() const { return std::max(lease_ + interval_, grace_) - length_; }
+  Duration time_left() const { return std::max({lease_ + interval_, grace_, excused_}) - length_; }
   // It has lost a stripe that the observer has not, and so could not tell that another life had.
   bool blind() const { return blind_since_ != kNever; }
   // It holds a domain there that the observer's callers want.
@@ -74,8 +85,10 @@ class Silence {
   bool dead() const { return cut_off() || time_left() <= Duration::zero(); }
 
  private:
+  static constexpr std::chrono::milliseconds kLongestExcuse{350};
   static constexpr int kLeastLooks = 8;  // Behind slow memory, a long lease takes so many.
 
+  Duration longest_gap() const { return std::max(2 * interval(), lease_ / kLeastLooks); }
   void forget_stripe() {
     blind_since_ = needed_since_ = kNever;
     obstructs_ = false;
@@ -84,6 +97,7 @@ class Silence {
   Life life_;
   Duration lease_;
   Duration grace_{};
+  Duration excused_{};
   Duration interval_ = beat_interval(lease_);
   std::optional<Beat> last_beat_;
   Time last_read_{};

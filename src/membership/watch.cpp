@@ -1,6 +1,7 @@
 #include "membership/watch.hpp"
 
 #include "membership/revocations.hpp"
+#include "membership/strain.hpp"
 
 namespace fablock::detail {
 namespace {
@@ -56,12 +57,12 @@ void SilenceWatch::add_a_prompt_one(std::vector<Seat>& seats) const {
   }
 }
 
-void SilenceWatch::look(Duration grace, bool restful, std::span<const Seat> neighbours) {
+void SilenceWatch::look(Duration grace, bool restful, const ExitWatch& exits) {
   restful_ = restful;
   const std::vector<Seat> next = next_seats();
   std::vector<Seat> seats = next;
   if (!restful) add_a_prompt_one(seats);
-  for (const Seat seat : neighbours) {
+  for (const Seat seat : exits.seats()) {
     if (member_.roster.state(seat).live() && std::ranges::find(seats, seat) == seats.end())
       seats.push_back(seat);
   }
@@ -71,6 +72,9 @@ void SilenceWatch::look(Duration grace, bool restful, std::span<const Seat> neig
   for (const auto& [seat, stripes] : obstacles) {
     if (member_.roster.state(seat).live() && std::ranges::find(seats, seat) == seats.end())
       seats.push_back(seat);
+  }
+  for (auto& [seat, silence] : silences_) {
+    if (const auto process = exits.process_of({seat, silence.life()})) silence.excuse_if_held_up(*process);
   }
   const std::vector<Beat> beats = read_beats(member_.fabric, member_.layout, seats);
   const Time now = member_.platform.now();
@@ -89,6 +93,9 @@ void SilenceWatch::look(Duration grace, bool restful, std::span<const Seat> neig
     const bool answers = lost.number != 0 && member_.pool.answering_for(lost.number) > Duration::zero();
     silence.observe_stripe(lost, answers, obstructs);
     silence.allow(grace);
+    if (silence.missing_since(member_.pool.recovered_at()))
+      silence.allow(Strain::grace_in_a_crowd(std::chrono::ceil<std::chrono::milliseconds>(silence.lease()),
+                                             member_.roster.live_count()));
     silences.emplace(seats[i], silence);
   }
   silences_ = std::move(silences);
@@ -175,8 +182,17 @@ void SilenceWatch::adjust_width(std::span<const Seat> seats) {
   }
 }
 
+ExitWatch::~ExitWatch() {
+  for (const Target& target : targets_) std::ignore = attempt([&] { unsubscribe(target); });
+}
+
+std::optional<ProcessId> ExitWatch::process_of(SeatedLife who) const {
+  const Neighbour& neighbour = neighbours_[who.seat];
+  return neighbour.life == who.life ? neighbour.process : std::nullopt;
+}
+
 bool ExitWatch::revoking(const Target& target) const {
-  return target.exited && !member_.roster.known_revoked(target.who.seat, target.who.life);
+  return target.subscription->exited && !member_.roster.known_revoked(target.who.seat, target.who.life);
 }
 
 Duration ExitWatch::next_look() const {
@@ -244,7 +260,9 @@ void ExitWatch::choose_targets(const std::vector<Seat>& late) {
   }
   // One that has exited stays, since a joiner would start afresh at its job.
   targets_.remove_if([&](const Target& target) {
-    return std::ranges::find(chosen, target.who) == chosen.end() && !revoking(target);
+    const bool dropped = std::ranges::find(chosen, target.who) == chosen.end() && !revoking(target);
+    if (dropped) unsubscribe(target);
+    return dropped;
   });
   for (const SeatedLife& who : chosen) {
     if (std::ranges::find(targets_, who, &Target::who) == targets_.end()) add_target(who);
@@ -252,17 +270,20 @@ void ExitWatch::choose_targets(const std::vector<Seat>& late) {
 }
 
 void ExitWatch::add_target(SeatedLife who) {
-  std::list<Target> fresh(1);  // It joins the others only if the watch can be made.
-  Target& target = fresh.front();
-  target.who = who;
   const Neighbour& neighbour = neighbours_[who.seat];
-  target.runs_a_job = JobName::is_shown_by(neighbour.lifeline);
   const PeerName name{member_.layout.salt(), *neighbour.process, neighbour.lifeline};
-  target.watching = member_.platform.watch_exit(name, [this, &target] {
-    target.exited = true;
-    wake_.raise();
+  const auto subscription = std::make_shared<Subscription>();
+  assistant_.post([subscription, name, &platform = member_.platform, &wake = wake_] {
+    subscription->watching = platform.watch_exit(name, [&exited = subscription->exited, &wake] {
+      exited = true;
+      wake.raise();
+    });
   });
-  targets_.splice(targets_.end(), fresh);
+  targets_.push_back({who, JobName::is_shown_by(neighbour.lifeline), subscription});
+}
+
+void ExitWatch::unsubscribe(const Target& target) {
+  assistant_.post([subscription = target.subscription] { subscription->watching.reset(); });
 }
 
 }  // namespace fablock::detail

@@ -4,10 +4,13 @@
 #include <list>
 #include <map>
 
+#include "membership/assistant.hpp"
 #include "membership/evictor.hpp"
 #include "membership/member.hpp"
 
 namespace fablock::detail {
+
+class ExitWatch;
 
 // Watches the next few live seats in the ring. It looks further only while none of them is beating, so the
 // cost does not grow with the number of peers and any number may die at once.
@@ -17,8 +20,8 @@ class SilenceWatch {
 
   // Reads the watched beats in one batch, which ends any reads that the caller has requested too. It allows
   // every life at least `grace`. A `restful` watcher looks no sooner for a short lease, until that life is
-  // late. It watches `neighbours` wherever they sit.
-  void look(Duration grace, bool restful, std::span<const Seat> neighbours);
+  // late. It watches those of `exits` wherever they sit.
+  void look(Duration grace, bool restful, const ExitWatch& exits);
   std::vector<Seat> late_seats() const;
   // How soon a life that is late needs another look.
   Duration next_look() const;
@@ -45,13 +48,21 @@ class SilenceWatch {
 // neighbour that is late may be paused, and so watch nobody. Then the one after it is watched too.
 class ExitWatch {
  public:
-  // `wake` is raised when there is an exit to act on.
-  ExitWatch(Member& member, Occupant me, Signal& wake)
-      : member_(member), me_(std::move(me)), wake_(wake), neighbours_(member.layout.seats()) {}
+  // `wake` is raised when there is an exit to act on. It must outlive the assistant.
+  ExitWatch(Member& member, Occupant me, Signal& wake, Assistant& assistant)
+      : member_(member),
+        me_(std::move(me)),
+        wake_(wake),
+        assistant_(assistant),
+        neighbours_(member.layout.seats()) {}
+  ExitWatch(const ExitWatch&) = delete;
+  ~ExitWatch();
 
   // Revokes the watched peers that have exited, and follows changes of the roster.
   void look(const std::vector<Seat>& late);
   std::vector<Seat> seats() const;
+  // Empty unless that life is known to be of this host.
+  std::optional<ProcessId> process_of(SeatedLife who) const;
   Duration next_look() const;
 
  private:
@@ -61,11 +72,15 @@ class ExitWatch {
     std::uint32_t lifeline = 0;
   };
 
+  struct Subscription {
+    std::atomic<bool> exited{false};
+    std::unique_ptr<Activity> watching;  // The assistant starts and ends it.
+  };
+
   struct Target {
     SeatedLife who;
     bool runs_a_job = false;
-    std::atomic<bool> exited{false};
-    std::unique_ptr<Activity> watching;
+    std::shared_ptr<Subscription> subscription;
   };
 
   bool revoking(const Target& target) const;
@@ -73,10 +88,12 @@ class ExitWatch {
   void meet_strangers(Seat first);
   void choose_targets(const std::vector<Seat>& late);
   void add_target(SeatedLife who);
+  void unsubscribe(const Target& target);
 
   Member& member_;
   const Occupant me_;
   Signal& wake_;
+  Assistant& assistant_;
   std::vector<Neighbour> neighbours_;
   std::optional<std::uint32_t> roster_ticket_;
   std::vector<Seat> late_;

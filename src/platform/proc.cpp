@@ -140,6 +140,18 @@ bool is_past_running(pid_t process) {
   return count != 0 && std::ranges::count_if(exiting, is_exiting) >= count;
 }
 
+std::vector<NamedThread> threads_of(pid_t process) {
+  const std::string folder = text("/proc/", process, "/task/");
+  std::vector<NamedThread> threads;
+  for (const pid_t thread : numbers_in(folder)) {
+    const std::string line = file_contents(text(folder, thread, "/stat"));
+    const std::size_t name = line.find('(') + 1;
+    if (const auto stat = parse_stat(line))
+      threads.push_back({line.substr(name, line.rfind(')') - name), *stat});
+  }
+  return threads;
+}
+
 bool has_thread_named(pid_t process, const std::string& name) {
   const std::string threads = text("/proc/", process, "/task/");
   return std::ranges::any_of(numbers_in(threads), [&](pid_t thread) {

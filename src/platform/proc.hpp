@@ -48,6 +48,13 @@ struct Process {
   ProcessStat stat;
 };
 
+struct NamedThread {
+  std::string name;
+  ProcessStat stat;
+};
+
+std::vector<NamedThread> threads_of(pid_t process);
+
 // False if that is unknown, or its number has gone to another.
 bool has_exited(pid_t process);
 // Whether none of its threads can run its code again. The kernel reports the exit later: once it has freed

@@ -49,4 +49,12 @@ Table open_table(Platform& platform, std::shared_ptr<Pool> pool, const Protocol&
   return Access::table(Peer::join(platform, std::move(pool), protocol, options, drain_and_erase));
 }
 
+Table open_table(Platform& platform, const std::string& region, OpenOptions options) {
+  const Time began = platform.now();
+  std::shared_ptr<Pool> pool = open_pool(region, options, Deadline(options.join_timeout).from(began));
+  options.join_timeout -=
+      std::min(std::chrono::floor<std::chrono::milliseconds>(platform.now() - began), options.join_timeout);
+  return open_table(platform, std::move(pool), default_protocol(), options);
+}
+
 }  // namespace fablock::detail

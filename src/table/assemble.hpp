@@ -18,5 +18,7 @@ void format_table(Pool& pool, const Layout& layout, const Protocol& protocol, co
 // `platform` and `protocol` must outlive the table.
 Table open_table(Platform& platform, std::shared_ptr<Pool> pool, const Protocol& protocol,
                  const OpenOptions& options);
+// The join timeout also covers the wait for word servers that do not answer yet.
+Table open_table(Platform& platform, const std::string& region, OpenOptions options);
 
 }  // namespace fablock::detail

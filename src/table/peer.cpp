@@ -17,7 +17,7 @@ namespace fablock::detail {
 namespace {
 
 constexpr std::chrono::milliseconds kLeastTimeToJoin{250};
-constexpr std::chrono::milliseconds kRetryAfter{10};
+constexpr std::chrono::milliseconds kFirstRetry{10}, kLongestRetry{160};
 constexpr std::chrono::milliseconds kRetryAfterRefusal{500};
 
 bool may_pass(Errc code) {
@@ -53,7 +53,8 @@ Peer::Peer(Platform& platform, std::shared_ptr<Pool> pool, const Protocol& proto
       layout_(current_layout(options.join_timeout)),
       rejoin_(options.rejoin),
       join_by_(join_deadline(platform, layout_, options.join_timeout)),
-      process_guards_(ProcessGuards::of(platform, layout_.geometry().table_id)) {
+      process_guards_(ProcessGuards::of(platform, layout_.geometry().table_id)),
+      between_tries_(kFirstRetry) {
   if (layout_.geometry().spare_lines != protocol.spare_lines(layout_.seats())) {
     fail(Errc::bad_region, "the region was formatted for another lock protocol");
   }
@@ -75,12 +76,22 @@ std::shared_ptr<Peer> Peer::join(Platform& platform, std::shared_ptr<Pool> pool,
   Result<std::shared_ptr<Tenure>> first = attempt([&] { return peer->tenure(peer->join_by_); });
   while (first.is(Errc::revoked) && options.rejoin)
     first = attempt([&] { return peer->tenure(peer->join_by_); });
+  if (first.is(Errc::timeout)) {
+    peer->stop_keeper();
+    if (peer->last_setback_) fail(Errc::timeout, first.error().what(), ": ", peer->last_setback_->what());
+  }
   first.value();
   return handle;
 }
 
 Layout Peer::current_layout(Deadline timeout) {
-  const Header header = read_header(*pool_->observe(), pool_->spec());
+  const Time deadline = timeout.from(platform_.now());
+  const auto read = [&] { return read_header(*pool_->observe(), pool_->spec()); };
+  Result<Header> found = attempt(read);
+  for (Backoff backoff(kFirstRetry); found.is(Errc::unavailable) && !platform_.expired(deadline);
+       found = attempt(read))
+    platform_.sleep_until(platform_.now() + backoff.next(platform_, kLongestRetry));
+  const Header header = found.value();
   if (header.format != Format::current) {
     migrate(platform_, *pool_, {.process = platform_.process(), .host = host_}, lease_,
             join_deadline(platform_, header.layout, timeout));
@@ -88,7 +99,9 @@ Layout Peer::current_layout(Deadline timeout) {
   return header.layout;
 }
 
-Peer::~Peer() {
+Peer::~Peer() { stop_keeper(); }
+
+void Peer::stop_keeper() {
   leaving_ = true;
   wake_keeper_.raise();
   keeper_.reset();
@@ -104,9 +117,7 @@ void Peer::take_last_look() {
 
 bool Peer::abandon() {
   abandoned_ = true;
-  leaving_ = true;
-  wake_keeper_.raise();
-  keeper_.reset();
+  stop_keeper();
   const Result<Life> revoked = attempt([&] { return pool_->revoked_through(identity().seat); });
   return revoked && *revoked >= identity().life;
 }
@@ -207,9 +218,11 @@ void Peer::keep() {
     // A life that no caller has seen is simply replaced.
     if (life || (life.is(Errc::revoked) && (rejoin_ || identity().life == 0))) continue;
     // A first join fails where a rejoin would wait, since its caller is there to be told. Only a step that
-    // has timed out is tried again, until that caller's own deadline.
+    // got no answer is tried again, until that caller's own deadline.
     const bool joined = identity().life != 0;
-    const bool goes_on = joined ? rejoin_ : life.is(Errc::timeout) && platform_.now() < join_by_;
+    const bool unanswered = life.is(Errc::timeout) || life.is(Errc::unavailable);
+    last_setback_ = life.error();
+    const bool goes_on = joined ? rejoin_ : unanswered && platform_.now() < join_by_;
     if (goes_on && wait_out(life.error())) continue;
     // A table that has stopped trying never works again, but an open may be repeated.
     return tell_callers(Error(life.error().code(), life.error().what(), !joined && life.error().transient()));
@@ -223,7 +236,7 @@ bool Peer::wait_out(const Error& error) {
   const bool refused = (code == Errc::refused || code == Errc::system || code == Errc::no_space) && rejoin_;
   if (!refused && !may_pass(code)) return false;
   tell_callers(refused ? std::optional(error) : std::nullopt);
-  pause(refused ? kRetryAfterRefusal : kRetryAfter);
+  pause(refused ? with_jitter(platform_, kRetryAfterRefusal) : between_tries_.next(platform_, kLongestRetry));
   return true;
 }
 
@@ -236,13 +249,15 @@ void Peer::live_one_life() {
   const Identity last = identity();
   const Seat first = last.life != 0 ? last.seat : static_cast<Seat>(platform_.random() % layout_.seats());
   const Occupant me{.process = platform_.process(), .host = host_, .lifeline = platform_.lifeline()};
+  Assistant assistant(platform_);  // It starts before anybody can miss a beat, and ends after.
   const auto tenure = std::make_shared<Tenure>(
       present_pool_,
       take_seat({platform_, *present_pool_, layout_, me, lease_}, first, [&] { return !leaving_; }),
       protocol_);
+  between_tries_.reset();
   const Result<> served = attempt([&] {
     tenure->guards = LifeGuards::make(*this, tenure);
-    serve(tenure, me);
+    serve(tenure, me, assistant);
   });
   if (tenure->guards) tenure->guards->note_end();
   if (!served) platform_.mark("peer.life_ended", tenure->member->seat);
@@ -257,49 +272,63 @@ void Peer::live_one_life() {
 }
 
 // Returns when the peer leaves, and throws when the life ends any other way.
-void Peer::serve(const std::shared_ptr<Tenure>& tenure, const Occupant& me) {
+void Peer::serve(const std::shared_ptr<Tenure>& tenure, const Occupant& me, Assistant& assistant) {
   Member& member = *tenure->member;
   member.fabric.expedite();
-  Heartbeat heartbeat(member, me, wake_keeper_);
+  Heartbeat heartbeat(member, me, wake_keeper_, assistant);
   std::optional<Scribe> scribe(std::in_place, member, tally, tally_written_);
   std::optional<Sweeper> sweeper;
-  const auto beat = [&] { beat_until_leaving(tenure, heartbeat, *scribe, sweeper); };
+  const Assistant::Scope uses_those(assistant);
+  const auto beat = [&] { beat_until_leaving(tenure, heartbeat, assistant, scribe, sweeper); };
   if (pool_->costs().network) {
     const LinkWatch links(*tenure);
     platform_.run_beside_sockets(beat);
   } else {
     beat();
   }
-  sweeper.reset();
-  scribe.reset();
   leave(*tenure);
 }
 
-void Peer::beat_until_leaving(const std::shared_ptr<Tenure>& tenure, Heartbeat& heartbeat, Scribe& scribe,
+void Peer::beat_until_leaving(const std::shared_ptr<Tenure>& tenure, Heartbeat& heartbeat,
+                              Assistant& assistant, std::optional<Scribe>& scribe,
                               std::optional<Sweeper>& sweeper) {
   Member& member = *tenure->member;
+  const auto begin_service = [this, &tenure, &sweeper] {
+    sweeper.emplace(tenure->locks, [this, tenure](Member& marker, Seat seat, Life life) {
+      const bool settled = !settled_ || settled_(marker, seat, life);
+      if (settled) chores.inherit(*this, tenure);
+      return settled;
+    });
+    offer_to_callers(tenure);
+  };
+  const auto beat = [&] { return fork_grace_.around([&](auto grace) { return heartbeat.beat(grace); }); };
   const Time noticed = platform_.now() + member.notice();
   member.fabric.expedite();
+  bool answered = false, in_service = false;
+  Time next_beat = kNever;
   for (std::uint32_t ticket = wake_keeper_.ticket(); !leaving_; ticket = wake_keeper_.ticket()) {
+    assistant.require_no_failure();
     const Time began = platform_.now();
-    const bool answered = fork_grace_.around([&](auto grace) { return heartbeat.beat(grace); });
-    if (answered) scribe.look();
-    Time next_beat = began + heartbeat.interval();
-    if (answered && !sweeper) {
-      if (platform_.now() >= noticed || member.roster.live_count() == 1) {
-        sweeper.emplace(tenure->locks, [this, tenure](Member& marker, Seat seat, Life life) {
-          const bool settled = !settled_ || settled_(marker, seat, life);
-          if (settled) chores.inherit(*this, tenure);
-          return settled;
-        });
-        offer_to_callers(tenure);
-      } else {
-        next_beat = std::min(next_beat, noticed);
-      }
+    answered = beat();
+    if (answered) scribe->look(assistant);
+    next_beat = began + heartbeat.interval();
+    if (answered && !in_service) {
+      in_service = platform_.now() >= noticed || member.roster.live_count() == 1;
+      if (in_service) assistant.post(begin_service);
+      if (!in_service) next_beat = std::min(next_beat, noticed);
     }
     // A holder that a beat pushed off a crowded core would stay off it for a whole slice.
     const auto wait = [&] { wake_keeper_.wait(ticket, next_beat); };
     member.yield_policy.crowded() ? platform_.wait_politely(wait) : wait();
+  }
+  // It beats on while those end, since on `direct` even a peer that is closing is killed for its silence.
+  assistant.post([&] {
+    sweeper.reset();
+    scribe.reset();
+  });
+  while (!assistant.wait_until_idle(answered ? next_beat : kNever)) {
+    answered = beat();
+    next_beat = platform_.now() + heartbeat.interval();
   }
 }
 

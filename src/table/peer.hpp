@@ -7,6 +7,7 @@
 #include "membership/heartbeat.hpp"
 #include "membership/swept.hpp"
 #include "membership/tally.hpp"
+#include "platform/backoff.hpp"
 #include "platform/fail.hpp"
 #include "platform/fork.hpp"
 #include "table/attachment.hpp"
@@ -85,13 +86,14 @@ class Peer : public std::enable_shared_from_this<Peer> {
   Layout current_layout(Deadline timeout);
   void unbind_ended_lives(const Tenure& present);
   void take_last_look();
+  void stop_keeper();
 
   // The keeper thread.
   void keep();
   void live_one_life();
-  void serve(const std::shared_ptr<Tenure>& tenure, const Occupant& me);
-  void beat_until_leaving(const std::shared_ptr<Tenure>& tenure, Heartbeat& heartbeat, Scribe& scribe,
-                          std::optional<Sweeper>& sweeper);
+  void serve(const std::shared_ptr<Tenure>& tenure, const Occupant& me, Assistant& assistant);
+  void beat_until_leaving(const std::shared_ptr<Tenure>& tenure, Heartbeat& heartbeat, Assistant& assistant,
+                          std::optional<Scribe>& scribe, std::optional<Sweeper>& sweeper);
   void leave(Tenure& tenure);
   void offer_to_callers(const std::shared_ptr<Tenure>& tenure);
   void retire(const Member& member, Cause cause);
@@ -131,7 +133,11 @@ class Peer : public std::enable_shared_from_this<Peer> {
   std::unordered_map<DomainIndex, std::weak_ptr<OpenDomain>> domains_;
   bool bound_to_ended_lives_ = false;  // Some of those may be.
 
+  // Only the keeper uses these while it runs.
+  Backoff between_tries_;
+  std::optional<Error> last_setback_;
   Tally::Counts tally_written_{};
+
   std::weak_ptr<Peer> handle_;
   std::unique_ptr<Activity> keeper_;
 };

@@ -19,16 +19,22 @@ Scribe::~Scribe() {
 }
 
 // A failure costs only counts.
-void Scribe::look() {
+void Scribe::look(Assistant& assistant) {
   const Time now = member_.platform.now();
   if (now < next_look_) return;
   next_look_ = now + kBetweenWrites;
   std::ignore = attempt([&] {
     const Tally::Counts counts = tally_.read();
     if (std::exchange(seen_, counts) == counts) return;
-    if (thread_) return news_.raise();
-    thread_ = member_.platform.start_thread("fablock-count", [this] { run(); });
+    if (has_thread_) return news_.raise();
+    assistant.post([this] { start(); });
   });
+}
+
+void Scribe::start() {
+  if (thread_) return news_.raise();
+  std::ignore = attempt([&] { thread_ = member_.platform.start_thread("fablock-count", [this] { run(); }); });
+  has_thread_ = thread_ != nullptr;
 }
 
 void Scribe::run() {

@@ -1,6 +1,7 @@
 // Adds what a peer has counted to its seat's counts in the region.
 #pragma once
 
+#include "membership/assistant.hpp"
 #include "membership/member.hpp"
 #include "table/seat_counts.hpp"
 
@@ -16,10 +17,11 @@ class Scribe {
   // If the peer is leaving, it writes once more.
   ~Scribe();
 
-  // After each beat that was answered.
-  void look();
+  // After each beat that was answered. The assistant must be idle before this is destroyed.
+  void look(Assistant& assistant);
 
  private:
+  void start();
   void run();
   void write();
   void write_through(Fabric& fabric);
@@ -35,6 +37,7 @@ class Scribe {
   Address place_ = 0;
   std::unique_ptr<Fabric> own_attachment_;
   Signal news_{member_.platform};
+  std::atomic<bool> has_thread_{false};
   std::atomic<bool> stopping_{false};
   std::unique_ptr<Activity> thread_;
 };

@@ -102,8 +102,7 @@ Domain handle(Peer& peer, const std::shared_ptr<Tenure>& tenure, const DomainEnt
 }  // namespace
 
 Result<Table> Table::open(const std::string& region, const OpenOptions& options) {
-  return attempt_call(
-      [&] { return open_table(system_platform(), open_pool(region, options), default_protocol(), options); });
+  return attempt_call([&] { return open_table(system_platform(), region, options); });
 }
 
 Result<Domain> Table::domain(std::string_view name, std::uint64_t size, Deadline deadline) const {

@@ -47,6 +47,13 @@ std::string take_reason() {
   return reason != nullptr ? reason : "no reason was given";
 }
 
+// The server finds that out, and tells the client by an alert that depends on its version of OpenSSL.
+bool shows_another_key(unsigned long error) {
+  const int reason = ERR_GET_REASON(error);
+  return reason == SSL_R_BINDER_DOES_NOT_VERIFY || reason == SSL_R_SSLV3_ALERT_ILLEGAL_PARAMETER ||
+         reason == SSL_R_TLSV1_ALERT_DECRYPT_ERROR;
+}
+
 void require(bool succeeded) {
   if (!succeeded) fail(Errc::system, "OpenSSL failed: ", take_reason());
 }
@@ -127,7 +134,13 @@ void Tls::shake_hands() {
   ERR_clear_error();
   const int result = SSL_do_handshake(ssl_.get());
   if (SSL_get_error(ssl_.get(), result) == SSL_ERROR_WANT_READ) return;
-  if (result != 1) fail(Errc::refused, "the two ends have different secrets (TLS: ", take_reason(), ")");
+  if (result != 1 && shows_another_key(ERR_peek_error()))
+    fail(Errc::refused, "the two ends have different secrets (TLS: ", take_reason(), ")");
+  if (result != 1) {
+    fail(Errc::refused, "the TLS handshake failed (", take_reason(),
+         "): the OpenSSL configuration of both ends must allow TLS 1.3 with a shared secret, ", kSuite,
+         " and one of ", kGroups);
+  }
   if (SSL_session_reused(ssl_.get()) != 1) fail(Errc::refused, "the other end did not use the secret");
   ready_ = true;
 }

@@ -406,7 +406,8 @@ TEST(WordAddress, ThatIsMalformedOrDeadIsRefusedByName) {
   }
   Served served;
   served.stop();
-  EXPECT_THAT(failure_of([&] { served.table(); }), fails_with(Errc::unavailable, served.address()));
+  EXPECT_THAT(failure_of([&] { Table::open(served.url(), {.join_timeout = 3s}).value(); }),
+              fails_with(Errc::unavailable, served.address()));
 }
 
 TEST(WordAddress, MustListEveryStripeInOrder) {

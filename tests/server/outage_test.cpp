@@ -173,7 +173,7 @@ TEST_P(Outage, DoesNotKeepAPeerFromLeavingOrAJoinerFromGivingUp) {
   server().child().pause();
   domains.clear();
   tables.clear();
-  const std::string failure = failure_of([&] { Table::open(url).value(); });
+  const std::string failure = failure_of([&] { Table::open(url, {.join_timeout = 3s}).value(); });
   EXPECT_THAT(failure, GetParam() == 0
                            ? testing::Matcher<std::string>(fails_with(Errc::unavailable, server().address()))
                            : testing::Matcher<std::string>("no failure"));  // It needs only stripe 0.

@@ -15,6 +15,8 @@ namespace {
 using namespace detail;
 using namespace std::chrono_literals;
 
+constexpr int kAsAMirror = 9;
+
 class Echo : public server::Network::Handler {
  public:
   Echo() {
@@ -30,6 +32,7 @@ class Echo : public server::Network::Handler {
 
  private:
   void on_message(server::ConnectionId connection, word::View message) override {
+    if (message[0] == std::byte{kAsAMirror}) sockets_.hand_over(connection, *this);
     sockets_.send(connection, word::message(word::Status::ok, std::uint64_t{0}), message);
   }
   void on_closed(server::ConnectionId /*connection*/, const Error& /*why*/) override {}
@@ -38,8 +41,8 @@ class Echo : public server::Network::Handler {
                            [](const server::tcp::socket&) { return Intent::write; }};
 };
 
-void await_echo(word::Connection& connection, Signal& ready) {
-  connection.send(word::message(1));
+void await_echo(word::Connection& connection, Signal& ready, int word = 1) {
+  connection.send(word::message(word));
   for (std::uint32_t ticket = ready.ticket(); !connection.receive(); ticket = ready.ticket()) {
     connection.flush();
     ready.wait(ticket, kNever);
@@ -62,6 +65,29 @@ TEST(Handshakes, ThatPileUpHoldUpNoConnectionThatIsOpen) {
     }
     storm.set_value();
     EXPECT_EQ(word::ask(echo.address(), word::message(2), echo.secret, 60s), word::message(2));
+  });
+}
+
+TEST(Mirrors, HearEachOtherWhileClientsHoldUpTheSocketsThreads) {
+  Echo echo;
+  Platform& platform = system_platform();
+  platform.start_task([&] {
+    Signal ready(platform);
+    word::Connection mirror(system_network(), echo.address(), 0, echo.secret, ready);
+    await_echo(mirror, ready, kAsAMirror);
+    await_echo(mirror, ready);
+
+    std::promise<void> began, storm;
+    std::promise<std::future_status> outlasted;
+    asio::post(echo.loop.socket_context(0), [&, over = storm.get_future()] {
+      began.set_value();
+      outlasted.set_value(over.wait_for(60s));
+    });
+    began.get_future().wait();
+    await_echo(mirror, ready);
+    storm.set_value();
+    echo.loop.stop();
+    EXPECT_EQ(outlasted.get_future().get(), std::future_status::ready);
   });
 }
 

@@ -8,7 +8,6 @@
 #include "cli/run/supervisor.hpp"
 #include "cli/signals.hpp"
 #include "fabric/job_line.hpp"
-#include "fabric/locate.hpp"
 #include "inspect/seats.hpp"
 #include "platform/fail.hpp"
 #include "platform/lifeline.hpp"
@@ -59,8 +58,7 @@ class Keeper {
         supervisor_(supervisor),
         deadline_(deadline),
         platform_(front),
-        table_(detail::open_table(platform_, detail::open_pool(job.region.path, job.region.options),
-                                  detail::default_protocol(), joining_by(job.region, deadline))) {}
+        table_(detail::open_table(platform_, job.region.path, joining_by(job.region, deadline))) {}
 
   // Throws only before the command has started.
   int run() {

@@ -7,10 +7,10 @@
 
 namespace fablock::detail::word {
 
-std::shared_ptr<Pool> open_pool(const std::string& region, const OpenOptions& options) {
+std::shared_ptr<Pool> open_pool(const std::string& region, const OpenOptions& options, Time reach_by) {
   const Secret secret = read_secret(options.secret_file);
   return std::make_shared<WordPool>(system_platform(), system_network(), region, secret, /*restoring=*/false,
-                                    std::make_unique<SavedPositions>(state_folder(), region));
+                                    std::make_unique<SavedPositions>(state_folder(), region), reach_by);
 }
 
 std::shared_ptr<Pool> open_pool(Platform& platform, Network& network, const std::string& region,

@@ -9,8 +9,10 @@
 
 namespace fablock::detail::word {
 
-// Fails with Errc::unavailable or Errc::refused, naming the server and the cause.
-std::shared_ptr<Pool> open_pool(const std::string& region, const OpenOptions& options);
+// Fails with Errc::unavailable or Errc::refused, naming the server and the cause. It tries for a few seconds,
+// or until `reach_by`.
+std::shared_ptr<Pool> open_pool(const std::string& region, const OpenOptions& options,
+                                Time reach_by = Time::min());
 // This one neither reads nor saves positions in the user's state folder.
 std::shared_ptr<Pool> open_pool(Platform& platform, Network& network, const std::string& region,
                                 const Secret& secret);

@@ -7,19 +7,31 @@ namespace {
 
 using namespace std::chrono_literals;
 
-// Well under kRecoverySpread, so that all peers find a new leader at about the same time.
-constexpr Duration kEagerPause = 10ms, kPatientPause = 50ms;
-constexpr Duration kEagerFor = 1s;
+constexpr Duration kFirstPause = 10ms, kLongestPause = 1s;
+// The scout's are under kRecoverySpread, so that all peers find a server that has returned at about the same
+// time.
+constexpr Duration kScoutsPause = 50ms;
+constexpr Duration kScoutsPauseForAnAbsentMirror = 160ms;  // While another answers, and would name it.
+constexpr Duration kBusyPause = 500ms;    // Before a second call to a server that has greeted the first.
 constexpr Duration kHeadStart = 30ms;     // Of the known leader over the other mirrors.
 constexpr Duration kSilentPause = 100ms;  // Before a second call to a server that says nothing.
-constexpr Duration kLongestCall = 3s;
+constexpr Duration kLongestCall = 3s, kLongestGreetedCall = 10s;
 constexpr std::size_t kMostCalls = 4;  // To one server. The oldest is kept, in case it is only slow.
 
 }  // namespace
 
 LeaderSearch::LeaderSearch(Remote& remote, const Attach& attach, Signal& ready, Reason reason, Time start)
-    : remote_(remote), attach_(attach), ready_(ready), start_(start) {
+    : remote_(remote),
+      attach_(attach),
+      ready_(ready),
+      searches_(remote.searches(attach.stripe)),
+      entry_(searches_, attach.urgent != 0),
+      scout_(entry_.is_scout()),
+      welcomes_(searches_.welcomes()),
+      leader_stands_(reason != Reason::lost) {
   const Endpoint known = remote.leader(attach.stripe);
+  leader_ = known.address;
+  if (reason == Reason::silence) start = std::max(start, searches_.next_alarm());
   const bool leader_first = reason == Reason::first_use && !known.address.empty();
   const Time others_start = leader_first ? start + kHeadStart + 4 * remote.round_trip() : start;
   for (const std::string& address : remote.mirrors(attach.stripe))
@@ -32,8 +44,9 @@ LeaderSearch::LeaderSearch(Remote& remote, const Attach& attach, Signal& ready, 
 }
 
 std::optional<LeaderSearch::Found> LeaderSearch::step(Time now) {
+  follow_other_searches(now);
   for (Target& target : targets_) {
-    if (now >= target.next_dial) dial(target, now);
+    if (now >= std::max(target.next_dial, spared_until(target))) dial(target, now);
     target.calls.remove_if([&](Dial& call) { return !target.candidate && !listen(target, call, now); });
     if (target.candidate) target.calls.clear();
   }
@@ -46,6 +59,51 @@ std::optional<LeaderSearch::Found> LeaderSearch::step(Time now) {
       fail(refusal->code(), "word server ", target.address, ": ", refusal->what());
   }
   return std::nullopt;
+}
+
+void LeaderSearch::follow_other_searches(Time now) {
+  if (!std::exchange(scout_, entry_.is_scout()) && scout_) {
+    for (Target& target : targets_) {
+      if (target.dialled) hurry(target, now + kFirstPause);
+    }
+  }
+  const std::uint64_t welcomes = searches_.welcomes();
+  if (std::exchange(welcomes_, welcomes) == welcomes) return;
+  leader_ = remote_.leader(attach_.stripe).address;
+  leader_stands_ = true;
+  hurry(target_at(leader_, now), now);
+}
+
+// Ends a pause by then, but still gives a call that is under way its time.
+void LeaderSearch::hurry(Target& target, Time by) {
+  if (target.candidate || target.said.refusal) return;
+  for (Dial& call : target.calls) {
+    if (call.again != kNever) return void(call.again = std::min(call.again, by));
+  }
+  if (!target.calls.empty()) {
+    const Dial& last = target.calls.back();
+    by = std::max(by, last.asked + (last.greeted ? kBusyPause : kSilentPause) + distance());
+  }
+  target.next_dial = std::min(target.next_dial, by);
+}
+
+void LeaderSearch::wait_for(Target& target, Time now) {
+  target.busy_until =
+      now +
+      with_jitter(remote_.platform(), kBusyPause * std::ranges::count_if(target.calls, &Dial::greeted)) +
+      distance();
+  target.next_dial = std::max(target.next_dial, target.busy_until);
+}
+
+Time LeaderSearch::spared_until(const Target& target) const {
+  if (target.address == leader_) return Time::min();
+  const auto leader = std::ranges::find(targets_, leader_, &Target::address);
+  if (leader == targets_.end()) return Time::min();
+  return std::max(leader->busy_until, leader_stands_ ? searches_.last_answer() + kSilentPause : Time::min());
+}
+
+void LeaderSearch::call_off() {
+  if (std::ranges::any_of(targets_, &Target::dialled)) searches_.note_false_alarm(remote_.platform());
 }
 
 bool LeaderSearch::believed(const Target& target) const {
@@ -72,6 +130,7 @@ LeaderSearch::Found LeaderSearch::accept(Target& target) {
   Candidate& candidate = *target.candidate;
   remote_.found_leader(attach_.stripe, {target.address, candidate.call.choice}, candidate.welcome,
                        candidate.position);
+  searches_.note_welcome();
   if (!target.mirrors.empty()) remote_.hear_mirrors(attach_.stripe, std::move(target.mirrors));
   return {std::move(candidate.call.connection), target.address, candidate.welcome};
 }
@@ -79,8 +138,9 @@ LeaderSearch::Found LeaderSearch::accept(Target& target) {
 Time LeaderSearch::due() const {
   Time due = kNever;
   for (const Target& target : targets_) {
-    due = std::min(due, target.next_dial);
-    for (const Dial& call : target.calls) due = std::min(due, call.again);
+    Time next = target.next_dial;
+    for (const Dial& call : target.calls) next = std::min(next, call.again);
+    due = std::min(due, std::max(next, spared_until(target)));
   }
   return due;
 }
@@ -89,20 +149,23 @@ std::string LeaderSearch::trouble() const {
   if (targets_.size() == 1) return targets_.front().trouble;
   std::string all;
   for (const Target& target : targets_) {
-    all += text(all.empty() ? "" : "; ", target.address, ": ",
-                target.trouble.empty() ? "silent" : target.trouble);
+    all.append(all.empty() ? "" : "; ").append(target.address).append(": ");
+    all.append(target.trouble.empty() ? std::string_view("silent") : target.trouble);
   }
   return all;
 }
 
 LeaderSearch::Target& LeaderSearch::target_at(const std::string& address, Time next_dial) {
   const auto known = std::ranges::find(targets_, address, &Target::address);
-  return known != targets_.end() ? *known : targets_.emplace_back(Target{address, next_dial});
+  return known != targets_.end() ? *known
+                                 : targets_.emplace_back(Target{address, next_dial, Backoff(kFirstPause)});
 }
 
 // Each call tries the host's next address, and earlier ones go on beside it.
 void LeaderSearch::dial(Target& target, Time now) try {
-  target.calls.remove_if([&](const Dial& call) { return now - call.asked > kLongestCall; });
+  target.calls.remove_if([&](const Dial& call) {
+    return now - call.asked > (call.greeted ? kLongestGreetedCall : kLongestCall);
+  });
   if (target.calls.size() == kMostCalls) target.calls.erase(std::next(target.calls.begin()));
   target.dialled = true;
   target.candidate.reset();
@@ -116,15 +179,18 @@ void LeaderSearch::ask(Target& target, Dial& call, Time now) {
   call.connection->send(message(Verb::attach, remote_.introduce(attach_)));
   call.asked = now;
   call.again = kNever;
-  // A server that is slow because everybody calls at once must not get ever more calls.
-  target.next_dial = now + (1 << (target.calls.size() - 1)) * kSilentPause +
-                     4 * remote_.round_trips(attach_.stripe).shortest();
+  const Duration patience = scout_ ? (1 << (target.calls.size() - 1)) * kSilentPause : kLongestPause;
+  target.next_dial = now + with_jitter(remote_.platform(), patience) + distance();
 }
 
 bool LeaderSearch::listen(Target& target, Dial& call, Time now) try {
-  if (now >= call.again) ask(target, call, now);
+  if (now >= std::max(call.again, spared_until(target))) ask(target, call, now);
   while (const std::optional<Reply> reply = call.connection->receive()) {
     if (!take_reply(target, call, *reply, now)) return false;
+  }
+  if (call.connection->heard() && call.again == kNever) {
+    call.greeted = true;
+    wait_for(target, now);
   }
   call.connection->flush();
   return true;
@@ -136,7 +202,12 @@ bool LeaderSearch::listen(Target& target, Dial& call, Time now) try {
 }
 
 bool LeaderSearch::take_reply(Target& target, Dial& call, const Reply& reply, Time now) {
-  if (reply.status == Status::working) return true;
+  if (reply.status == Status::working) {
+    if (call.again == kNever) return true;
+    leader_ = target.address;  // Unasked, it means that this mirror has come to lead.
+    ask(target, call, now);
+    return true;
+  }
   if (reply.status == Status::ok) {
     Reader answer(reply.rest);
     const auto welcome = answer.take<Welcome>();
@@ -149,7 +220,7 @@ bool LeaderSearch::take_reply(Target& target, Dial& call, const Reply& reply, Ti
         "it serves a region, but no other address of the stripe confirms that it is the right one";
     // The others may be slow to answer, and by then it may lead no more.
     target.next_dial = now + kLongestCall;
-    end_head_start(now);
+    turn_to_the_others(target, now);
     return false;
   }
   if (reply.status == Status::redirect) {
@@ -157,18 +228,22 @@ bool LeaderSearch::take_reply(Target& target, Dial& call, const Reply& reply, Ti
     target.said = {reply.position, redirect.leader};
     target.trouble = redirect.reason;
     target.next_dial = kNever;
-    call.again = now + pause(now);
-    end_head_start(now);
+    call.again = now + pause(target, kScoutsPause);
+    call.greeted = false;
+    turn_to_the_others(target, now);
     // A mirror may have moved since the URL was written.
-    if (!redirect.leader.empty() && targets_.size() < 3 * kMaxMirrors) target_at(redirect.leader, now);
+    if (redirect.leader.empty() || targets_.size() >= 3 * kMaxMirrors) return true;
+    Target& leader = target_at(redirect.leader, now);
+    const bool is_news = std::exchange(leader_, redirect.leader) != redirect.leader;
+    if (leader.dialled) hurry(leader, is_news ? now + kFirstPause : call.again);
     return true;
   }
   const Error error = error_of(reply.status, reply.rest);
   // Only the region's own server knows a life.
   target.said = {reply.status == Status::revoked ? remote_.expected_format() : reply.position, {}, error};
   target.trouble = error.what();
-  target.next_dial = now + kSilentPause;
-  end_head_start(now);
+  target.next_dial = now + kSilentPause + pause(target, kScoutsPause);
+  turn_to_the_others(target, now);
   return false;
 }
 
@@ -176,18 +251,22 @@ bool LeaderSearch::take_reply(Target& target, Dial& call, const Reply& reply, Ti
 void LeaderSearch::failed(Target& target, const Error& error, Time now) {
   target.said = {.refusal = error.code() == Errc::refused ? std::optional(error) : std::nullopt};
   target.trouble = error.what();
-  target.next_dial = now + pause(now);
-  end_head_start(now);
+  const bool another_answers =
+      std::ranges::any_of(targets_, [](const Target& other) { return other.next_dial == kNever; });
+  target.next_dial = now + pause(target, another_answers ? kScoutsPauseForAnAbsentMirror : kScoutsPause);
+  turn_to_the_others(target, now);
 }
 
-void LeaderSearch::end_head_start(Time now) {
-  for (Target& target : targets_) {
-    if (!target.dialled) target.next_dial = std::min(target.next_dial, now);
+void LeaderSearch::turn_to_the_others(Target& target, Time now) {
+  target.busy_until = Time::min();
+  if (target.address == leader_) leader_stands_ = false;
+  for (Target& other : targets_) {
+    if (!other.dialled) other.next_dial = std::min(other.next_dial, now);
   }
 }
 
-Duration LeaderSearch::pause(Time now) const {
-  return now - start_ < kEagerFor ? kEagerPause : kPatientPause;
+Duration LeaderSearch::pause(Target& target, Duration scouts_longest) {
+  return target.backoff.next(remote_.platform(), scout_ ? scouts_longest : kLongestPause);
 }
 
 }  // namespace fablock::detail::word

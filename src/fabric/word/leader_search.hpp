@@ -3,6 +3,13 @@
 //
 // One address may lead to a stray server. So a welcome or a refusal counts only if it names the region that
 // the pool already knows, or if most of the URL's addresses bear it out.
+//
+// A server may be slow because everybody calls at once, so no failure may bring more calls:
+//
+//   - Every pause doubles, with jitter. A mirror that comes to lead says so to those that it has turned away,
+//     so a failover waits for no pause.
+//   - Only one of a pool's searches keeps its pauses short. The others go where it is welcomed.
+//   - While the leader shows life, its callers wait for it, and leave the other mirrors alone.
 #pragma once
 
 #include <list>
@@ -26,9 +33,12 @@ class LeaderSearch {
 
   LeaderSearch(Remote& remote, const Attach& attach, Signal& ready, Reason reason, Time start);
 
-  // Call it when `ready` is raised, and at due(). It fails if the link may never attach.
+  // Call it when `ready` is raised, at due(), and now and then for news of other searches. It fails if the
+  // link may never attach.
   std::optional<Found> step(Time now);
   Time due() const;
+  // The silent server has answered after all.
+  void call_off();
   // What each mirror has done instead.
   std::string trouble() const;
 
@@ -36,8 +46,9 @@ class LeaderSearch {
   struct Dial {
     std::unique_ptr<Connection> connection;
     std::size_t choice;
-    Time asked;           // When its attach was sent.
-    Time again = kNever;  // When to send another, after a redirect.
+    Time asked;            // When its attach was sent.
+    Time again = kNever;   // When to send another, after a redirect.
+    bool greeted = false;  // The server has taken the connection.
   };
   // What a server last said.
   struct LastReply {
@@ -53,11 +64,13 @@ class LeaderSearch {
   struct Target {
     std::string address;
     Time next_dial;
+    Backoff backoff;
     bool listed = false;  // In the URL.
     std::size_t choice = 0;
     std::list<Dial> calls{};
     std::string trouble{};
     bool dialled = false;
+    Time busy_until = Time::min();  // It has shown life since it was asked, and gets so long to answer.
     LastReply said{};
     std::vector<std::string> mirrors{};    // As its welcome gave them.
     std::optional<Candidate> candidate{};  // A welcome that is not believed yet.
@@ -72,13 +85,24 @@ class LeaderSearch {
   void failed(Target& target, const Error& error, Time now);
   bool believed(const Target& target) const;
   Found accept(Target& target);
-  void end_head_start(Time now);
-  Duration pause(Time now) const;
+  void turn_to_the_others(Target& target, Time now);
+  void follow_other_searches(Time now);
+  void hurry(Target& target, Time by);
+  void wait_for(Target& target, Time now);
+  // No call to that server is due before then.
+  Time spared_until(const Target& target) const;
+  Duration distance() const { return 4 * remote_.round_trips(attach_.stripe).shortest(); }
+  Duration pause(Target& target, Duration scouts_longest);
 
   Remote& remote_;
   const Attach attach_;
   Signal& ready_;
-  const Time start_;
+  Searches& searches_;
+  const Searches::Entry entry_;
+  bool scout_;
+  std::uint64_t welcomes_;
+  std::string leader_;  // As far as anybody knows.
+  bool leader_stands_;  // It is the one that other links use, and has not failed this one.
   std::list<Target> targets_;
 };
 

@@ -105,6 +105,7 @@ std::uint64_t Remote::start_name() const {
 
 void Remote::measured(std::uint32_t stripe, Time sent, Time answered, bool wrote) {
   round_trip_.add(answered - sent);
+  stripes_[stripe].searches.note_answer(answered);
   stripes_[stripe].round_trips.add(sent, answered, wrote);
 }
 

@@ -8,6 +8,7 @@
 #include "fabric/word/connection.hpp"
 #include "fabric/word/request_queue.hpp"
 #include "fabric/word/round_trips.hpp"
+#include "fabric/word/searches.hpp"
 
 namespace fablock::detail::word {
 
@@ -70,6 +71,7 @@ class Remote {
                     std::uint64_t position);
   // Whether a leader has said that none of the stripe's servers is of a release before format 4.
   bool upgraded(std::uint32_t stripe) const { return stripes_[stripe].upgraded; }
+  Searches& searches(std::uint32_t stripe) { return stripes_[stripe].searches; }
   // As Pool::start_name().
   std::uint64_t start_name() const;
   void recovered(Time time) { raise_to(recovered_at_, time); }
@@ -101,6 +103,7 @@ class Remote {
     std::atomic<std::uint64_t> position{0};
     std::atomic<std::int64_t> allowance{std::numeric_limits<std::int64_t>::max()};
     RoundTrips round_trips;
+    Searches searches;
   };
 
   // The caller holds the mutex.

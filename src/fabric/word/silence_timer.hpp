@@ -37,7 +37,7 @@ class SilenceTimer {
     unanswered_ += seen;
     quiet_ = heard ? Duration::zero() : quiet_ + seen;
   }
-  Time next_look() const { return looked_at_ + std::max(kSuspectAfter - quiet_, kLookEvery); }
+  Time next_look() const { return looked_at_ + std::max(kSuspectAfter - quiet_, between_looks()); }
 
   // With no byte from the server. One that waits for its disk keeps saying so.
   Duration quiet() const { return quiet_; }
@@ -48,6 +48,15 @@ class SilenceTimer {
  private:
   static constexpr Duration kLookEvery = std::chrono::milliseconds(10);
   static constexpr Duration kLongestDelay = std::chrono::milliseconds(50);
+
+  // The looks thin out, or a crowd that only waits would take the cores that the servers need. They fall on
+  // round lengths of silence, since those are what callers put up with.
+  Duration between_looks() const {
+    using namespace std::chrono_literals;
+    if (unanswered_ < 250ms) return kLookEvery;
+    const Duration step = unanswered_ < 1s ? 50ms : 100ms;
+    return step - unanswered_ % step;
+  }
 
   Time looked_at_{};
   Duration quiet_{}, unanswered_{}, watched_{};

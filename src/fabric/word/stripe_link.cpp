@@ -15,7 +15,7 @@ constexpr int kRunsInARoundTrip = 4;
 // A shorter pause is not worth a timer, so the run waits for the next answer, unless that is very late.
 constexpr Duration kShortestPause = 100us;
 constexpr Duration kLateAnswer = 2ms;
-constexpr Duration kSearchEvery = 10ms;  // While no connection brings an answer.
+constexpr Duration kLongestBetweenSearches = 80ms;  // While no connection brings an answer.
 constexpr Duration kHeldBackPoll = 2ms;
 constexpr Duration kSilencePoll = 5ms;
 
@@ -310,7 +310,8 @@ void StripeLink::answered(const Reply& reply) {
   silence_.answered(now);
   fruitless_moves_ = 0;
   lock.unlock();
-  last_search_ = Time::min();
+  next_search_ = Time::min();
+  between_searches_.reset();
   if (!request.is_relaxed) remote_.measured(attach_.stripe, request.sent, now, request.recorded);
   if (request.is_of_batch) {
     std::ranges::copy(reply.rest, request.reply_into);
@@ -328,15 +329,18 @@ void StripeLink::search() {
   Lock lock(mutex_);
   if (connection_ ? now < overdue_at() : !wanted_) {
     if (connection_) trouble_.clear();
+    lock.unlock();
+    if (connection_ && search_) search_->call_off();
     return search_.reset();
   }
   lock.unlock();
   if (!search_) {
-    last_search_ = std::max(now, last_search_ + kSearchEvery);
+    const Time start = std::max(now, next_search_);
+    next_search_ = start + between_searches_.next(platform_, kLongestBetweenSearches);
     const Reason reason = connection_         ? Reason::silence
                           : lost_ && !deposed ? Reason::lost
                                               : Reason::first_use;
-    search_.emplace(remote_, attach_, ready_, reason, last_search_);
+    search_.emplace(remote_, attach_, ready_, reason, start);
   }
   if (std::optional<LeaderSearch::Found> found = search_->step(now)) return adopt(*std::move(found));
   std::string trouble = search_->trouble();

@@ -127,7 +127,8 @@ class StripeLink {
 
   // Only the task uses these.
   std::optional<LeaderSearch> search_;
-  Time last_search_ = Time::min();
+  Time next_search_ = Time::min();
+  Backoff between_searches_{std::chrono::milliseconds(10)};
   bool lost_ = false;
   std::vector<RequestTicket> answered_;
 };

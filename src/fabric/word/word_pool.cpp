@@ -42,8 +42,11 @@ bool pending(const RequestTicket& ticket) { return ticket && !ticket->finished()
 }  // namespace
 
 WordPool::WordPool(Platform& platform, Network& network, const std::string& url, const Secret& secret,
-                   bool restoring, std::unique_ptr<SavedPositions> saved)
-    : platform_(platform), saved_(std::move(saved)), remote_(platform, network, url, secret, restoring) {
+                   bool restoring, std::unique_ptr<SavedPositions> saved, Time reach_by)
+    : platform_(platform),
+      saved_(std::move(saved)),
+      remote_(platform, network, url, secret, restoring),
+      reach_by_(reach_by) {
   for (std::uint32_t stripe = 0; stripe < remote_.stripes(); ++stripe)
     links_.push_back(std::make_unique<StripeLink>(remote_, control_of(stripe)));
   ask(0, greeting());
@@ -60,6 +63,7 @@ WordPool::WordPool(Platform& platform, Network& network, const std::string& url,
   if (spec_.stripes > 1 && restoring) ask_all(greeting());
   if (saved_) rollback_check_.emplace(remote_, *saved_, region_, control_of(0));
   if (!restoring) refuse_wrong_files();
+  reach_by_ = Time::min();
 }
 
 FirstUse WordPool::stage_of(std::uint32_t stripe, const LinkRequest& revocations) const {
@@ -360,7 +364,8 @@ RequestTicket WordPool::ask(std::uint32_t stripe, Bytes request) {
 void WordPool::await(StripeLink& link, const LinkRequest& request) {
   ++this_caller(platform_).round_trips;
   const Time deadline = bound_of_waits(platform_, Role::control);
-  if (!wait_in_call(link, request, deadline == kNever ? platform_.now() + kReachTimeout : deadline,
+  if (!wait_in_call(link, request,
+                    deadline == kNever ? std::max(platform_.now() + kReachTimeout, reach_by_) : deadline,
                     SilenceLimit::past(platform_, deadline))) {
     SilenceLimit::spend(platform_, deadline);
     const bool interrupted = Interruption::current() != nullptr && Interruption::current()->happened();

@@ -18,9 +18,10 @@ namespace fablock::detail::word {
 
 class WordPool : public Pool {
  public:
-  // With no `saved` it knows nothing of earlier clients, and leaves nothing for later ones.
+  // With no `saved` it knows nothing of earlier clients, and leaves nothing for later ones. It tries to reach
+  // the servers until `reach_by`, and at least for kReachTimeout.
   WordPool(Platform& platform, Network& network, const std::string& url, const Secret& secret, bool restoring,
-           std::unique_ptr<SavedPositions> saved = nullptr);
+           std::unique_ptr<SavedPositions> saved = nullptr, Time reach_by = Time::min());
   ~WordPool() override;
 
   const PoolSpec& spec() const override { return spec_; }
@@ -100,6 +101,7 @@ class WordPool : public Pool {
   Platform& platform_;
   const std::unique_ptr<SavedPositions> saved_;
   Remote remote_;
+  Time reach_by_;  // Only while it is being made.
   RoomWatch room_watch_{remote_};
   PoolSpec spec_;
   RegionId region_;

@@ -208,6 +208,10 @@ void FrontEnd::on_leading(const StripeView& stripe, Pipeline& pipeline) {
   upgraded_ = consensus_.all_upgraded() || !stripe.state().access.offices.empty();
   settled_at_ = loop_.now() + (stripe.state().streams.empty() ? Duration{} : kRecoverySpread);
   pipeline.after_each_command([this] { after_command(); });
+  // Those that were turned away take this for a call to ask again.
+  for (const auto& [id, client] : clients_) {
+    if (!client.attach) network_.send(id, word::message(word::Status::working, std::uint64_t{0}));
+  }
 }
 
 void FrontEnd::on_deposed() {

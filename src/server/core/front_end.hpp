@@ -24,7 +24,7 @@ namespace fablock::detail::server {
 struct FrontEndOptions {
   PoolSpec spec;
   std::uint32_t stripe = 0;
-  std::size_t max_connections = 4096;
+  std::size_t max_connections = 8192;
   std::function<Bytes(View)> note_keeper{};
 };
 

@@ -41,8 +41,31 @@ Error broken(const std::error_code& code) {
 
 }  // namespace
 
+tcp::socket::executor_type Channel::own_thread() const {
+  const std::lock_guard lock(thread_mutex_);
+  return own_thread_;
+}
+
+// A step that was posted before a move follows it.
 void Channel::on_own_thread(void (Channel::*step)()) {
-  asio::post(socket_.get_executor(), [self = shared_from_this(), step] { (*self.*step)(); });
+  const tcp::socket::executor_type thread = own_thread();
+  asio::post(thread, [self = shared_from_this(), step, thread] {
+    self->own_thread() == thread ? (*self.*step)() : self->on_own_thread(step);
+  });
+}
+
+void Channel::move_to(asio::io_context& context) {
+  asio::post(own_thread(), [this, self = shared_from_this(), &context] {
+    const std::lock_guard wire_lock(wire_mutex_);
+    std::error_code code;
+    const tcp protocol = socket_.local_endpoint(code).protocol();
+    tcp::socket moved(context);
+    if (code || awaiting_room_ || moved.assign(protocol, socket_.native_handle(), code)) return;
+    socket_.release();
+    socket_ = std::move(moved);
+    const std::lock_guard lock(thread_mutex_);
+    own_thread_ = socket_.get_executor();
+  });
 }
 
 void Channel::accept(Screen screen) {

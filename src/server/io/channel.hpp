@@ -46,6 +46,8 @@ class Channel : public std::enable_shared_from_this<Channel> {
   // A message lasts until the next is taken.
   std::optional<View> take_message();
   void let_in(std::size_t max_message_bytes);
+  // Makes that context's thread its own. Only between its first message and let_in(), when it reads nothing.
+  void move_to(asio::io_context& context);
   void serve_first() { served_first_ = true; }
   bool served_first() const { return served_first_; }
 
@@ -62,6 +64,7 @@ class Channel : public std::enable_shared_from_this<Channel> {
 
  private:
   void on_own_thread(void (Channel::*step)());
+  tcp::socket::executor_type own_thread() const;
   void begin();
   void read();
   void screen_callee();
@@ -93,6 +96,9 @@ class Channel : public std::enable_shared_from_this<Channel> {
   MessageQueue sending_;
   bool open_ = false;
   Screen callee_screen_;  // Until the other end has passed it. Only the socket's thread changes it.
+
+  mutable std::mutex thread_mutex_;  // For the next. It is taken last.
+  tcp::socket::executor_type own_thread_ = socket_.get_executor();
 
   mutable std::mutex mutex_;  // For the rest. It is taken second.
   MessageQueue inbox_, outbox_;

@@ -10,6 +10,7 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr Duration kPatrolEvery = 250ms;
+constexpr Duration kStrangersLeastStay = 250ms;
 constexpr Duration kAcceptRetry = 10ms;
 constexpr std::size_t kMaxMirrorMessageBytes = 8 << 20;
 // Up to here, writing takes the core less time than waking the sockets' threads.
@@ -67,9 +68,10 @@ ConnectionId Sockets::add(tcp::socket socket, word::Side side, Handler& handler)
   Channel::Events events{
       arrived, [this, drained] { loop_.post(drained); },
       [this, id](const Error& error) { loop_.post([this, id, error] { broke(id, error); }); }};
-  connections_[id] = {std::make_shared<Channel>(std::move(socket), loop_.handshake_context(), side, secret_,
-                                                std::move(events)),
-                      &handler};
+  asio::io_context& handshakes =
+      side == word::Side::client ? loop_.dialling_context() : loop_.handshake_context(id);
+  connections_[id] = {
+      std::make_shared<Channel>(std::move(socket), handshakes, side, secret_, std::move(events)), &handler};
   return id;
 }
 
@@ -101,7 +103,14 @@ void Sockets::take_in(tcp::socket socket) {
   const ConnectionId id = add(std::move(socket), word::Side::server, *listener_);
   strangers_[id] = loop_.now();
   find(id)->channel->accept(screen_);
-  accept();
+  accept_once_there_is_room();
+}
+
+// A caller that was dropped in its handshake would only call again. So the next waits in the kernel's queue.
+void Sockets::accept_once_there_is_room() {
+  if (strangers_.size() < kMaxStrangers || strangers_.begin()->second + kStrangersLeastStay <= loop_.now())
+    return accept();
+  loop_.post_at(loop_.now() + kAcceptRetry, [this] { accept_once_there_is_room(); });
 }
 
 void Sockets::patrol() {
@@ -130,6 +139,7 @@ void Sockets::hand_over(ConnectionId connection, Handler& handler) {
   if (Connection* const found = find(connection)) {
     found->handler = &handler;
     found->to_mirror = true;
+    found->channel->move_to(loop_.dialling_context());
     found->channel->serve_first();
     found->channel->let_in(kMaxMirrorMessageBytes);
   }

@@ -1,7 +1,7 @@
 // The real Network: TCP, with TLS if there is a secret.
 //
-// A connection that has yet to send a message is a stranger. Strangers make way for newer ones, so a flood
-// cannot keep a real client out, and never costs one its place.
+// A connection that has yet to send a message is a stranger. Strangers soon make way for newer ones, so a
+// flood cannot keep a real client out, and never costs one its place.
 #pragma once
 
 #include <map>
@@ -48,6 +48,7 @@ class Sockets : public Network {
   ConnectionId add(tcp::socket socket, word::Side side, Handler& handler);
   asio::io_context& next_context();
   void accept();
+  void accept_once_there_is_room();
   void take_in(tcp::socket socket);
   void patrol();
   void drop_strangers(Time arrived_before);

@@ -21,7 +21,7 @@ void ThreadedLoop::start() {
   run(log_, "fablock-log");
   run(checkpoint_, "fablock-ckpt");
   run(dialled_, "fablock-mirror");
-  run(handshakes_, "fablock-tls");
+  for (Thread& thread : handshakes_) run(thread, "fablock-tls");
   for (Thread& thread : sockets_) run(thread, "fablock-net");
   run(core_, "fablock-server");
 }
@@ -32,7 +32,8 @@ void ThreadedLoop::stop() {
     thread.activity.reset();
   };
   for (Thread& thread : sockets_) end(thread);
-  for (Thread* thread : {&dialled_, &handshakes_, &core_, &log_, &checkpoint_}) end(*thread);
+  for (Thread& thread : handshakes_) end(thread);
+  for (Thread* thread : {&dialled_, &core_, &log_, &checkpoint_}) end(*thread);
 }
 
 bool ThreadedLoop::enqueue(std::deque<Step>& queue, Step step) {

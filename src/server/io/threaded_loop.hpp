@@ -19,7 +19,7 @@ namespace fablock::detail::server {
 
 class ThreadedLoop : public EventLoop {
  public:
-  explicit ThreadedLoop(unsigned socket_threads) : sockets_(socket_threads) {}
+  explicit ThreadedLoop(unsigned socket_threads) : sockets_(socket_threads), handshakes_(socket_threads) {}
   ~ThreadedLoop() override { stop(); }
 
   // Nothing runs before this. Every thread is made here, so that a later shortage cannot stop the server.
@@ -30,8 +30,10 @@ class ThreadedLoop : public EventLoop {
   // For waits that are rare. A handler reaches the core only by post() or dispatch(), as one of a socket
   // does.
   asio::io_context& own_context() { return core_.context; }
-  asio::io_context& handshake_context() { return handshakes_.context; }
-  // For the connections that this server makes, which are to other mirrors.
+  asio::io_context& handshake_context(std::size_t turn = 0) {
+    return handshakes_[turn % handshakes_.size()].context;
+  }
+  // For the connections with other mirrors, so that no client is ahead of them.
   asio::io_context& dialling_context() { return dialled_.context; }
   asio::io_context& socket_context(std::size_t turn) { return sockets_[turn % sockets_.size()].context; }
 
@@ -58,7 +60,8 @@ class ThreadedLoop : public EventLoop {
   // They outlive whatever may hold one of their sockets.
   std::deque<Thread> sockets_;
   Thread dialled_;
-  Thread core_, log_, checkpoint_, handshakes_;
+  Thread core_, log_, checkpoint_;
+  std::deque<Thread> handshakes_;
   std::mutex mutex_;
   std::deque<Step> queue_, in_turn_;
   bool busy_ = false;  // Some thread runs the queue, or is about to.

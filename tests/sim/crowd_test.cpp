@@ -1,0 +1,132 @@
+// What a crowd of clients costs the servers when they fail, and that it costs the clients no life.
+#include <gmock/gmock.h>
+
+#include "fabric/access.hpp"
+#include "sim/net/servers.hpp"
+#include "sim/world.hpp"
+
+namespace fablock::sim {
+namespace {
+
+using namespace std::chrono_literals;
+using namespace detail;
+
+// One process, with several links that each read all the time.
+class Retries : public testing::Test {
+ protected:
+  static constexpr std::uint64_t kLinks = 4;
+
+  Retries() {
+    world.make_pool({.seats = 4, .stripes = 1, .stripe_bytes = 1 << 30, .table_bytes = 1 << 20});
+    Process& process = world.start_process();
+    machine = process.number();
+    const std::shared_ptr<Pool> pool = process.pool();
+    for (Time& last : answered) {
+      readers.push_back(process.async([this, pool, &last] {
+        for (const auto fabric = pool->observe(); !stopping; last = world.now()) {
+          world.run_for(1ms);
+          std::ignore = attempt([&] { read_word(*fabric, 0); });
+        }
+      }));
+    }
+    world.run_for(1s);
+  }
+  void TearDown() override {
+    stopping = true;
+    for (Task<void>& reader : readers) reader.get();
+  }
+
+  Servers& servers() { return world.servers(); }
+  std::uint64_t calls() { return servers().wires().calls(machine); }
+  std::uint64_t packets() { return servers().wires().packets(machine, servers().server(0, 2).machine()); }
+  // From the moment at which a mirror serves.
+  Duration time_to_find_the_leader() {
+    const auto serves = [&](int mirror) {
+      return servers().server(0, mirror).running() && servers().server(0, mirror).serving();
+    };
+    while (!serves(0) && !serves(1) && !serves(2)) world.run_for(100us);
+    const Time elected = world.now();
+    while (std::ranges::min(answered) < elected) world.run_for(100us);
+    return world.now() - elected;
+  }
+
+  World world{{.servers = {{.round_trip = 200us, .mirrors = 3}}}};
+  Machine machine = 0;
+  bool stopping = false;
+  std::array<Time, kLinks> answered{};
+  std::vector<Task<void>> readers;
+};
+
+TEST_F(Retries, OfAllLinksCostLittleMoreThanOnesWhileNoMirrorRuns) {
+  const std::uint64_t before = calls();
+  for (const int mirror : {0, 1, 2}) servers().server(0, mirror).kill();
+  world.run_for(2s);
+  EXPECT_LT(calls() - before, 3 * (45 + 9 * kLinks));
+}
+
+TEST_F(Retries, AreFewWhileOneMirrorRunsAlone) {
+  const std::uint64_t calls_before = calls(), packets_before = packets();
+  for (const int mirror : {0, 1}) servers().server(0, mirror).kill();
+  world.run_for(2s);
+  EXPECT_LT(calls() - calls_before, 2 * (18 + 9 * kLinks));
+  EXPECT_LT(packets() - packets_before, 45 + 12 * kLinks);
+}
+
+TEST_F(Retries, DelayNoFailover) {
+  for (int failover = 0; failover < 3; ++failover) {
+    servers().leader(0).cut_power();
+    EXPECT_LT(time_to_find_the_leader(), 4ms);
+    servers().start_all();
+    world.run_for(1500ms);
+  }
+}
+
+TEST_F(Retries, ThinOutWhileTheLeaderIsOnlySlow) {
+  const std::uint64_t before = calls();
+  servers().wires().set_distance(machine, 130ms);
+  world.run_for(8s);
+  EXPECT_LT(calls() - before, 2 * 16 * kLinks);
+}
+
+TEST(Crowd, LosesNoPeerThatIsSlowToFindTheNextLeader) {
+  constexpr Seat kPeers = 130;
+  World world({.servers = {{.round_trip = 200us, .mirrors = 3}}});
+  world.format({.peers = kPeers, .domains = 4, .size = 64 << 20, .dead_after = 120ms});
+  int revoked = 0;
+  std::vector<Task<Table>> joiners;
+  std::vector<Machine> machines;
+  for (Seat peer = 0; peer < kPeers - 20; ++peer) {
+    Process& process = world.start_process();
+    machines.push_back(process.number());
+    joiners.push_back(process.async([&process] { return process.open().value(); }));
+  }
+  std::vector<Table> tables;
+  tables.reserve(joiners.size());
+  for (Task<Table>& joiner : joiners) tables.push_back(joiner.get());
+  world.run_for(1500ms);
+  world.on_revoked([&](Seat, const Revocation&) { ++revoked; });
+
+  world.servers().leader(0).kill();
+  world.servers().wires().cut(machines[7], kAnyMachine, 800ms);
+  world.run_for(1500ms);
+  EXPECT_EQ(revoked, 0);
+  world.shut_down();
+}
+
+TEST(Open, OutlastsAnOutageUntilItsTimeoutAndThenNamesIt) {
+  for (const bool returns : {true, false}) {
+    World world({.servers = {{.round_trip = 200us}}});
+    world.format({.peers = 4, .domains = 4, .size = 64 << 20});
+    Process& process = world.start_process();
+    process.at_step(
+        0, [&] { world.servers().server(0).kill(); }, "fablock-beat");
+    if (returns) world.at(world.now() + 10s, [&] { world.servers().start_all(); });
+    const Result<Table> table = process.open();
+    ASSERT_EQ(bool(table), returns);
+    if (returns) continue;
+    EXPECT_THAT(table.error().what(), testing::HasSubstr("does not answer"));
+  }
+}
+
+}  // namespace
+}  // namespace fablock::sim
