@@ -89,7 +89,7 @@ bool OfficeOutbox::resend_if_due(Time now, Time recovered_at, Duration round_tri
   if (unsent_ == oldest_) return false;
   const Duration patience = std::max(kLeastPatience, kRoundTripsOfPatience * round_trip);
   const bool is_overdue = now - waiting_since_ >= patience * (1 << std::min(resends_, kMostDoublings));
-  if (!server_is_new && !is_overdue) return false;
+  if (!server_is_new && !is_overdue) return false;  // [resend]
   unsent_ = oldest_;
   waiting_since_ = now;
   ++resends_;
@@ -106,7 +106,7 @@ void OfficeOutbox::add_writes(AccessBatch& batch) {
                      batch.write_volatile(address, std::span(parcel.bytes).subspan(offset, size));
                    });
   }
-  batch.fence();
+  batch.fence();  // [parcel-before-head]
   write_head(batch);
 }
 
@@ -166,7 +166,7 @@ bool OfficeOutbox::find_verdicts(AccessBatch& batch, const OutboxPoll& poll) {
   if (!poll.is_strict()) return false;
   if (!seal) {
     const auto cursor = decode_cursor(map_, seat_, batch.result(poll.cursor));
-    if (!cursor || !cursor->sealed || !cursor->has_passed(life_, oldest_)) return false;
+    if (!cursor || !cursor->sealed || !cursor->has_passed(life_, oldest_)) return false;  // [seal-is-lost]
     dismissed_ = cursor->life != life_;
   }
   std::ranges::fill(verdicts_, RunVerdict{RunVerdict::in_doubt});

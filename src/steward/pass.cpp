@@ -109,21 +109,28 @@ void StewardPass::write_rows(AccessBatch& batch) {
   journal_.write(batch, map_);
 }
 
-void StewardPass::write_refusals(AccessBatch& batch) {
+void StewardPass::write_commit(AccessBatch& batch, StewardCounts& counts) {
+  follow_journal(batch);
+  finish(counts);
+}
+
+void StewardPass::write_refusals(AccessBatch& batch, StewardCounts& counts) {
   grown_.clear();
   runs_.clear();
-  journal_ = {};
   rows_ = row_bytes_ = 0;
   for (const JudgedParcel& judged : parcels_) {
-    journal_.seals.push_back({judged.sender, seal_without_verdicts(judged.parcel.cover())});
     judged.parcel.for_each_run([&](const RunHeader& run, PackedRows) {
       if (ServedColumn* const column = columns_.find(run.index)) column->set_follows_on(judged.sender, false);
     });
+    journal_ = {{}, {{judged.sender, seal_without_verdicts(judged.parcel.cover())}}};
+    batch.fence();
+    journal_.write(batch, map_);
+    follow_journal(batch);
   }
-  journal_.write(batch, map_);
+  finish(counts);
 }
 
-void StewardPass::write_commit(AccessBatch& batch, StewardCounts& counts) {
+void StewardPass::follow_journal(AccessBatch& batch) {
   batch.fence();  // [journal-before-cursors]
   journal_.for_each_cursor(
       [&](Seat sender, const SenderCursor& cursor) { write_cursor(batch, map_, sender, cursor); });
@@ -132,7 +139,9 @@ void StewardPass::write_commit(AccessBatch& batch, StewardCounts& counts) {
     grown_[i].column->held->write_record(batch, journal_.tails[i].tail, journal_.tails[i].dirty);
   batch.fence();  // [records-before-seals]
   journal_.write_seals(batch, map_);
+}
 
+void StewardPass::finish(StewardCounts& counts) {
   counts.rows += std::exchange(rows_, 0);
   counts.bytes += std::exchange(row_bytes_, 0);
   counts.bounces += verdicts_.size() - runs_.size();

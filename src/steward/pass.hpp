@@ -24,10 +24,11 @@ class StewardPass {
   // The writes as far as the journal, which are all that may need new pages. The parcels' bytes must still be
   // there.
   void write_rows(AccessBatch& batch);
-  // In their place, if the disk is full. It sends every row to the lock, which can say whether that one fits.
-  void write_refusals(AccessBatch& batch);
   // The rest. The pass is then empty, and its batch must be posted.
   void write_commit(AccessBatch& batch, StewardCounts& counts);
+  // In place of those two, if the disk is full. It needs no new page, and sends every row to the lock, which
+  // can say whether that one fits.
+  void write_refusals(AccessBatch& batch, StewardCounts& counts);
 
  private:
   static constexpr std::uint32_t kNoRun = ~std::uint32_t{0};
@@ -49,6 +50,8 @@ class StewardPass {
   RunVerdict::Kind obstacle(ServedColumn& column, Seat sender, const RunHeader& run, Epoch floor, Time now);
   RunVerdict place(ServedColumn& column, const RunHeader& run, PackedRows rows, OfferName name);
   void write_frames(AccessBatch& batch, const GrownColumn& grown, Position end);
+  void follow_journal(AccessBatch& batch);
+  void finish(StewardCounts& counts);
 
   const OfficeMap map_;
   const ParcelLimits limits_;

@@ -6,7 +6,10 @@
 namespace fablock::detail {
 
 void SenderLog::open() {
-  if (!inherited_) inherit();
+  if (!inherited_) {
+    inherit();
+    post_room_for_seals(member_.fabric, map_, member_.seat);  // [room-for-seals]
+  }
   inherited_ = true;
   write_opening(member_.life);
 }

@@ -209,12 +209,10 @@ class Steward::Work {
   void write_pass(AccessBatch& batch) {
     pass_.write_rows(batch);
     const auto reserved = attempt([&] { return stream_->reserve(batch, {.stop = stop_}); });
-    if (reserved.is(Errc::no_space) || reserved.value() != WaitEnd::done) {
-      platform_.mark("steward.full_disk", map_.shard());
-      batch.clear();
-      pass_.write_refusals(batch);
-    }
-    pass_.write_commit(batch, counts_);
+    if (!reserved.is(Errc::no_space) && reserved.value() == WaitEnd::done)
+      return pass_.write_commit(batch, counts_);
+    batch.clear();
+    pass_.write_refusals(batch, counts_);
   }
 
   // Only one ticket can be awaited. The others are seen within a tick.

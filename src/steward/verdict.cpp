@@ -25,7 +25,7 @@ bool decode_verdicts(const Seal& seal, std::span<const std::byte> stored, std::s
     return true;
   }
   if (stored.size() != into.size() * RunVerdict::kBytes) return false;
-  if (hash(stored) != seal.verdicts_checksum) return false;
+  if (hash(stored) != seal.verdicts_checksum) return false;  // [verdicts-checksum]
   for (std::size_t run = 0; run < into.size(); ++run) {
     into[run] = load_packed<RunVerdict, RunVerdict::kBytes>(stored.subspan(run * RunVerdict::kBytes));
     if (into[run].kind >= RunVerdict::in_doubt) return false;

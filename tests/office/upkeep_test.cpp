@@ -4,6 +4,7 @@
 #include "catalogue/offices.hpp"
 #include "column/scan.hpp"
 #include "inspect/watch.hpp"
+#include "lock/office/journal.hpp"
 #include "restore/notes.hpp"
 #include "tests/steward/steward_scene.hpp"
 #include "tests/support/temporary.hpp"
@@ -227,7 +228,8 @@ class CutPass : public StewardScene {
   void expect_restored(bool confirmed) {
     EXPECT_THAT(restore(world.start_process()).losses, IsEmpty());
     EXPECT_FALSE(load_term(world.memory(), map).open);
-    EXPECT_EQ(read_line(world.memory(), map.journal()), Line{});
+    const Line journal = read_line(world.memory(), map.journal());
+    EXPECT_EQ(PassJournal::claimed_bytes(std::as_bytes(std::span(journal))), PassJournal::bytes_for(0, 0));
     for (const DomainEntry& entry : list_domains(world.memory(), world.layout())) {
       EXPECT_FALSE(record(entry).owned);
       EXPECT_EQ(read_line(world.memory(), map.slot(entry.index)), map.clear_slot(entry.index));

@@ -107,6 +107,7 @@ TEST(StewardPause, AtAnyStepEndsInARevocationAndATakeover) {
 TEST_P(StewardCrash, AKillOfTheSuccessorAtAnyStepIsMadeGoodToo) {
   at_every_step([](std::uint64_t step) {
     BusyOffice office(hostile(GetParam()));
+    office.verdict_of(office.bob.send(office.y, {"warm"}));
     const std::array lines{office.map.journal(), office.map.cursor(0),
                            office.world.layout().domain(office.x.index).record(),
                            office.map.seal(office.ann.seat(), 1)};
@@ -120,7 +121,8 @@ TEST_P(StewardCrash, AKillOfTheSuccessorAtAnyStepIsMadeGoodToo) {
     office.send_a_round();
     TestSteward& second = office.add_steward();
     const bool struck = office.strike(
-        second, step, [&] { office.crash(second, sim::Fate::torn); }, [&] { return office.all_decided(); });
+        second, step, [&] { office.crash(second, sim::Fate::torn); },
+        [&] { return second.serves() && second.counts().passes > 0; });
     office.expect_a_successor_to_finish();
     return struck;
   });

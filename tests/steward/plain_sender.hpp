@@ -6,6 +6,7 @@
 
 #include "fabric/batch_stream.hpp"
 #include "steward/outbox.hpp"
+#include "steward/sender_log.hpp"
 #include "table/open_domain.hpp"
 #include "tests/column/scene.hpp"
 
@@ -31,7 +32,9 @@ class PlainSender {
         member_(*tenure_->member),
         outbox_(map, member_.seat, member_.life, floor, member_.pool.costs()),
         stream_(open_stream(member_.fabric, map.stripe())),
-        task_(process.async([this] { work(); })) {}
+        task_(process.async([this] { work(); })) {
+    detail::SenderLog(tenure_->locks, map).open();
+  }
 
   detail::Seat seat() const { return member_.seat; }
   detail::OfficeOutbox& outbox() { return outbox_; }

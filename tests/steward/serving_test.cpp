@@ -209,6 +209,30 @@ TEST_P(Stewarding, ARevokedSendersParcelIsLeftAndItsSeatsNextLifeIsServed) {
   EXPECT_EQ(scene.rows("x"), (Texts{"early", "next life"}));
 }
 
+TEST(StewardingOnAFullDisk, SendsRowsToTheLockAndKeepsItsLife) {
+  FormatOptions table = StewardScene::table();
+  table.peers = 16;  // So that the last sender's seals have a page to themselves.
+  StewardScene scene({.servers = sim::ServerOptions{}}, table);
+  const detail::DomainEntry x = scene.column("x");
+  while (scene.senders.size() < 10) scene.add_sender();
+  scene.start_steward();
+  scene.verdict_of(scene.senders.front().send(x, {"before"}));
+  const detail::Life revoked = scene.world.revoked_through(scene.map.own_seat());
+  detail::server::MemoryDisk& disk = scene.world.servers().server(0).disk();
+  disk.set_capacity(disk.stored_bytes() + (2 << 20));  // Only its log may use that.
+  scene.world.run_for(5s);
+
+  for (PlainSender& sender : scene.senders) sender.send(x, {pattern(kPage)});
+  ASSERT_TRUE(scene.decide_all());
+  for (const PlainSender& sender : scene.senders)
+    EXPECT_EQ(sender.runs.back().verdict().kind, RunVerdict::take_lock);
+  disk.set_capacity(1 << 30);
+  scene.world.run_for(10ms);
+  EXPECT_EQ(scene.verdict_of(scene.senders.back().send(x, {pattern(kPage)})).kind, RunVerdict::committed);
+  EXPECT_EQ(scene.world.revoked_through(scene.map.own_seat()), revoked);
+  scene.expect_true_verdicts();
+}
+
 // As on real hardware, where a steward has no life of its own.
 class StewardingAsAPeer : public testing::Test {
  protected:

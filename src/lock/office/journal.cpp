@@ -113,6 +113,10 @@ void PassJournal::write_seals(AccessBatch& batch, const OfficeMap& map) const {
   for (const auto& [sender, seal] : seals) write_seal(batch, map, sender, seal);
 }
 
+void post_new_journal(Fabric& fabric, const OfficeMap& map) {
+  post_word(fabric, map.journal(), checksum_of(map, plain_bytes(JournalHeader{})));
+}
+
 void redo(Term& term) {
   const OfficeMap& map = term.map();
   Steps steps(term);
@@ -122,13 +126,13 @@ void redo(Term& term) {
   if (journal && journal->seals.empty()) return;
   term.platform().mark(journal ? "journal.redone" : "journal.torn", map.shard());
   if (journal) {
-    redo_cursors(steps, map, *journal);
-    redo_records(term.fabric(), map, journal->tails);
+    redo_cursors(steps, map, *journal);                // [redo-cursors]
+    redo_records(term.fabric(), map, journal->tails);  // [redo-tails]
   }
   steps.batch.clear();
-  if (journal) journal->write_seals(steps.batch, map);
-  steps.batch.fence();
-  PassJournal().write(steps.batch, map);
+  if (journal) journal->write_seals(steps.batch, map);  // [redo-seals]
+  steps.batch.fence();                                  // [redo-fence]
+  PassJournal().write(steps.batch, map);                // [redo-empties]
   steps.carry_out();
 }
 

@@ -47,6 +47,9 @@ struct PassJournal {
   }
 };
 
+// Starts the write of an empty journal. Its line can hold one seal, so a full disk cannot stop that much.
+void post_new_journal(Fabric& fabric, const OfficeMap& map);
+
 // Finishes the last pass of a term that was cut short, in a few round trips. It may be cut short too.
 // It obeys the thread's deadline.
 void redo(Term& term);

@@ -1,5 +1,6 @@
 #include "lock/office/seal.hpp"
 
+#include "fabric/access.hpp"
 #include "platform/hash.hpp"
 
 namespace fablock::detail {
@@ -34,6 +35,16 @@ void write_seal(AccessBatch& batch, const OfficeMap& map, Seat sender, const Sea
   const Address address = map.seal(sender, seal.parcel.number);
   const WithCheck<Seal> stored{seal, check_of(seal, map, address)};
   std::ranges::copy(plain_bytes(stored), write_padded(batch, map, address, sizeof stored).begin());
+}
+
+// They lie in at most two pages. A page of zeros may not be stored.
+void post_room_for_seals(Fabric& fabric, const OfficeMap& map, Seat sender) {
+  const std::array ends{map.seal(sender, 0), map.seal(sender, OfficeMap::kWindow - 1)};
+  for (const Address line : ends) request_line(fabric, line);
+  fabric.fence();
+  for (const Address line : ends) {
+    if (load_line(fabric, line) == Line{}) post_word(fabric, line, ~std::uint64_t{0});
+  }
 }
 
 std::optional<Seal> decode_seal(const OfficeMap& map, Seat sender, ParcelNumber place,

@@ -40,6 +40,10 @@ struct Seal {
 };
 
 void write_seal(AccessBatch& batch, const OfficeMap& map, Seat sender, const Seal& seal);
+// For a sender with no parcel undecided, before it sends one. It starts writes that make the disk find pages
+// for its seals, or fails with Errc::no_space. So a full disk can keep no steward from answering, and stop no
+// redo.
+void post_room_for_seals(Fabric& fabric, const OfficeMap& map, Seat sender);
 // `bytes` are from the place of that parcel's seal. The result may be another parcel's.
 std::optional<Seal> decode_seal(const OfficeMap& map, Seat sender, ParcelNumber place,
                                 std::span<const std::byte> bytes);

@@ -12,6 +12,7 @@ class StewardHeartbeat final : public Activity {
   StewardHeartbeat(Platform& platform, Fabric& fabric, const OfficeMap& map, Life life,
                    const TermOptions& options)
       : platform_(platform),
+        fabric_(fabric),
         map_(map),
         stream_(open_stream(fabric, map.stripe())),
         batch_({.stripes = map.layout().geometry().stripes, .stripe_bytes = map.layout().stripe_bytes()},
@@ -46,6 +47,9 @@ class StewardHeartbeat final : public Activity {
     batch_.clear();
     batch_.write_volatile(map_.heartbeat(), std::as_bytes(std::span(line)));
     const BatchTicket ticket = stream_->post(batch_);
+    // Then the back end does what it does with a peer's heartbeats, such as asking how full the disk is.
+    fabric_.expedite();
+    fabric_.dispatch();
     if (!answered) return;
     awaited_ = ticket;
     awaited_since_ = now;
@@ -54,6 +58,7 @@ class StewardHeartbeat final : public Activity {
   static constexpr std::chrono::milliseconds kLongestUnanswered{100};
 
   Platform& platform_;
+  Fabric& fabric_;
   const OfficeMap map_;
   const std::shared_ptr<BatchStream> stream_;
   AccessBatch batch_;

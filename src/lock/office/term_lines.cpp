@@ -1,7 +1,7 @@
 #include "lock/office/term_lines.hpp"
 
 #include "fabric/access.hpp"
-#include "lock/office/seal.hpp"
+#include "lock/office/journal.hpp"
 #include "lock/office/sender_lines.hpp"
 #include "platform/hash.hpp"
 #include "region/checked_word.hpp"
@@ -99,6 +99,7 @@ void post_new_office_lock(Fabric& fabric, const OfficeMap& map) {
   post_term(fabric, map, {});
   for (Seat seat = 0; seat <= map.seats(); ++seat) post_flag(fabric, map, seat, 0);
   post_new_cursors(fabric, map);
+  post_new_journal(fabric, map);
   post_new_sender_lines(fabric, map);
 }
 
