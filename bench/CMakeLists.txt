@@ -22,6 +22,8 @@ add_executable(fablock-reclaim word/reclaim.cpp word/remote_peer.cpp word/stopwa
 target_link_libraries(fablock-reclaim PRIVATE fablock_server CLI11::CLI11 fmt::fmt)
 add_executable(fablock-scatter word/scatter.cpp)
 target_link_libraries(fablock-scatter PRIVATE fablock_internal CLI11::CLI11 fmt::fmt)
+add_executable(fablock-passes word/passes.cpp)
+target_link_libraries(fablock-passes PRIVATE fablock_internal CLI11::CLI11 fmt::fmt)
 add_executable(fablock-client-cost word/client_cost.cpp)
 target_link_libraries(fablock-client-cost PRIVATE fablock_server CLI11::CLI11 fmt::fmt)
 add_executable(fablock-client-calls word/client_calls.cpp)
