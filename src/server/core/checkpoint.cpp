@@ -10,6 +10,9 @@ namespace {
 
 using Item = PageChanges::Item;
 
+// A write that does not follow the last one keeps a disk as busy as this many more bytes would.
+constexpr std::uint64_t kRequestCostBytes = 16 << 10;
+
 View bytes_of(const Page& page) { return std::as_bytes(std::span(page)); }
 
 // Joins neighbouring writes.
@@ -51,17 +54,16 @@ void Checkpoint::write_piece(Disk& disk, const Area& area, TwinRecord& ledger, s
   if (!planned_) make_plan(area);
   Writer writer(disk);
   std::size_t next = std::exchange(next_, 0);
-  for (std::size_t bytes = 0; next < plan_.size() && bytes < piece_bytes; ++next) {
+  for (const std::uint64_t limit = cost_before(next) + piece_bytes;
+       next < plan_.size() && cost_before(next) < limit; ++next) {
     const Action& action = plan_[next];
     if (action.kind == Action::Kind::write) {
       writer.write(action.offset, {action.bytes, action.size});
-      bytes += action.size;
       continue;
     }
     writer.flush();
     if (action.kind == Action::Kind::discard) {
       disk.discard(action.offset, action.size);
-      bytes += kPageBytes;
       continue;
     }
     disk.sync();
@@ -105,6 +107,12 @@ void Checkpoint::make_plan(const Area& area) {
   }
 
   plan_.push_back({save_after});
+  std::uint64_t cost = 0, end = 0;
+  for (Action& action : plan_) {
+    const bool follows_on = std::exchange(end, action.offset + action.size) == action.offset;
+    cost += (action.kind == write ? action.size : kPageBytes) + (follows_on ? 0 : kRequestCostBytes);
+    action.cost_so_far = cost;
+  }
   planned_ = true;
 }
 

@@ -28,7 +28,9 @@ class Checkpoint {
 
   bool done() const { return planned_ && next_ == plan_.size(); }
   // From 0 to 1.
-  double progress() const { return plan_.empty() ? 0 : static_cast<double>(next_) / plan_.size(); }
+  double progress() const {
+    return plan_.empty() ? 0 : static_cast<double>(cost_before(next_)) / plan_.back().cost_so_far;
+  }
 
   PageChanges changes;
   // For steps 2 and 4. The first piece adds the checksums to both.
@@ -42,8 +44,12 @@ class Checkpoint {
     Kind kind;
     std::uint64_t offset = 0, size = 0;
     const std::byte* bytes = nullptr;
+    std::uint64_t cost_so_far = 0;  // With this one, in bytes.
   };
 
+  std::uint64_t cost_before(std::size_t action) const {
+    return action == 0 ? 0 : plan_[action - 1].cost_so_far;
+  }
   void make_plan(const Area& area);
   // Gives every item its sum, and returns the root's.
   Sum plan_directories(const Area& area, const std::vector<PageChanges::Item*>& order);
