@@ -81,7 +81,7 @@ class Parser {
   void run(Role role) {
     request_.head = word::RunHead::take(reader_);
     request_.reads.reserve(std::min(reader_.rest().size() / 4, kUsualReads));
-    word::AccessWriter recorder;
+    bool has_plain_reads = false, is_recorded = false;
     std::uint64_t discarded = 0;
     for (word::AccessReader accesses(reader_.rest()); !accesses.done();) {
       const word::Access access = take_allowed(accesses, role);
@@ -92,13 +92,22 @@ class Parser {
         if (spec_.is_table(access.address)) fail(Errc::refused, "the lock table cannot be discarded");
         discarded += access.size;
       }
-      if (access.operation == Operation::read) continue;
-      if (request_.recorded.empty()) request_.recorded.reserve(reader_.rest().size());
-      recorder.put(request_.recorded, access);
+      (access.operation == Operation::read ? has_plain_reads : is_recorded) = true;
     }
     require_short_run(request_.read_bytes);
     if (discarded > word::kMaxDiscardBytes) {
       fail(Errc::refused, "a run may discard at most ", word::kMaxDiscardBytes, " bytes");
+    }
+    if (!is_recorded) return;
+    has_plain_reads ? record_without_plain_reads() : word::put_bytes(request_.recorded, reader_.rest());
+  }
+
+  void record_without_plain_reads() {
+    request_.recorded.reserve(reader_.rest().size());
+    word::AccessWriter recorder;
+    for (word::AccessReader accesses(reader_.rest()); !accesses.done();) {
+      const word::Access access = accesses.take();
+      if (access.operation != Operation::read) recorder.put(request_.recorded, access);
     }
     // Leaving reads out lengthens a distance by no more than they took.
     static_assert(word::kMaxRunBytes + 2 * kMaxCommandHeadBytes < kMaxPayloadBytes);
