@@ -86,6 +86,10 @@ class Session {
       RealMirrors* const mirrors =
           board.settings.mirrors > 1 ? &own.emplace(board, cores_, std::string(signals.made.get())) : nullptr;
       RealCluster cluster(board, locks_, cores_, mirrors);
+      // At its first start a mirror fills its log with zeros.
+      for (std::uint32_t stripe = 0; own && stripe < board.settings.stripes; ++stripe) {
+        while (!own->leader_if_whole(stripe)) cluster.wait_until(Clock::now() + kCollectEvery);
+      }
       if (own || !board.settings.starts_servers()) {
         signals.region.set(own ? own->url() : signals.made.get());
       } else {

@@ -1,9 +1,12 @@
 // Where a stripe's parts lie in a region's file. docs/server-format.md describes each.
 //
-//   the label, the region, the areas of version 1 (now holes), an area for each stripe, one last block
+//   the label, the region, the areas of version 1 (now holes), an area for each stripe, one block, and
+//   where a log may be longer than its area holds, the rest of each stripe's
 //
 // So a copy of the one file is a whole backup, and the servers on one machine can share a file.
 #pragma once
+
+#include <bit>
 
 #include "fabric/file/label.hpp"
 #include "server/core/block.hpp"
@@ -16,8 +19,19 @@ inline constexpr unsigned kFanOutBits = 9;
 inline constexpr std::uint64_t kFanOut = 1 << kFanOutBits;
 
 inline constexpr std::size_t kMinLogBytes = 4 << 20;
-inline constexpr std::size_t kMaxLogBytes = 256 << 20;
+inline constexpr std::size_t kLogBytesInArea = 256 << 20;
+inline constexpr std::size_t kMaxLogBytes = std::size_t{2} << 30;
 inline constexpr std::size_t kMaxStateBytes = 16 << 20;
+
+// A checkpoint costs a few scattered writes for each column in use, however little that has grown. So the
+// more columns a large stripe can have, the longer its log may be. For each, its table has six lines and one
+// for each seat. journal/long-logs.md has the figures.
+inline std::size_t longest_log_bytes(const PoolSpec& spec) {
+  constexpr std::uint64_t kLargeStripeBytes = std::uint64_t{128} << 30, kBytesForAColumn = 256 << 10;
+  if (spec.stripe_bytes <= kLargeStripeBytes) return kLogBytesInArea;
+  const std::uint64_t columns = spec.table_bytes / kLineBytes / (std::uint64_t{spec.seats} + 6);
+  return std::clamp(std::bit_floor(columns * kBytesForAColumn), kLogBytesInArea, kMaxLogBytes);
+}
 
 class Area {
  public:
@@ -34,7 +48,10 @@ class Area {
     }
     start_ = first_area + stripe * bytes;
     end_ = start_ + bytes;
-    file_bytes_ = first_area + label.spec.stripes * bytes + kBlockBytes;
+    areas_end_ = first_area + label.spec.stripes * bytes + kBlockBytes;
+    const std::uint64_t rest = longest_log_bytes(label.spec) - kLogBytesInArea;
+    rest_of_log_ = {areas_end_ + stripe * rest, areas_end_ + (stripe + 1) * rest};
+    file_bytes_ = areas_end_ + label.spec.stripes * rest;
   }
 
   std::uint64_t seed() const { return seed_; }
@@ -48,10 +65,18 @@ class Area {
   // Checkpoints use the two places of the state, and of each directory, in turn.
   std::uint64_t state_at(unsigned place) const { return start_ + kStatesAt + place * kStatePlaceBytes; }
   std::uint64_t log_at() const { return start_ + kLogAt; }
+  AddressRange rest_of_log() const { return rest_of_log_; }
+  // From that byte of the log's ring to the end of the part of the file that has it.
+  AddressRange log_from(std::uint64_t byte) const {
+    if (byte < kLogBytesInArea) return {log_at() + byte, log_at() + kLogBytesInArea};
+    return {rest_of_log_.begin + byte - kLogBytesInArea, rest_of_log_.end};
+  }
   std::uint64_t directory_at(unsigned level, std::uint64_t number, unsigned place) const {
     return start_ + levels_[level] + (2 * number + place) * kPageBytes;
   }
   std::uint64_t end() const { return end_; }
+  // Of all stripes, and the block after them.
+  std::uint64_t areas_end() const { return areas_end_; }
   std::uint64_t file_bytes() const { return file_bytes_; }
 
   static constexpr std::uint64_t kStatePlaceBytes = 2 * kMaxStateBytes;  // Each holds it twice.
@@ -59,10 +84,11 @@ class Area {
  private:
   static constexpr std::uint64_t kStatesAt = 2 * TwinRecord::kBytes;
   static constexpr std::uint64_t kLogAt = kStatesAt + 2 * kStatePlaceBytes;
-  static constexpr std::uint64_t kDirectoriesAt = kLogAt + kMaxLogBytes;
+  static constexpr std::uint64_t kDirectoriesAt = kLogAt + kLogBytesInArea;
 
   std::uint64_t seed_, pages_, first_page_at_;
-  std::uint64_t start_ = 0, end_ = 0, file_bytes_ = 0;
+  std::uint64_t start_ = 0, end_ = 0, areas_end_ = 0, file_bytes_ = 0;
+  AddressRange rest_of_log_;
   unsigned depth_ = 0;
   std::array<std::uint64_t, 8> levels_{};
 };

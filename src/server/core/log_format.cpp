@@ -40,28 +40,29 @@ void gather(View block, BlockNumber first, PiecesByFlush& found) {
   ++pieces.blocks;
 }
 
-// Those that cannot be read are left as zeros, and their places in the ring are added to `unreadable`.
-void read_blocks(Disk& disk, const Area& area, std::uint64_t at, std::span<std::byte> into,
+// Those that cannot be read are left as zeros, and their offsets are added to `unreadable`.
+void read_blocks(Disk& disk, std::uint64_t at, std::span<std::byte> into,
                  std::vector<std::uint64_t>& unreadable) {
   if (attempt([&] { disk.read(at, into); })) return;
   for (; !into.empty(); at += kBlockBytes, into = into.subspan(kBlockBytes)) {
     if (attempt([&] { disk.read(at, into.first(kBlockBytes)); })) continue;
     std::ranges::fill(into.first(kBlockBytes), std::byte{0});
-    unreadable.push_back((at - area.log_at()) / kBlockBytes);
+    unreadable.push_back(at);
   }
 }
 
 PiecesByFlush scan(Disk& disk, const Area& area, BlockNumber first, std::vector<std::uint64_t>& unreadable) {
   PiecesByFlush found;
   Bytes piece(kPieceBytes);
-  const std::uint64_t end = area.log_at() + kMaxLogBytes;
-  for (std::uint64_t at = disk.next_data(area.log_at()); at < end; at = disk.next_data(at + piece.size())) {
-    at -= at % kBlockBytes;
-    piece.resize(std::min(kPieceBytes, end - at));
-    read_blocks(disk, area, at, piece, unreadable);
-    for (std::size_t offset = 0; offset < piece.size(); offset += kBlockBytes) {
-      const std::span block = std::span(piece).subspan(offset, kBlockBytes);
-      if (!is_zero(block) && unseal(block, area.seed() + at + offset)) gather(block, first, found);
+  for (const auto [begin, end] : {area.log_from(0), area.rest_of_log()}) {
+    for (std::uint64_t at = disk.next_data(begin); at < end; at = disk.next_data(at + piece.size())) {
+      at -= at % kBlockBytes;
+      piece.resize(std::min(kPieceBytes, end - at));
+      read_blocks(disk, at, piece, unreadable);
+      for (std::size_t offset = 0; offset < piece.size(); offset += kBlockBytes) {
+        const std::span block = std::span(piece).subspan(offset, kBlockBytes);
+        if (!is_zero(block) && unseal(block, area.seed() + at + offset)) gather(block, first, found);
+      }
     }
   }
   return found;
@@ -127,18 +128,28 @@ void Ring::erase(BlockNumber first, BlockNumber end, bool through) {
 
 void Ring::allocate() {
   const Bytes zeros(kPieceBytes);
-  const std::uint64_t end = offset_of(blocks_ - 1) + kBlockBytes;
-  for (std::uint64_t at = area_.log_at(); at < end;) {
-    const std::uint64_t hole = std::min({disk_.next_data(at), end, at + kPieceBytes}) - at;
-    if (hole > 0) disk_.write(at, View(zeros).first(hole));
-    at += hole > 0 ? hole : kBlockBytes - at % kBlockBytes;
+  for (BlockNumber block = 0; block < blocks_;) {
+    const auto [begin, end] = place_of(block);
+    block += (end - begin) / kBlockBytes;
+    if (disk_.data_bytes(begin, end) == end - begin) continue;
+    for (std::uint64_t at = begin; at < end;) {
+      const std::uint64_t hole = std::min({disk_.next_data(at), end, at + kPieceBytes}) - at;
+      if (hole > 0) disk_.write(at, View(zeros).first(hole));
+      at += hole > 0 ? hole : kBlockBytes - at % kBlockBytes;
+    }
   }
+}
+
+AddressRange Ring::place_of(BlockNumber block) const {
+  const auto [begin, end] = area_.log_from(block % blocks_ * kBlockBytes);
+  return {begin, std::min(end, begin + (blocks_ - block % blocks_) * kBlockBytes)};
 }
 
 void Ring::write_buffer(BlockNumber first, bool through) {
   for (View rest = buffer_; !rest.empty();) {
-    const View part = rest.first(std::min(rest.size(), (blocks_ - first % blocks_) * kBlockBytes));
-    through ? disk_.write_through(offset_of(first), part) : disk_.write(offset_of(first), part);
+    const auto [begin, end] = place_of(first);
+    const View part = rest.first(std::min(rest.size(), end - begin));
+    through ? disk_.write_through(begin, part) : disk_.write(begin, part);
     first += part.size() / kBlockBytes;
     rest = rest.subspan(part.size());
   }
@@ -161,7 +172,8 @@ LogContents read_log(Disk& disk, const Area& area, BlockNumber first, std::uint6
   }
   // Where the log seems to end, such a block may be part of a last flush that was whole.
   for (BlockNumber block = next; block < std::max(log.unused, next + 1); ++block)
-    log.damaged |= std::ranges::binary_search(unreadable, block % ring_blocks);
+    log.damaged |=
+        std::ranges::binary_search(unreadable, area.log_from(block % ring_blocks * kBlockBytes).begin);
   return log;
 }
 

@@ -37,7 +37,9 @@ class Ring {
   void allocate();
 
  private:
-  std::uint64_t offset_of(BlockNumber block) const { return area_.log_at() + block % blocks_ * kBlockBytes; }
+  std::uint64_t offset_of(BlockNumber block) const { return place_of(block).begin; }
+  // It ends where the next block no longer follows in the file.
+  AddressRange place_of(BlockNumber block) const;
   void write_buffer(BlockNumber first, bool through);
 
   Disk& disk_;

@@ -88,11 +88,13 @@ void Store::create(Disk& disk, const StoreOptions& options, std::size_t log_byte
 
 void Store::create(Disk& disk, const StoreOptions& options, std::size_t log_bytes, const State& state,
                    std::optional<Fault::Kind> fault, Index entries, Index visits) {
-  if (log_bytes < kMinLogBytes || log_bytes > kMaxLogBytes) {
-    fail(Errc::invalid_argument, "the log must have 4 to 256 MiB, not ", log_bytes, " bytes");
+  if (const std::size_t most = longest_log_bytes(options.label.spec);
+      log_bytes < kMinLogBytes || log_bytes > most) {
+    fail(Errc::invalid_argument, "the log must have 4 to ", most >> 20, " MiB, not ", log_bytes, " bytes");
   }
   const Area area(options.label, options.stripe);
   disk.discard(area.ledger_at(), area.end() - area.ledger_at());
+  if (const auto [begin, end] = area.rest_of_log(); begin < end) disk.discard(begin, end - begin);
   const Ledger first{.home = options.home,
                      .fault = fault_number(fault),
                      .position = {kFirstPosition.index + entries + visits, kFirstPosition.term},

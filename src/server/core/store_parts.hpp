@@ -68,7 +68,11 @@ class Store::Parts : public Log::Listener {
   T hastened(T limit) const {
     return limit * (100 - options.haste_percent) / 100;
   }
-  std::size_t max_dirty_pages() const { return options.cache_bytes / kPageBytes; }
+  // A long log would be of no use if these forced a checkpoint first.
+  std::size_t max_dirty_pages() const {
+    return options.cache_bytes / kPageBytes * std::max(ledger.log_blocks * kBlockBytes, kLogBytesInArea) /
+           kLogBytesInArea;
+  }
   // As in CheckpointPace.
   double log_load() const {
     const std::uint64_t usable = log->blocks() / 8 * 7 - kSpareLogBlocks;

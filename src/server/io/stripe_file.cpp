@@ -12,7 +12,7 @@ namespace {
 std::uint64_t full_length(const Label& label) { return Area(label, 0).file_bytes(); }
 
 // While the areas are being made. No copy that was cut short is likely to end here.
-std::uint64_t unfinished_length(const Label& label) { return full_length(label) - 999; }
+std::uint64_t unfinished_length(const Label& label) { return Area(label, 0).areas_end() - 999; }
 
 // Empty if the stripe may have lost some.
 std::optional<std::vector<word::Ended>> revocations_in(Disk& disk, const Label& label, std::uint32_t stripe) {
@@ -31,8 +31,11 @@ std::optional<std::vector<word::Ended>> revocations_in(Disk& disk, const Label& 
 // A longer log makes checkpoints rarer, and each writes every page that was touched.
 std::size_t usual_log_bytes(const Label& label, std::uint64_t free_bytes) {
   const std::uint64_t stripe_bytes = label.spec.stripe_bytes;
+  const std::uint64_t share = free_bytes / label.spec.stripes;
+  const std::uint64_t long_log = std::min(longest_log_bytes(label.spec), share / 8);
+  if (long_log > kLogBytesInArea) return long_log;
   const std::uint64_t wanted = std::max(std::min(stripe_bytes / 8, 64UL << 20), stripe_bytes / 512);
-  return std::clamp(std::min(wanted, free_bytes / 4 / label.spec.stripes), kMinLogBytes, kMaxLogBytes);
+  return std::clamp(std::min(wanted, share / 4), kMinLogBytes, kLogBytesInArea);
 }
 
 std::optional<std::uint32_t> stripe_served_elsewhere(const std::string& path) {

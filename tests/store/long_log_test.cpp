@@ -1,0 +1,57 @@
+// A log that is longer than its stripe's area holds.
+#include "server/core/log_format.hpp"
+#include "server/io/stripe_file.hpp"
+#include "tests/store/rig.hpp"
+
+namespace fablock::test {
+namespace {
+
+constexpr std::uint64_t kGibibyte = 1 << 30;
+
+detail::Label label_of(std::uint64_t stripe_gibibytes, std::uint64_t columns) {
+  return {{.seats = 64,
+           .stripes = 2,
+           .stripe_bytes = stripe_gibibytes * kGibibyte,
+           .table_bytes = columns * 4480},
+          77,
+          true};
+}
+
+TEST(LongLog, IsOnlyForALargeStripeOfManyColumnsOnADiskWithRoom) {
+  EXPECT_EQ(usual_log_bytes(label_of(512, 4096), 100 * kGibibyte), kGibibyte);
+  EXPECT_EQ(usual_log_bytes(label_of(512, 65536), 100 * kGibibyte), kMaxLogBytes);
+  EXPECT_EQ(usual_log_bytes(label_of(512, 65536), 8 * kGibibyte), kGibibyte / 2);
+  EXPECT_EQ(usual_log_bytes(label_of(512, 65536), 2 * kGibibyte), kLogBytesInArea);
+  for (const detail::Label& label : {label_of(512, 1024), label_of(128, 65536)}) {
+    EXPECT_EQ(usual_log_bytes(label, 100 * kGibibyte), kLogBytesInArea);
+    EXPECT_EQ(Area(label, 0).file_bytes(), Area(label, 0).areas_end());
+  }
+}
+
+TEST(LongLog, KeepsAFlushThatCrossesFromEitherPartToTheOtherAndTouchesNothingElse) {
+  const detail::Label label = label_of(512, 4096);
+  constexpr std::uint64_t kBlocks = kGibibyte / kBlockBytes;
+  for (const BlockNumber first : {kLogBytesInArea / kBlockBytes - 2, kBlocks - 2}) {
+    MemoryDisk disk;
+    for (std::uint32_t stripe = 0; stripe < 2; ++stripe) {
+      const Area area(label, stripe);
+      const Entry entry{
+          {2, 1}, Entry::kCommands, std::make_shared<Bytes>(filled(4 * kBlockBytes, stripe + 1))};
+      Ring(disk, area, kBlocks).write({first, 1, {entry}}, true);
+    }
+    for (std::uint32_t stripe = 0; stripe < 2; ++stripe) {
+      const Area area(label, stripe);
+      const LogContents log = read_log(disk, area, first, kBlocks);
+      ASSERT_EQ(log.flushes.size(), 1) << first;
+      EXPECT_EQ(*log.flushes[0].entries.at(0).payload, filled(4 * kBlockBytes, stripe + 1));
+      EXPECT_EQ(disk.data_bytes(area.directory_at(1, 0, 0), area.end()), 0);
+      EXPECT_EQ(disk.data_bytes(0, area.file_bytes()), disk.stored_bytes());
+    }
+    Store::create(disk, {.label = label}, kGibibyte);
+    EXPECT_EQ(read_log(disk, Area(label, 0), 0, kBlocks).unused, 0);
+    EXPECT_EQ(read_log(disk, Area(label, 1), first, kBlocks).flushes.size(), 1);
+  }
+}
+
+}  // namespace
+}  // namespace fablock::test
