@@ -208,6 +208,21 @@ TEST(LargeCheckpoint, KeepsPaceWithTheWritersAndLosesNothingBetweenItsPieces) {
   }
 }
 
+TEST(Checkpoint, OfScatteredPagesAsksTheDiskForFewAtOnceAndStillErasesSoon) {
+  Rig rig;
+  rig.restart();
+  constexpr std::uint64_t kColumns = 200;
+  for (std::uint64_t column = 0; column < kColumns; ++column) rig.write(kData + (column << 23), filled(8, 1));
+  rig.discard(kData + 8, 8);
+  const std::uint64_t first = rig.disk.stored_bytes();
+  for (int step = 0; step < 1200; ++step) {
+    const std::uint64_t before = rig.disk.stored_bytes();
+    wait(rig, 1ms);
+    EXPECT_LE(rig.disk.stored_bytes() - before, 16 * kPageBytes);
+  }
+  EXPECT_GT(rig.disk.stored_bytes() - first, 2 * kColumns * kPageBytes);
+}
+
 TEST(SlowCheckpoint, HoldsBackDataWhileHeartbeatsAndReadsGoOn) {
   Rig rig;
   rig.restart();

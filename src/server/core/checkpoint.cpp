@@ -107,13 +107,18 @@ void Checkpoint::make_plan(const Area& area) {
   }
 
   plan_.push_back({save_after});
-  std::uint64_t cost = 0, end = 0;
-  for (Action& action : plan_) {
-    const bool follows_on = std::exchange(end, action.offset + action.size) == action.offset;
-    cost += (action.kind == write ? action.size : kPageBytes) + (follows_on ? 0 : kRequestCostBytes);
-    action.cost_so_far = cost;
-  }
+  count_costs();
   planned_ = true;
+}
+
+void Checkpoint::count_costs() {
+  std::uint64_t bytes = 0, requests = 0, end = 0;
+  for (Action& action : plan_) {
+    bytes += action.kind == Action::Kind::write ? action.size : kPageBytes;
+    if (std::exchange(end, action.offset + action.size) != action.offset) ++requests;
+    action.cost_so_far = bytes + requests * kRequestCostBytes;
+  }
+  density_ = static_cast<double>(bytes) / plan_.back().cost_so_far;
 }
 
 Sum Checkpoint::plan_directories(const Area& area, const std::vector<Item*>& order) {

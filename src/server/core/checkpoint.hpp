@@ -6,7 +6,8 @@
 //   3. Overwrite the pages.
 //   4. Have the ledger let go of the log.
 //
-// The log shares the disk, and a commit waits behind whatever is queued there. So it goes in small pieces.
+// The log shares the disk, and a commit waits behind whatever is queued there. So it goes in small pieces,
+// each of a *cost* in bytes, in which a scattered page counts for more than one that follows another.
 #pragma once
 
 #include <map>
@@ -31,6 +32,8 @@ class Checkpoint {
   double progress() const {
     return plan_.empty() ? 0 : static_cast<double>(cost_before(next_)) / plan_.back().cost_so_far;
   }
+  // How much of its cost is for bytes, and not for their being scattered. From 0 to 1.
+  double density() const { return density_; }
 
   PageChanges changes;
   // For steps 2 and 4. The first piece adds the checksums to both.
@@ -53,11 +56,13 @@ class Checkpoint {
   void make_plan(const Area& area);
   // Gives every item its sum, and returns the root's.
   Sum plan_directories(const Area& area, const std::vector<PageChanges::Item*>& order);
+  void count_costs();
   void plan_write(std::uint64_t offset, View bytes);
 
   Bytes state_;
   std::map<std::pair<unsigned, std::uint64_t>, Page> directories_;  // By level and number.
   std::vector<Action> plan_;
+  double density_ = 1;
   bool planned_ = false;
   std::size_t next_ = 0;
 };

@@ -100,7 +100,10 @@ void Store::Parts::end_piece(const Result<>& outcome) {
   if (under_way->checkpoint.done()) return end_checkpoint();
   under_way->pace.note_progress(under_way->checkpoint.progress());
   under_way->paused = true;
-  loop.post_at(loop.now() + kLongestPause, [this, piece = ++pieces] {
+  // Scattered pages must not keep discarded bytes in the file for longer.
+  const bool erases = under_way->checkpoint.midway.erase_below != ledger.erase_below;
+  const auto pause = kLongestPause * (erases || discarded ? under_way->checkpoint.density() : 1.0);
+  loop.post_at(loop.now() + std::chrono::duration_cast<Duration>(pause), [this, piece = ++pieces] {
     if (piece == pieces && under_way && under_way->paused) write_piece();
   });
   consider_checkpoint();
