@@ -110,12 +110,7 @@ void Proposer::promise_space(View accesses) {
   pipeline_.promise_pages(promised_pages_ += *pages);
 }
 
-Bytes Proposer::take_payload() {
-  // Entries are kept for a while, so they should not hold spare room.
-  Bytes payload = payload_;
-  payload_.clear();
-  return payload;
-}
+Bytes Proposer::take_payload() { return std::exchange(payload_, {}); }
 
 void Proposer::forget_applied() {
   for (; !promises_.empty() && promises_.front().command <= applied_; promises_.pop_front()) {

@@ -7,7 +7,7 @@ namespace fablock::detail::server {
 void VolatileLines::read(Address address, std::span<std::byte> into) {
   for_each_part<kPageBytes>(address, into, [&](Address page, std::size_t offset, std::span<std::byte> part) {
     if (const VolatilePage* const found = use(page)) {
-      std::memcpy(part.data(), &found->bytes[offset], part.size());
+      std::copy_n(&found->bytes[offset], part.size(), part.begin());
     } else {
       std::ranges::fill(part, std::byte{0});
     }
@@ -17,7 +17,7 @@ void VolatileLines::read(Address address, std::span<std::byte> into) {
 void VolatileLines::write(Address address, View bytes) {
   for_each_part<kPageBytes>(address, bytes, [&](Address page, std::size_t offset, View part) {
     VolatilePage* const found = use(page);
-    std::memcpy(&(found != nullptr ? *found : add(page)).bytes[offset], part.data(), part.size());
+    std::ranges::copy(part, &(found != nullptr ? *found : add(page)).bytes[offset]);
   });
 }
 
