@@ -87,7 +87,8 @@ class StripeLoad {
   const std::uint32_t stripe_;
   const std::shared_ptr<Pool> pool_ = open_pool(settings_.url, {});
   const PoolSpec spec_ = pool_->spec();
-  const std::unique_ptr<Fabric> fabric_ = pool_->attach(stripe_, pool_->revoked_through(stripe_) + 1);
+  const std::unique_ptr<Fabric> fabric_ =
+      pool_->attach(office_seat(stripe_), pool_->revoked_through(office_seat(stripe_)) + 1);
   const std::shared_ptr<BatchStream> stream_ = open_stream(*fabric_, stripe_);
   AccessBatch batch_{spec_, stripe_};
   const unsigned columns_ = (settings_.columns + spec_.stripes - 1) / spec_.stripes;
@@ -122,8 +123,7 @@ int main(int count, char** arguments) {
   CLI::App app("Loads word servers with stewards' writes, which destroy the region's table",
                "fablock-passes");
   app.option_defaults()->always_capture_default();
-  app.add_option("URL", settings.url, "Of a region that holds nothing, with a seat for each stripe")
-      ->required();
+  app.add_option("URL", settings.url, "Of a region that holds nothing, and has no steward")->required();
   app.add_option("--columns", settings.columns, "In all")->check(CLI::Range(1, 65536));
   app.add_option("--rate", settings.rate, "Rows a second, in all")->check(CLI::Range(1.0, 1e8));
   app.add_option("--seconds", settings.seconds, "After a second of warm-up")->check(CLI::Range(0.1, 3600.0));

@@ -81,6 +81,23 @@ TEST(BatchesOverANetwork, LandOnceAndInOrderWhileLeadersDie) {
   }
 }
 
+TEST(BatchesOverANetwork, OfAStewardDrainABacklogInAFewCommits) {
+  Networked net({.round_trip = 10 * kRoundTrip, .mirrors = 3});
+  const std::unique_ptr<Fabric> steward = net.world.start_process().pool()->attach(office_seat(0), 1);
+  const std::shared_ptr<BatchStream> stream = open_stream(*steward, 0);
+  AccessBatch pass(kTwoStripes, 0);
+  pass.write(place(0), pattern(200'000, 0));
+  const auto time_of = [&](int passes) {
+    const Time start = net.world.now();
+    BatchTicket last;
+    while (passes-- > 0) last = stream->post(pass);
+    EXPECT_EQ(last.wait({}), WaitEnd::done);
+    return net.world.now() - start;
+  };
+  time_of(1);
+  EXPECT_LT(time_of(20) / 1ms, 3 * time_of(1) / 1ms);
+}
+
 TEST(RelaxedBatches, WaitForNoDiskAndShowNoWriteThatDoes) {
   for (const std::uint32_t mirrors : {1, 3}) {
     Networked net({.round_trip = kRoundTrip, .mirrors = mirrors});

@@ -436,7 +436,9 @@ void FrontEnd::add_what_no_store_knows(const Request& request) {
 }
 
 void FrontEnd::pace(Client& client) {
-  const bool full = client.held > 0 || client.weight + network_.unsent_bytes(client.id) >= kMaxBufferedBytes;
+  const std::size_t most =
+      client.attach && is_steward(*client.attach) ? kMaxBufferedBytesOfASteward : kMaxBufferedBytes;
+  const bool full = client.held > 0 || client.weight + network_.unsent_bytes(client.id) >= most;
   if (std::exchange(client.paused, full) != full) network_.set_paused(client.id, full);
 }
 

@@ -32,6 +32,8 @@ class FrontEnd : private Network::Handler, private Consensus::Listener {
  public:
   // A connection is not read while its requests and replies take up this much.
   static constexpr std::size_t kMaxBufferedBytes = 512 << 10;
+  // All of a stripe's rows come on its steward's connection, which could commit only that much at a time.
+  static constexpr std::size_t kMaxBufferedBytesOfASteward = 16 << 20;
   static constexpr std::size_t kMaxVolatileBytes = 256 << 20;
   // A volatile page that nobody uses is dropped after once or twice this time.
   static constexpr std::chrono::seconds kVolatileIdle{10};

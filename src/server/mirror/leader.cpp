@@ -68,7 +68,10 @@ std::optional<Time> Leader::next_entry() const {
   const Index out = replica_.tail().last().index - replica_.applied();
   if (hand_over_ || out >= tuning_.depth || replica_.store().congested() || must_give_way())
     return std::nullopt;
-  return out == 0 ? Time{} : proposed_at_ + gap();
+  // The gap is for gathering, and a large entry has no need of that.
+  const bool gathers =
+      out > 0 && replica_.tail().at(replica_.tail().last().index).payload->size() < kMaxPayloadBytes / 4;
+  return gathers ? proposed_at_ + gap() : Time{};
 }
 
 Index Leader::propose(Bytes payload, Time now) {
