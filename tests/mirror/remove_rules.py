@@ -55,7 +55,8 @@ REMOVALS = {
 
 
 def find_rules() -> dict[str, Path]:
-    return {name: file for file in sorted(SOURCE.glob("*/*.cpp")) for name in MARKER.findall(file.read_text())}
+    files = sorted(SOURCE.glob("*/*.cpp"))
+    return {name: file for file in files for name in MARKER.findall(file.read_text())}
 
 
 def without(name: str, file: Path) -> str:
