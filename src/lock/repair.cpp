@@ -290,7 +290,7 @@ bool Repair::finish() {
     view_.mark("repair.missed_joiner");
     return false;
   }
-  if (fenced_rows_may_land()) return false;  // [fenced-waits]
+  if (fenced_rows_may_land()) return false;
   if (view_.record_torn()) {
     // The tear may be the office's, or may hide a record that it has taken.
     office_reads_.push_back(view_.read_office_slot_later());  // [office-torn]
@@ -338,7 +338,7 @@ bool Repair::mend() {
     return false;
   }
   holder_may_be_unread_ = !dead_seats_.empty();
-  if (fenced_rows_may_land()) return false;  // [fenced-mend]
+  if (fenced_rows_may_land()) return false;
   // The hidden record may be dirty, and its holder's epoch is at most this one's. Granting takes another
   // write, so that damage which hides that grant finds these epochs spent.
   view_.mark("repair.torn_record");

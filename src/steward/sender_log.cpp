@@ -1,6 +1,6 @@
 #include "steward/sender_log.hpp"
 
-#include "fabric/access.hpp"
+#include "fabric/batch_stream.hpp"
 #include "lock/office/sender_lines.hpp"
 
 namespace fablock::detail {
@@ -54,10 +54,17 @@ bool declare_fenced_rows(LockTable& locks) {
     if (!space) return false;
     firsts.emplace_back(member.layout, space, member.pool.costs());
   }
-  for (const OfficeMap& map : firsts)
-    post_life_line(member.fabric, map, map.declaration(member.seat), member.life);
-  member.fabric.complete();
-  return true;
+  // As batches, so that none of the thread's later accesses has to wait behind a silent stripe's.
+  std::vector<BatchTicket> tickets;
+  for (const OfficeMap& map : firsts) {
+    AccessBatch batch(member.pool.spec(), map.stripe());
+    const Address line = map.declaration(member.seat);
+    batch.write(line, plain_bytes(encode_life_line(map, line, member.life)));
+    tickets.push_back(open_stream(member.fabric, map.stripe())->post(batch));
+  }
+  return std::ranges::all_of(tickets, [&](const BatchTicket& ticket) {
+    return ticket.wait({.deadline = member.fabric.deadline()}) == WaitEnd::done;
+  });
 }
 
 }  // namespace fablock::detail

@@ -34,7 +34,8 @@ class SenderLog {
   std::optional<std::uint64_t> next_line_;
 };
 
-// Before a life's first fenced row. False if a stripe has no offices, and so no place for the declaration.
+// Before a life's first fenced row. False if a stripe has no place for the declaration, or has not confirmed
+// it.
 bool declare_fenced_rows(LockTable& locks);
 
 }  // namespace fablock::detail

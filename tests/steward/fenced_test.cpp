@@ -167,6 +167,41 @@ TEST(FencedRow, StaysAheadOfTheSuccessorThoughTheRecordLooksTorn) {
   EXPECT_TRUE(reign.succeed(reign.owner).get());
 }
 
+// A rival that died in the splitter looks like the holder, and after a mass death a repair reads few slots.
+TEST(FencedRow, StaysAheadOfTheSuccessorThoughARivalIsTakenForTheHolder) {
+  at_every_step([&](std::uint64_t step) {
+    FateScene scene({}, {.peers = 16, .domains = 4, .size = 16 << 20, .dead_after = 100ms});
+    std::deque<DeafSender> doomed;
+    while (doomed.size() < 12) doomed.emplace_back(scene);
+    const Domain mine = scene.sender.table.domain("leader", kPage).value();
+    const Domain theirs = doomed.front().table.find("leader").value();
+    sim::Process& rival = doomed.front().process;
+    theirs.lock().value();
+    scene.owner.table.find("leader")->lock().value();
+    const detail::DomainIndex index =
+        find_domain(scene.world.memory(), scene.world.layout(), "leader").value().index;
+    rival.before_write(scene.world.layout().domain(index).door(), [&] { rival.pause(); });
+    auto contest = rival.async([&] { return theirs.lock(); });
+    EXPECT_TRUE(scene.world.run_until([&] { return rival.paused(); }));
+    const Guard guard = mine.lock(1s).value();
+    scene.send_and_pause_steward_before(scene.world.layout().domain(scene.x.index).record(), /*fenced=*/true);
+    rival.at_step(
+        step, [&] { rival.pause(); }, "task");
+    rival.resume();
+    scene.world.run_for(100us);
+    scene.owner.process.pause();
+    scene.sender.process.pause();
+    for (DeafSender& peer : doomed) peer.process.pause();
+    for (DeafSender& peer : doomed) peer.die();
+    scene.sender.die();
+    scene.owner.process.resume();
+    scene.world.run_for(30ms);
+    const Guard next = scene.owner.table.find("leader")->lock(3s).value();
+    EXPECT_TRUE(scene.shows("row"));
+    return step < 8;
+  });
+}
+
 TEST(FencedRow, StaysAheadOfTheSuccessorThroughDamage) {
   for (unsigned damaged = 1; damaged < 8; ++damaged) {
     Reign reign;

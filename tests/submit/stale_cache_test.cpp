@@ -105,6 +105,19 @@ TEST_F(StaleCache, DoesNotHaveAHolderRuleItsSlotsTwice) {
   EXPECT_EQ(detail::read_line(memory, map.verdicts(kHolder)), detail::Line{});
 }
 
+TEST_F(StaleCache, DoesNotHideFromAHolderThatAMailboxHasBeenOpen) {
+  detail::LifeTable openings(memory, map, table, 0);
+  openings.set(kHolder, 0);
+  openings.post();
+  const detail::LifeTable damaged(memory, map, map.openings(0), 0);
+  detail::write_line(memory, map.openings(0), {});
+  detail::write_line(memory, map.anchor(table), {});
+  rule_slots(reader.fabric, map, kHolder);
+  const auto [intent, seal] = detail::no_verdict();
+  EXPECT_EQ(detail::read_line(memory, map.verdicts(kHolder)),
+            (detail::Line{0, 0, 0, 0, intent, seal, intent, seal}));
+}
+
 TEST_F(StaleCache, DoesNotHaveAFirstRulingOverwriteAVerdict) {
   detail::write_line(memory, map.verdicts(kHolder), {5});
   rule_slots(reader.fabric, map, kHolder);
