@@ -27,6 +27,7 @@ target_link_libraries(fablock_internal INTERFACE fablock Threads::Threads)
 if(FABLOCK_TOOLS)
   add_subdirectory(server)
   add_subdirectory(inspect)
+  add_subdirectory(daemon)
   add_subdirectory(cli)
 endif()
 

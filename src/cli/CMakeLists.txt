@@ -7,5 +7,5 @@ file(GLOB_RECURSE sources CONFIGURE_DEPENDS *.cpp)
 add_executable(fablock_cli ${sources})
 set_target_properties(fablock_cli PROPERTIES OUTPUT_NAME fablock)
 target_compile_definitions(fablock_cli PRIVATE FABLOCK_VERSION="${PROJECT_VERSION}")
-target_link_libraries(fablock_cli PRIVATE fablock_inspect fablock_server OpenSSL::Crypto CLI11::CLI11
-                      fmt::fmt nlohmann_json::nlohmann_json)
+target_link_libraries(fablock_cli PRIVATE fablock_daemon fablock_inspect fablock_server OpenSSL::Crypto
+                      CLI11::CLI11 fmt::fmt nlohmann_json::nlohmann_json)

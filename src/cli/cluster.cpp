@@ -13,6 +13,7 @@
 #include "cli/output.hpp"
 #include "cli/serve_table.hpp"
 #include "cli/signals.hpp"
+#include "cli/steward_process.hpp"
 #include "fablock/column.hpp"
 #include "fabric/file/boot_stamp.hpp"
 #include "platform/descriptor.hpp"
@@ -96,6 +97,11 @@ class Processes {
   bool failed_ = false;
 };
 
+void keep_until_stopped(StewardProcesses& stewards) {
+  while (await_signal({SIGTERM}, 1h) == 0) continue;
+  stewards.stop();
+}
+
 // Runs the server that `make` gives in a process of its own, once that has started. Gives its URL too.
 template <class Make>
 std::pair<pid_t, std::string> start_server(Processes& servers, std::uint32_t stripe, Make make) {
@@ -104,9 +110,10 @@ std::pair<pid_t, std::string> start_server(Processes& servers, std::uint32_t str
   const detail::Descriptor reading(ends[0]);
   detail::Descriptor writing(ends[1]);
   const pid_t process = servers.start([&] {
-    const auto server = make();
+    StewardProcesses stewards(detail::word::read_secret({}), complain);
+    const auto server = make(stewards);
     dprintf(writing.get(), "%s", server.url().c_str());
-    while (await_signal({SIGTERM}, 1h) == 0) continue;
+    keep_until_stopped(stewards);
   });
   writing = detail::Descriptor();
   std::string url(PIPE_BUF, '\0');
@@ -118,7 +125,7 @@ std::pair<pid_t, std::string> start_server(Processes& servers, std::uint32_t str
 std::string start_lone_servers(Processes& servers, const ClusterArguments& arguments, std::uint32_t stripes) {
   std::string addresses;
   for (std::uint32_t stripe = 0; stripe < stripes; ++stripe) {
-    const auto [process, url] = start_server(servers, stripe, [&] {
+    const auto [process, url] = start_server(servers, stripe, [&](StewardProcesses& /*none*/) {
       detail::word::ServerOptions options{.region = arguments.region,
                                           .memory = arguments.memory,
                                           .stripe = stripe,
@@ -156,8 +163,10 @@ void start_mirrors(Processes& servers, const ClusterArguments& arguments, const 
     add_table_readers(options);
     for (std::uint32_t stripe = 0; stripe < label.spec.stripes; ++stripe) {
       const pid_t process =
-          start_server(servers, stripe, [&] {
-            return mirror::MirrorServers(options, {url, number, stripe, /*passing_ports=*/true});
+          start_server(servers, stripe, [&](StewardProcesses& stewards) {
+            stewards.start(url, stripe, number);
+            return mirror::MirrorServers(options, {url, number, stripe, /*passing_ports=*/true},
+                                         std::bind_front(&StewardProcesses::set_lead, &stewards));
           }).first;
       fmt::print("server {} is process {}, at {} (mirror {})\n", stripe, process,
                  detail::word::parse_url(url)[stripe][number], number);
@@ -230,6 +239,14 @@ int run_cluster(const ClusterArguments& arguments) {
     start_mirrors(servers, arguments, label, ports.emplace(label.spec.stripes).url());
   }
   const std::string url = ports ? ports->url() : start_lone_servers(servers, arguments, label.spec.stripes);
+  Processes lone_stewards;  // No lone server knows where the others are.
+  if (!ports) {
+    lone_stewards.start([&] {
+      StewardProcesses stewards(detail::word::read_secret({}), complain);
+      stewards.start(url, std::nullopt, std::nullopt);
+      keep_until_stopped(stewards);
+    });
+  }
   fmt::print("region {}\n", url);
   Processes peers;
   for (std::uint32_t number = 0; number < arguments.peers; ++number) {

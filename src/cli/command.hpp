@@ -19,6 +19,7 @@ Action declare_run(CLI::App& command, std::span<char* const> words);
 Action declare_cluster(CLI::App& command, std::span<char* const> words);
 Action declare_init(CLI::App& command);
 Action declare_serve(CLI::App& command);
+Action declare_steward(CLI::App& command);
 Action declare_backup(CLI::App& command);
 Action declare_restore(CLI::App& command);
 Action declare_append(CLI::App& command);

@@ -31,6 +31,7 @@ constexpr std::array kSubcommands{
     Subcommand{"revoke", "End a peer's life, so that its domains are reclaimed", declare_revoke},
     Subcommand{"self-test", "Test real fabric memory from two hosts", declare_self_test},
     Subcommand{"serve", "Serve a region to other machines", declare_serve},
+    Subcommand{"steward", "Commit the rows that peers send", declare_steward},
     Subcommand{"backup", "Copy a live region as it is at one moment", declare_backup},
     Subcommand{"restore", "Put a region back into service after it lost writes", declare_restore},
 };

@@ -14,6 +14,7 @@
 #include "cli/output.hpp"
 #include "cli/serve_table.hpp"
 #include "cli/signals.hpp"
+#include "cli/steward_process.hpp"
 #include "restore/region_notes.hpp"
 #include "server/mirror/servers.hpp"
 
@@ -29,6 +30,9 @@ struct ServeArguments {
   std::optional<std::uint32_t> mirror;
   std::string cluster;
   bool listen_given = false;
+  // Start no steward, which saves a process for each stripe. It is off because a sender must then commit the
+  // others' rows, two round trips further away. Turn it on to compare. See journal/steward-processes.md.
+  bool no_steward = false;
 };
 
 void allow_many_connections() {
@@ -94,10 +98,18 @@ int serve(ServeArguments& arguments) {
   std::set_new_handler(wait_for_memory);
   const sigset_t stops = hold_stop_signals();
   warn_of_open_secret(options.secret_file);
+  options.known_secret = options.secret();
+  StewardProcesses stewards(options.known_secret, tell);
   const auto run = [&](auto&& servers) {
+    // A lone server of one stripe among several does not know where the others are.
+    const bool knows_region =
+        arguments.mirror || !arguments.stripe || word::count_stripes(options.region) == 1;
+    if (knows_region && !arguments.no_steward)
+      stewards.start(servers.url(), arguments.stripe, arguments.mirror);
     announce(options, servers.url(), arguments.mirror.has_value());
     int signal = 0;
     sigwait(&stops, &signal);
+    stewards.stop();
     servers.stop().value();
     return EX_OK;
   };
@@ -111,7 +123,8 @@ int serve(ServeArguments& arguments) {
     };
     if (!mirror::await_file(options, place, stopped)) return EX_OK;
     options.note_keeper = detail::mirror_note_keeper(options.region);
-    return run(mirror::MirrorServers(options, place));
+    return run(
+        mirror::MirrorServers(options, place, std::bind_front(&StewardProcesses::set_lead, &stewards)));
   }
   options.note_keeper = detail::lone_note_keeper(options.region);
   if (!arguments.stripe) return run(word::LocalServers(options));
@@ -148,6 +161,7 @@ Action declare_serve(CLI::App& command) {
       ->type_name("URL")
       ->needs(mirror);
   mirror->needs("--cluster");
+  command.add_flag("--no-steward", arguments->no_steward, "Start no steward beside the server");
   command.add_option("--threads", options.threads, "A stripe's threads for sockets (default: up to 8)")
       ->transform(whole_number())
       ->check(CLI::Range(1, 1024));

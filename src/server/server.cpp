@@ -51,7 +51,7 @@ class StripeServer::Parts {
  public:
   explicit Parts(const ServerOptions& options)
       : options_(options),
-        secret_(read_secret(options.secret_file)),
+        secret_(options.secret()),
         loop_(options.threads != 0 ? options.threads
                                    : std::clamp(std::thread::hardware_concurrency() / 2, 1U, 8U)),
         sockets_(loop_, allowed_address(options, secret_), secret_,

@@ -19,6 +19,7 @@
 #include <vector>
 
 #include "fablock/error.hpp"
+#include "wire/secret.hpp"
 
 namespace fablock::detail::server {
 class Consensus;
@@ -37,6 +38,7 @@ struct ServerOptions {
   std::string region{};                // A file that Table::format made.
   std::string listen = "127.0.0.1:0";  // Port 0 picks a free one. Anything but loopback needs a secret.
   std::string secret_file{};           // Empty means $FABLOCK_SECRET_FILE, or no secret.
+  Secret known_secret{};               // If that file has been read already. A pipe can be read only once.
   // Acknowledge writes without waiting for the disk, for 4.3-4.6 M accesses a second against 3.0-3.4 M. It is
   // off because a power loss then takes confirmed writes. Turn it on for data that can be made again. See
   // journal/server-store.md.
@@ -66,6 +68,8 @@ struct ServerOptions {
   // zeros. A mirror that did not lead that restore has them nowhere else.
   using LineReader = std::function<std::array<std::uint64_t, 8>(std::uint64_t address)>;
   std::function<std::array<std::uint64_t, 2>(const LineReader&)> floors_in{};
+
+  Secret secret() const { return known_secret ? known_secret : read_secret(secret_file); }
 };
 
 // Serves one stripe from threads of its own.

@@ -14,7 +14,8 @@ BELOW = {layer: LIBRARY[:height] for height, layer in enumerate(LIBRARY)} | {
     "fabric": ["platform", "wire"],
     "server": ["platform", "wire", "fabric"],
     "inspect": LIBRARY,
-    "cli": [*LIBRARY, "wire", "server", "inspect"],
+    "daemon": [*LIBRARY, "wire"],
+    "cli": [*LIBRARY, "wire", "server", "inspect", "daemon"],
 }
 # The lowest layer that may include each public header.
 PUBLIC = {"error.hpp": "platform", "options.hpp": "fabric", "table.hpp": "table", "mutex.hpp": "table",

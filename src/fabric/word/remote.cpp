@@ -81,6 +81,11 @@ Endpoint Remote::leader(std::uint32_t stripe) const {
   return stripes_[stripe].leader;
 }
 
+void Remote::expect_leader(std::uint32_t stripe, const std::string& address) {
+  const std::lock_guard lock(mutex_);
+  if (stripes_[stripe].leader.address != address) stripes_[stripe].leader = {address};
+}
+
 void Remote::found_leader(std::uint32_t stripe, const Endpoint& endpoint, const Welcome& welcome,
                           std::uint64_t position) {
   const std::lock_guard lock(mutex_);

@@ -66,6 +66,7 @@ class Remote {
 
   // The server that last welcomed a link, unless another had a later term. The address is empty at first.
   Endpoint leader(std::uint32_t stripe) const;
+  void expect_leader(std::uint32_t stripe, const std::string& address);
   std::uint64_t term(std::uint32_t stripe) const { return stripes_[stripe].term; }
   void found_leader(std::uint32_t stripe, const Endpoint& endpoint, const Welcome& welcome,
                     std::uint64_t position);

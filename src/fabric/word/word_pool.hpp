@@ -39,6 +39,12 @@ class WordPool : public Pool {
   AddressRange next_written(AddressRange within) override;
   std::vector<DiskUse> disk_use();
   bool mirrored() const { return links_[0]->welcome().from_mirror(); }
+  // The newest term in which a server of that stripe has welcomed a link.
+  std::uint64_t term(std::uint32_t stripe) const { return remote_.term(stripe); }
+  // New links try that address first.
+  void expect_leader(std::uint32_t stripe, const std::string& address) {
+    remote_.expect_leader(stripe, address);
+  }
   std::vector<Bytes> ask_note_keepers(View request);
   void revoke(Seat seat, Revocation revocation) override;
   void post_revocation(Seat seat, Revocation revocation) override { start_revoking(seat, revocation); }

@@ -64,14 +64,12 @@ bool Candidacy::make_way() {
     collisions_ = 0;
     if (office.term.holder.seat != seat_.seat() || (office.term.rank >= rank_ && !first_in_rank))
       return false;
-    platform_.mark("candidacy.outranks", watch_.map().shard());
     return seat_.end(office.term.holder.life, Cause::left, fabric_.deadline());
   }
   if (!first_in_rank && platform_.now() < next_try_) return false;
   const OfficeSeat::State seat = seat_.look(fabric_);
   if (!seat.taken) return true;
   if (!first_in_rank && !is_abandoned(seat.life)) return false;
-  platform_.mark("candidacy.ends_unused_life", watch_.map().shard());
   collisions_ = std::min(collisions_ + 1, kMostDoublings);
   return seat_.end(seat.life, Cause::left, fabric_.deadline());
 }

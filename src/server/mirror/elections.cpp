@@ -85,7 +85,15 @@ void Mirror::stop_leading() {
   timer_.await_election();
   bid_later();
   recovery_.take_waiting();
-  if (std::exchange(serving_, false)) listener_->on_deposed();
+  stop_serving();
+}
+
+// False if it was not serving.
+bool Mirror::stop_serving() {
+  if (!std::exchange(serving_, false)) return false;
+  listener_->on_deposed();
+  options_.on_lead(0);
+  return true;
 }
 
 // A mirror that cannot get or keep the lead asks for it ever less often.
@@ -98,8 +106,7 @@ void Mirror::bid_later() {
 // until an operator's restore takes over.
 void Mirror::disk_is_old(Index seen) {
   loop_.post([this, seen] {
-    if (!std::exchange(serving_, false)) return;
-    listener_->on_deposed();
+    if (!stop_serving()) return;
     options_.report(text("a client has seen entry ", seen, ", so the mirrors have old disks. ",
                          "The stripe serves nobody until `fablock restore` has run"));
     Bytes payload;

@@ -230,6 +230,7 @@ void Mirror::apply() {
     serving_ = true;
     recovery_.note_serving();
     listener_->on_leading(replica_.store().view(), pipeline_);
+    options_.on_lead(raft_->term());
     for (const Step& ready : recovery_.take_waiting()) ready();
   }
 }

@@ -34,6 +34,8 @@ struct MirrorOptions {
   std::function<std::uint64_t()> era = [] { return 0; };
   Tuning tuning{};
   std::function<void(const std::string&)> report = [](const std::string&) {};
+  // Hears the term when this mirror begins to serve, and 0 when it stops. It must not wait.
+  std::function<void(Term)> on_lead = [](Term) {};
 };
 
 class Mirror : public Consensus, private Committer, private Links::Listener, private Replica::Listener {
@@ -109,6 +111,7 @@ class Mirror : public Consensus, private Committer, private Links::Listener, pri
   void hear(Number voter, const Vote& vote);
   void check_role();
   void stop_leading();
+  bool stop_serving();
   void bid_later();
 
   // outlook.cpp

@@ -18,7 +18,9 @@ constexpr Ticks kTicksBetweenCounts = 50;
 Replica::Replica(EventLoop& loop, Disk& disk, const StoreOptions& options, Listener& listener)
     : store_(loop, disk, options, *this), listener_(listener), tail_(store_.applied()) {
   const auto& applied = store_.machine().state();
-  server::State ahead{.access = {}, .lineage = applied.lineage, .last_write = applied.last_write};
+  server::State ahead;
+  ahead.lineage = applied.lineage;
+  ahead.last_write = applied.last_write;
   for (Entry& entry : store_.take_unapplied()) {
     ahead.note(entry);
     tail_.put(std::move(entry));

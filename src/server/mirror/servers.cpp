@@ -61,7 +61,7 @@ std::string port_after(const std::string& address, std::uint32_t steps) {
 bool await_file(const word::ServerOptions& options, const Place& place,
                 const std::function<bool()>& give_up) {
   const std::vector<Addresses> stripes = addresses_in(place);
-  const word::Secret secret = word::read_secret(options.secret_file);
+  const word::Secret secret = options.secret();
   for (std::string said; needs_filling(options.region);) {
     std::string news = options.region + " holds no region, so it waits to be filled from another mirror";
     std::vector<Status> answers;
@@ -85,7 +85,8 @@ bool await_file(const word::ServerOptions& options, const Place& place,
   return true;
 }
 
-MirrorServers::MirrorServers(const word::ServerOptions& options, const Place& place) : url_(place.cluster) {
+MirrorServers::MirrorServers(const word::ServerOptions& options, const Place& place, const OnLead& on_lead)
+    : url_(place.cluster) {
   const std::vector<Addresses> stripes = addresses_in(place);
   require_stripes(stripes.size(), word::count_stripes(options.region));
   std::vector<word::ServerOptions> each;
@@ -106,7 +107,8 @@ MirrorServers::MirrorServers(const word::ServerOptions& options, const Place& pl
         .place = place.passing_ports ? "this machine" : "",
         .seed = std::uint64_t{entropy()} << 32 | entropy(),
         .era = [] { return std::chrono::system_clock::now().time_since_epoch() / 1ms; },
-        .report = its.report};
+        .report = its.report,
+        .on_lead = std::bind_front(on_lead, stripe)};
     its.make_consensus = [mirror](EventLoop& loop, Network& network, Disk& disk, const StoreOptions& store) {
       return std::make_unique<Mirror>(loop, network, disk, store, mirror);
     };

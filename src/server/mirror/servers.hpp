@@ -25,7 +25,12 @@ bool await_file(const word::ServerOptions& options, const Place& place, const st
 // stripes take consecutive ports.
 class MirrorServers {
  public:
-  MirrorServers(const word::ServerOptions& options, const Place& place);
+  // As MirrorOptions::on_lead. It is called on that stripe's thread.
+  using OnLead = std::function<void(std::uint32_t stripe, Term)>;
+
+  MirrorServers(
+      const word::ServerOptions& options, const Place& place,
+      const OnLead& on_lead = [](std::uint32_t, Term) {});
 
   const std::string& url() const { return url_; }
   Result<> stop();

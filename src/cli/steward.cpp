@@ -1,0 +1,98 @@
+#include <fmt/core.h>
+#include <poll.h>
+#include <sys/prctl.h>
+#include <sys/socket.h>
+#include <sysexits.h>
+
+#include "cli/command.hpp"
+#include "cli/output.hpp"
+#include "cli/signals.hpp"
+#include "cli/steward_process.hpp"
+#include "wire/url.hpp"
+
+namespace fablock::cli {
+namespace {
+
+using detail::StewardService;
+
+struct StewardArguments {
+  RegionArguments region;
+  std::optional<std::uint32_t> stripe;
+  std::string beside;
+};
+
+// Empty once the server has gone, or has dismissed it.
+std::optional<StewardProcess::Orders> next_orders() {
+  StewardProcess::Orders orders;
+  if (recv(STDIN_FILENO, &orders, sizeof orders, 0) != sizeof orders) return std::nullopt;
+  return orders;
+}
+
+// The service's destructor could wait for a server that is out of reach.
+[[noreturn]] void leave(StewardService& service, detail::Duration patience) {
+  service.stop(std::chrono::steady_clock::now() + patience);
+  _exit(EX_OK);
+}
+
+[[noreturn]] void work_beside_server(detail::StewardServiceOptions options, const sigset_t& stops) {
+  prctl(PR_SET_PDEATHSIG, SIGKILL);
+  prctl(PR_SET_NAME, "fablock-steward");
+  std::optional<StewardProcess::Orders> orders = next_orders();
+  if (!orders) _exit(EX_USAGE);
+  if (orders->has_key != 0) options.secret = orders->key;
+  const detail::Descriptor signals = open_signal_descriptor(stops);
+  StewardService service(std::move(options));
+  for (std::array<pollfd, 2> news{{{STDIN_FILENO, POLLIN, 0}, {signals.get(), POLLIN, 0}}};
+       orders && news[1].revents == 0;) {
+    service.set_lead(orders->lead);
+    if (poll(news.data(), news.size(), -1) > 0 && news[0].revents != 0) orders = next_orders();
+  }
+  leave(service, StewardProcess::kTimeToLeave);
+}
+
+[[noreturn]] void work_alone(detail::StewardServiceOptions options, const sigset_t& stops) {
+  constexpr std::chrono::seconds kTimeToLeave{5};
+  fmt::print("standing by for {}\n", options.region);
+  std::fflush(stdout);
+  StewardService service(std::move(options));
+  int signal = 0;
+  sigwait(&stops, &signal);
+  leave(service, kTimeToLeave);
+}
+
+int run_steward(const StewardArguments& arguments) {
+  const std::string name =
+      arguments.stripe ? fmt::format("the steward of stripe {}", *arguments.stripe) : "the steward";
+  detail::StewardServiceOptions options{
+      .region = arguments.region.path,
+      .open = arguments.region.options,
+      .stripe = arguments.stripe,
+      .beside = arguments.beside,
+      .report = [name](const std::string& news) { complain(name + " is " + news); }};
+  if (arguments.beside.empty()) {
+    if (detail::word::is_remote(options.region))
+      options.secret = detail::word::read_secret(options.open.secret_file);
+    StewardService::check(options);
+  }
+  const sigset_t stops = signal_set({SIGINT, SIGTERM});
+  pthread_sigmask(SIG_SETMASK, &stops, nullptr);
+  arguments.beside.empty() ? work_alone(std::move(options), stops)
+                           : work_beside_server(std::move(options), stops);
+}
+
+}  // namespace
+
+Action declare_steward(CLI::App& command) {
+  const auto arguments = std::make_shared<StewardArguments>();
+  add_region(command, arguments->region);
+  CLI::Option* const stripe = command
+                                  .add_option("--stripe", arguments->stripe,
+                                              "Commit only this stripe's rows (default: every stripe's)")
+                                  ->transform(whole_number());
+  command.add_option("--beside", arguments->beside)->needs(stripe)->group("");  // Only `serve` gives it.
+  add_examples(command, {"fablock steward /dev/shm/pool",
+                         "fablock steward tcp://a:7411,b:7411 --stripe 1 --secret-file secret"});
+  return [arguments] { return run_steward(*arguments); };
+}
+
+}  // namespace fablock::cli

@@ -1,0 +1,75 @@
+// The steward beside one server: a child process, which is started again whenever it ends, and ends with this
+// process. It hears the secret, and each change of the lead, on its standard input.
+#pragma once
+
+#include <condition_variable>
+#include <map>
+#include <thread>
+
+#include "daemon/steward_service.hpp"
+#include "platform/descriptor.hpp"
+
+namespace fablock::cli {
+
+class StewardProcess {
+ public:
+  // What it is sent, at its start and at each change.
+  struct Orders {
+    detail::word::Key key{};
+    std::uint64_t has_key = 0;
+    std::uint64_t lead = detail::StewardService::kNotLeading;
+  };
+  // How long it may take to let go of its columns, once it has been told to stop.
+  static constexpr std::chrono::milliseconds kTimeToLeave{500};
+
+  // `address` is the server's, and `url` the whole region's.
+  StewardProcess(const std::string& url, std::uint32_t stripe, const std::string& address,
+                 const detail::word::Secret& secret, std::function<void(const std::string&)> report);
+  StewardProcess(const StewardProcess&) = delete;
+  ~StewardProcess();
+
+  // As StewardService::set_lead(). Any thread may call it, and it never waits.
+  void set_lead(std::uint64_t term);
+  // Tells it to leave its office and exit. The destructor does so too, and waits for that.
+  void dismiss();
+
+ private:
+  void supervise();
+  // Gives the status with which the process ended.
+  int run_once();
+  void send_orders();
+
+  const std::vector<std::string> words_;
+  const std::uint32_t stripe_;
+  const std::function<void(const std::string&)> report_;
+  std::mutex mutex_;
+  std::condition_variable changed_;
+  Orders orders_;
+  bool dismissed_ = false;
+  pid_t id_ = 0;  // It is cleared before the process is reaped, so it never names another.
+  detail::Descriptor socket_;
+  std::thread supervisor_;
+};
+
+// Those of one `serve`, which may hear who leads before they have been started. Thread-safe.
+class StewardProcesses {
+ public:
+  StewardProcesses(const detail::word::Secret& secret, std::function<void(const std::string&)> report)
+      : secret_(secret), report_(std::move(report)) {}
+
+  // Starts one for that stripe, or for each. With no `mirror`, the servers are lone ones.
+  void start(const std::string& url, std::optional<std::uint32_t> stripe,
+             std::optional<std::uint32_t> mirror);
+  void set_lead(std::uint32_t stripe, std::uint64_t term);
+  // Call it while the servers still answer.
+  void stop();
+
+ private:
+  const detail::word::Secret secret_;
+  const std::function<void(const std::string&)> report_;
+  std::mutex mutex_;
+  std::map<std::uint32_t, std::uint64_t> leads_;
+  std::map<std::uint32_t, StewardProcess> processes_;
+};
+
+}  // namespace fablock::cli

@@ -1,0 +1,177 @@
+#include "daemon/steward_service.hpp"
+
+#include "daemon/peer_steward.hpp"
+#include "fabric/locate.hpp"
+#include "fabric/word/client.hpp"
+#include "fabric/word/word_pool.hpp"
+#include "platform/system.hpp"
+#include "region/header.hpp"
+
+namespace fablock::detail {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration kShortestPause = 10ms, kLongestPause = 1s;
+// Mirrors that are starting, and a restore, keep it out for a while. That is no news.
+constexpr Duration kReportAfter = 10s;
+
+// A file is opened only to be read, so that it can still be restored or served.
+std::shared_ptr<Pool> open_to_watch(const StewardServiceOptions& options) {
+  if (!word::is_remote(options.region)) return open_pool(options.region, options.open, Intent::read);
+  return word::open_pool(system_platform(), system_network(), options.region, options.secret);
+}
+
+}  // namespace
+
+struct StewardService::OpenRegion {
+  explicit OpenRegion(const StewardServiceOptions& options)
+      : pool(open_to_watch(options)),
+        served(dynamic_cast<word::WordPool*>(pool.get())),
+        layout(read_layout(*pool->observe(), pool->spec())) {
+    if (pool->spec().backend == Backend::direct) table = Table::open(options.region, options.open).value();
+  }
+
+  const std::shared_ptr<Pool> pool;
+  word::WordPool* const served;
+  const Layout layout;
+  std::optional<Table> table;  // Only where offices have no seats.
+};
+
+StewardService::StewardService(StewardServiceOptions options)
+    : options_(std::move(options)),
+      platform_(system_platform()),
+      lead_(options_.beside.empty() ? kAlwaysLeading : kNotLeading),
+      keeper_(platform_.start_thread("fablock-offices", [this] { keep(); })) {}
+
+StewardService::~StewardService() { stop(Time::min()); }
+
+void StewardService::check(const StewardServiceOptions& options) {
+  const std::uint32_t stripes =
+      (word::is_remote(options.region) ? open_to_watch(options) : open_pool(options.region, options.open))
+          ->spec()
+          .stripes;
+  if (options.stripe >= stripes)
+    fail(Errc::invalid_argument, "the region has no stripe ", *options.stripe, ": its last is ", stripes - 1);
+}
+
+void StewardService::set_lead(std::uint64_t term) {
+  lead_ = term;
+  changed_.raise();
+}
+
+void StewardService::stop(Time deadline) {
+  stopping_ = true;
+  changed_.raise();
+  await([&] { return serving_ == 0; }, deadline);
+}
+
+void StewardService::keep() {
+  Time troubled_since = platform_.now();
+  std::string said;
+  for (Duration pause = kShortestPause; !stopping_; pause = std::min(2 * pause, kLongestPause)) {
+    Time opened = kNever;
+    const Result<> worked = attempt([&] {
+      const OpenRegion region(options_);
+      opened = platform_.now();
+      work_on(region);
+    });
+    if (worked) return;
+    const Time now = platform_.now();
+    if (opened < now - kLongestPause) {
+      troubled_since = now;
+      pause = kShortestPause;
+      said.clear();
+    }
+    const std::string trouble = worked.error().what();
+    const bool is_news = options_.beside.empty() || now - troubled_since > kReportAfter;
+    if (is_news && std::exchange(said, trouble) != trouble) options_.report("waiting, since " + trouble);
+    await([&] { return stopping_.load(); }, now + pause);
+  }
+}
+
+// Returns when it is stopped, and fails if the region must be opened again.
+void StewardService::work_on(const OpenRegion& region) {
+  for (take_failure(); !stopping_;) {
+    const std::uint64_t lead = lead_;
+    const std::stop_source stop;
+    std::vector<std::unique_ptr<Activity>> workers;
+    note_failure_of([&] {
+      for (std::uint32_t stripe = 0; stripe < region.pool->spec().stripes && lead != kNotLeading; ++stripe) {
+        if (options_.stripe.value_or(stripe) != stripe) continue;
+        workers.push_back(platform_.start_thread("fablock-stripe", [&, stripe] {
+          note_failure_of([&] { work_on_stripe(region, stripe, lead, stop.get_token()); });
+        }));
+      }
+    });
+    std::optional<Error> failure;
+    await([&] { return (failure = take_failure()) || stopping_ || lead_ != lead; });
+    stop.request_stop();
+    if (failure) throw Error(*failure);
+  }
+}
+
+void StewardService::work_on_stripe(const OpenRegion& region, std::uint32_t stripe, std::uint64_t lead,
+                                    const std::stop_token& stop) {
+  if (!options_.beside.empty()) region.served->expect_leader(stripe, options_.beside);
+  OfficeSpaces spaces(region.layout);
+  const auto read_offices = [&] {
+    return offices_on(spaces, *region.pool->observe(), region.pool->costs(), stripe);
+  };
+  Result<std::vector<OfficeMap>> offices = attempt(read_offices);
+  for (; offices.is(Errc::unavailable) || offices.is(Errc::timeout); offices = attempt(read_offices)) {
+    if (stop.stop_requested()) return;
+  }
+  std::vector<std::unique_ptr<Activity>> workers;
+  note_failure_of([&] {
+    for (const OfficeMap& map : offices.value()) {
+      const auto work = [&] { note_failure_of([&] { work_on_office(region, map, lead, stop); }); };
+      // A task gets its answers with no hand-over between threads. But all tasks share one core.
+      workers.push_back(region.served != nullptr && (options_.stripe || region.pool->spec().stripes == 1)
+                            ? platform_.start_task(work)
+                            : platform_.start_thread("fablock-steward", work));
+    }
+  });
+}
+
+void StewardService::work_on_office(const OpenRegion& region, const OfficeMap& map, std::uint64_t lead,
+                                    const std::stop_token& stop) {
+  const auto while_serving = [&](const std::function<void()>& body) {
+    ++serving_;
+    const Result<> served = stopping_ ? Result<>() : attempt(body);
+    --serving_;
+    changed_.raise();
+    served.value();
+  };
+  if (region.table) return while_serving([&] { serve_as_peer(*region.table, map, stop); });
+  const auto with_pool = [&](const std::function<void(Pool&)>& body) {
+    while_serving(
+        [&] { body(*(region.served != nullptr ? region.pool : open_pool(options_.region, options_.open))); });
+  };
+  // A server that is paused cannot say that it has lost the lead. The next leader's welcome does.
+  const auto leads = [&] {
+    return lead_ == lead && (region.served == nullptr || region.served->term(map.stripe()) <= lead);
+  };
+  const Rank rank = options_.beside.empty() ? Rank::standalone : Rank::beside_leader;
+  Standby{platform_, *region.pool, map, rank, with_pool, leads}.run(stop);
+}
+
+void StewardService::note_failure_of(const std::function<void()>& body) {
+  const Result<> done = attempt(body);
+  if (done) return;
+  if (const std::lock_guard lock(mutex_); !failure_) failure_ = done.error();
+  changed_.raise();
+}
+
+std::optional<Error> StewardService::take_failure() {
+  const std::lock_guard lock(mutex_);
+  return std::exchange(failure_, std::nullopt);
+}
+
+void StewardService::await(const std::function<bool()>& condition, Time deadline) {
+  for (std::uint32_t ticket = changed_.ticket(); !condition() && platform_.now() < deadline;
+       ticket = changed_.ticket())
+    changed_.wait(ticket, deadline);
+}
+
+}  // namespace fablock::detail

@@ -1,0 +1,96 @@
+#include "steward/standby.hpp"
+
+#include "lock/office/candidacy.hpp"
+#include "platform/signal.hpp"
+#include "steward/steward.hpp"
+
+namespace fablock::detail {
+namespace {
+
+using namespace std::chrono_literals;
+
+// Meanwhile a sender serves, so no row waits for this.
+constexpr Duration kLookEvery = 20ms;
+constexpr Duration kLookForUpgradeEvery = 1s;
+constexpr Duration kLongestLook = 1s, kLongestTake = 10s, kLongestResignation = 5s;
+
+// A file that it has open to write can be neither restored nor served.
+Duration idle_limit(const Pool& pool) { return pool.costs().network ? 60s : 1s; }
+
+class Watcher {
+ public:
+  Watcher(const Standby& standby, const std::stop_token& stop)
+      : standby_(standby),
+        platform_(standby.platform),
+        map_(standby.map),
+        stop_(stop),
+        observer_(standby.pool.observe()),
+        stream_(open_stream(*observer_, map_.stripe(), StreamKind::main)) {}
+
+  void run() {
+    const std::stop_callback on_stop(stop_, [this] { stopped_.raise(); });
+    while (goes_on()) {
+      const Result<> turn = attempt([&] {
+        if (is_in_use()) standby_.with_pool([&](Pool& pool) { serve(pool); });
+      });
+      if (!turn.is(Errc::timeout) && !turn.is(Errc::unavailable) && !turn.is(Errc::revoked)) turn.value();
+      pause(standby_.pool.has_office_seats(map_.stripe()) ? kLookEvery : kLookForUpgradeEvery);
+    }
+  }
+
+ private:
+  bool goes_on() const { return !stop_.stop_requested() && standby_.is_entitled(); }
+
+  void pause(Duration length) {
+    const std::uint32_t ticket = stopped_.ticket();
+    if (!stop_.stop_requested()) stopped_.wait(ticket, platform_.now() + length);
+  }
+
+  bool is_in_use() {
+    const Time deadline = platform_.now() + kLongestLook;
+    if (!standby_.pool.has_office_seats(map_.stripe())) {
+      const ScopedDeadline bounded(*observer_, deadline);
+      read_line(*observer_, map_.term());  // Only a request hears of the last mirror's upgrade.
+      if (!standby_.pool.has_office_seats(map_.stripe())) return false;
+    }
+    AccessBatch batch(standby_.pool.spec(), map_.stripe());
+    const ReadSlot slot = batch.read_relaxed(map_.term(), kLineBytes);
+    if (stream_->post(batch).wait({.deadline = deadline}) != WaitEnd::done) return false;
+    Line line;
+    std::ranges::copy(batch.result(slot), std::as_writable_bytes(std::span(line)).begin());
+    const TermLine term = decode_term(map_, line);
+    return term.open && term.rank != Rank::passer_by;
+  }
+
+  void serve(Pool& pool) {
+    const std::unique_ptr<Stewardship> held = take(pool);
+    if (!held) return;
+    Steward steward(held->term());
+    steward.run(stop_, idle_limit(pool));
+    if (standby_.is_entitled()) steward.resign(platform_.now() + kLongestResignation);
+  }
+
+  std::unique_ptr<Stewardship> take(Pool& pool) {
+    Candidacy candidacy(platform_, pool, *observer_, map_, standby_.rank);
+    for (; goes_on(); pause(OfficeWatch::kInterval)) {
+      const ScopedDeadline bounded(*observer_, platform_.now() + kLongestTake);
+      if (std::unique_ptr<Stewardship> held = candidacy.try_take()) return held;
+      if (!is_in_use()) break;
+    }
+    return nullptr;
+  }
+
+  const Standby& standby_;
+  Platform& platform_;
+  const OfficeMap& map_;
+  const std::stop_token& stop_;
+  Signal stopped_{platform_};
+  const std::unique_ptr<Fabric> observer_;
+  const std::shared_ptr<BatchStream> stream_;
+};
+
+}  // namespace
+
+void Standby::run(const std::stop_token& stop) const { Watcher(*this, stop).run(); }
+
+}  // namespace fablock::detail

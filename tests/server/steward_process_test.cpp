@@ -1,0 +1,105 @@
+// The steward that `fablock serve` starts, and `fablock steward`.
+#include "tests/server/served.hpp"
+#include "tests/support/stewards.hpp"
+
+namespace fablock::test {
+namespace {
+
+using detail::Rank;
+
+FormatOptions with_offices(Backend backend = Backend::shim) {
+  FormatOptions options = small_table();
+  options.backend = backend;
+  return options;
+}
+
+void run(std::vector<std::string> words) {
+  Command command(std::move(words));
+  const std::string said = command.read_all();
+  ASSERT_EQ(command.child().wait(), 0) << said;
+}
+
+class StewardBesideServer : public testing::Test {
+ protected:
+  const TemporaryRegion region_{with_offices()};
+  ServerProcess server_{{region_.path(), "--memory", "--threads", "2"}};
+};
+
+TEST_F(StewardBesideServer, IsReplacedWhenKilledAndEndsWithItsServer) {
+  OfficeUser user(server_.url());
+  const std::uint64_t term = user.await_steward(Rank::beside_leader).id;
+  const pid_t first = steward_of(server_.child().pid());
+
+  kill(first, SIGKILL);
+
+  user.await_steward(Rank::beside_leader, term);
+  const pid_t second = steward_of(server_.child().pid(), first);
+  kill(second, SIGSTOP);
+  server_.child().kill();
+  EXPECT_TRUE(eventually([&] { return has_exited(second); }));
+  EXPECT_THAT(server_.command().read_all(), testing::HasSubstr("its steward ended with status 137"));
+}
+
+TEST_F(StewardBesideServer, GoesOnThroughARestoreAndAFormat) {
+  const pid_t steward = steward_of(server_.child().pid());
+  const auto is_served = [&] {
+    return Child([&] { return OfficeUser(server_.url()).await_steward(Rank::beside_leader), 0; }).wait() == 0;
+  };
+  ASSERT_TRUE(is_served());
+  run({"restore", server_.url()});
+  EXPECT_TRUE(is_served());
+  FormatOptions again = with_offices();
+  again.overwrite = true;
+  ASSERT_EQ(Child([&] { return Table::format(server_.url(), again).value(), 0; }).wait(), 0);
+  EXPECT_TRUE(is_served());
+  EXPECT_EQ(steward_of(server_.child().pid()), steward);
+}
+
+TEST(StewardWithASecret, NeedsNoFileForIt) {
+  const TemporaryRegion region(with_offices());
+  const std::string given = region.path() + ".given", kept = region.path() + ".kept";
+  std::ofstream(given) << "a secret of more than sixteen bytes";
+  std::filesystem::permissions(given, std::filesystem::perms::owner_read);
+  ServerProcess server({region.path(), "--memory", "--threads", "2", "--secret-file", given});
+  std::filesystem::rename(given, kept);
+  kill(steward_of(server.child().pid()), SIGKILL);
+  EXPECT_TRUE(OfficeUser(server.url(), {.secret_file = kept}).await_steward(Rank::beside_leader).open);
+}
+
+TEST(StewardCommand, RelievesASenderOnMemoryAndLetsTheIdleFileBeRestored) {
+  const TemporaryRegion region(with_offices());
+  Command steward({"steward", region.path()});
+  const auto is_served_and_left = [&] {
+    return Child([&] {
+             OfficeUser user(region.path());
+             user.await_steward(Rank::standalone);
+             return eventually([&] { return user.state().closed(); }) ? 0 : 1;
+           }).wait() == 0;
+  };
+  ASSERT_TRUE(is_served_and_left());
+  run({"restore", region.path()});
+  EXPECT_TRUE(is_served_and_left());
+  steward.child().send(SIGTERM);
+  EXPECT_EQ(steward.child().wait(), 0);
+}
+
+TEST(StewardCommand, IsAPeerOnTheDirectBackEnd) {
+  const TemporaryRegion region(with_offices(Backend::direct));
+  Command steward({"steward", region.path()});
+  OfficeUser user(region.path());
+  ASSERT_TRUE(eventually([&] { return user.state().served(); }));
+  EXPECT_FALSE(detail::is_office_seat(user.state().term.holder.seat));
+  steward.child().send(SIGTERM);
+  EXPECT_EQ(steward.child().wait(), 0);
+  EXPECT_TRUE(user.state().closed());
+}
+
+TEST(StewardCommand, RefusesAStripeThatTheRegionLacks) {
+  const TemporaryRegion region;
+  Command steward({"steward", region.path(), "--stripe", "1"});
+  EXPECT_THAT(steward.read_all(), testing::HasSubstr("no stripe 1"));
+  EXPECT_EQ(steward.child().wait(), 64);
+}
+
+}  // namespace
+}  // namespace fablock::test
