@@ -49,8 +49,10 @@ class Scenario:
         return "direct" if "direct" in self.init_options else "mapped"
 
     def faults(self) -> list[Fault]:
+        # A lone server of one stripe among several starts no steward, so there the senders serve.
+        of_stewards = schedule.STEWARD_FAULTS * (self.mirrored or self.servers == 1)
         if self.calm:
-            return mirrors.FAULTS if self.mirrored else schedule.HARMLESS_FAULTS * 4
+            return mirrors.FAULTS + of_stewards if self.mirrored else schedule.HARMLESS_FAULTS * 4
         if self.patient:
             of_peers = [fault for fault in schedule.PEER_FAULTS if fault is not schedule.revoke_host]
             of_servers = (schedule.CUTS + schedule.HARMLESS_FAULTS) * (self.servers > 0)
@@ -61,6 +63,7 @@ class Scenario:
             + schedule.OFFER_FAULTS * self.streams
             + schedule.NETWORK_FAULTS * (self.servers > 0 and self.proxied)
             + mirrors.FAULTS * self.mirrored
+            + of_stewards
         )
 
 

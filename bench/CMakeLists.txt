@@ -10,7 +10,7 @@ add_subdirectory(shim)
 file(GLOB sources CONFIGURE_DEPENDS load/*.cpp check/*.cpp report/*.cpp run/*.cpp)
 add_library(fablock_harness STATIC controls.cpp locks.cpp ${sources})
 target_include_directories(fablock_harness PUBLIC ${CMAKE_CURRENT_SOURCE_DIR})
-target_link_libraries(fablock_harness PUBLIC fablock_rivals fablock_server fablock_sim fmt::fmt
+target_link_libraries(fablock_harness PUBLIC fablock_daemon fablock_rivals fablock_server fablock_sim fmt::fmt
                       nlohmann_json::nlohmann_json)
 
 add_executable(fablock-bench main.cpp timed_syncs.cpp)

@@ -96,6 +96,7 @@ void declare_servers(CLI::App& app, Settings& settings) {
          [&](double microseconds) { settings.round_trip = from_seconds(microseconds / 1e6); },
          "With sim, run the real word client and servers so far apart [100 with --servers or --mirrors]")
       ->check(between(1, 1e6));
+  app.add_flag("--no-stewards", settings.no_stewards, "Start no stewards beside the servers");
   app.add_flag("--durable", settings.durable, "Have the servers wait for their disks");
 }
 
@@ -117,6 +118,9 @@ void complete_servers(const CLI::App& app, Settings& settings) {
   if (std::ranges::count(settings.faults, Fault::server) != 0 && settings.mirrors == 1) {
     throw CLI::ValidationError("--faults server needs --mirrors 3");
   }
+  if (std::ranges::count(settings.faults, Fault::steward) != 0 && !settings.starts_stewards()) {
+    throw CLI::ValidationError("--faults steward needs --fabric tcp, with its stewards");
+  }
   if (settings.lock == "ticket" || settings.lock == "home") {
     if (settings.round_trip != Duration{})
       throw CLI::ValidationError("--lock " + settings.lock + " cannot use word servers");
@@ -124,8 +128,11 @@ void complete_servers(const CLI::App& app, Settings& settings) {
 }
 
 void declare_faults(CLI::App& app, Settings& settings) {
-  const std::map<std::string, Fault> kinds{
-      {"kill", Fault::kill}, {"pause", Fault::pause}, {"restart", Fault::restart}, {"server", Fault::server}};
+  const std::map<std::string, Fault> kinds{{"kill", Fault::kill},
+                                           {"pause", Fault::pause},
+                                           {"restart", Fault::restart},
+                                           {"server", Fault::server},
+                                           {"steward", Fault::steward}};
   app.add_option_function<std::vector<std::string>>(
          "--faults",
          [=, &settings](const std::vector<std::string>& names) {

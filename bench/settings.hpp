@@ -13,7 +13,7 @@ namespace fablock::bench {
 using detail::Duration;
 using detail::Time;
 
-enum class Fault : std::uint8_t { kill, pause, restart, server };
+enum class Fault : std::uint8_t { kill, pause, restart, server, steward };
 
 // How a worker adds a row: lock, write and unlock; Column::append; or Column::submit.
 enum class Api : std::uint8_t { lock, append, submit };
@@ -64,6 +64,9 @@ struct Settings {
   // times the protocol and not this machine's disk. Turn it on to size a deployment. See
   // journal/server-store.md.
   bool durable = false;
+  // Starts no steward beside those servers, so that senders serve. It gains no speed, and is off because
+  // `fablock serve` starts one. Turn it on to compare. See journal/steward-processes.md.
+  bool no_stewards = false;
   Duration round_trip{};  // In the simulator, which has no servers if it is 0.
   bool progress = false;
 
@@ -77,6 +80,7 @@ struct Settings {
 
   bool simulated() const { return fabric == "sim"; }
   bool starts_servers() const { return fabric == "tcp"; }
+  bool starts_stewards() const { return starts_servers() && !no_stewards; }
   bool makes_region() const { return fabric == "shm" || starts_servers(); }
   bool networked() const { return fabric.starts_with("tcp") || round_trip != Duration{}; }
   // Peers 2k and 2k+1 share a host, and so a part.

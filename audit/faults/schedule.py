@@ -218,6 +218,25 @@ def kill_server(world: World) -> Iterator[Hosts]:
     server.start()
 
 
+def signal_stewards(world: World, number: signal.Signals) -> None:
+    for server in world.cluster.mirrors if world.cluster else world.servers:
+        server.signal_stewards(number)
+
+
+@contextmanager
+def kill_stewards(world: World) -> Iterator[Hosts]:
+    """Their servers start them again."""
+    signal_stewards(world, signal.SIGKILL)
+    yield world.hosts()
+
+
+@contextmanager
+def pause_stewards(world: World) -> Iterator[Hosts]:
+    signal_stewards(world, signal.SIGSTOP)
+    yield world.hosts()
+    signal_stewards(world, signal.SIGCONT)
+
+
 def back_up(server: Server) -> Path:
     server.stop()
     copy_disk(server.disk, backup := server.disk.with_suffix(".old"))
@@ -274,6 +293,7 @@ def empty_disk(world: World) -> Iterator[Hosts]:
 PEER_FAULTS: list[Fault] = [kill_peer, pause_peer, kill_host, pause_host, revoke_host, kill_every_peer]
 FAULTS_IN_CALLS: list[Fault] = [ambush, ambush, ambush, back_up_live]
 OFFER_FAULTS: list[Fault] = [revoke_sender] * 4
+STEWARD_FAULTS: list[Fault] = [kill_stewards, pause_stewards]
 HARMLESS_FAULTS: list[Fault] = [drop_connections, pause_server, kill_server]
 CUTS: list[Fault] = [cut_link, cut_requests, cut_replies, cut_one_stripe, reset_link]
 NETWORK_FAULTS: list[Fault] = [*CUTS, pause_server, kill_server, copied_disk, old_disk, empty_disk]

@@ -4,6 +4,7 @@ import os
 import signal
 import socket
 import subprocess
+from contextlib import suppress
 from pathlib import Path
 
 from audit.workload import command, run_command
@@ -70,6 +71,14 @@ class Server:
     def send(self, number: signal.Signals) -> None:
         if self._process:
             self._process.send_signal(number)
+
+    def signal_stewards(self, number: signal.Signals) -> None:
+        """They are its only children."""
+        for pid in filter(str.isdigit, os.listdir("/proc")):
+            with suppress(FileNotFoundError, ProcessLookupError):
+                status = Path(f"/proc/{pid}/status").read_bytes()
+                if self._process and f"\nPPid:\t{self._process.pid}\n".encode() in status:
+                    os.kill(int(pid), number)
 
     def stop(self, number: signal.Signals = signal.SIGKILL) -> None:
         self.send(number)

@@ -92,7 +92,9 @@ Json costs(const Settings& settings, const Results& results) {
   const double ticks = std::max<double>(total(results, "machine_ticks"), 1);
   const double appends = std::max<double>(figures.appends, 1);
   const std::uint64_t private_bytes = total(results, "private_bytes");
-  const double all_processors = processor + total(results, "server_processor_ns");
+  const double all_processors =
+      processor + total(results, "server_processor_ns") + total(results, "steward_processor_ns");
+  const double carried = total(results, "steward_rows") / (appends + figures.warm_up_appends);
   const auto longest = [&](const char* name) {
     return settings.starts_servers() && settings.durable ? Json(milliseconds(total(results, name))) : Json();
   };
@@ -105,6 +107,10 @@ Json costs(const Settings& settings, const Results& results) {
           {"cpu_us_per_append", settings.simulated() ? Json() : Json(microseconds(processor / appends))},
           {"total_cpu_us_per_append",
            settings.makes_region() ? Json(microseconds(all_processors / appends)) : Json()},
+          {"steward_cpu_us_per_append",
+           settings.starts_stewards() ? Json(microseconds(total(results, "steward_processor_ns") / appends))
+                                      : Json()},
+          {"steward_percent", settings.starts_stewards() ? Json(rounded(100 * carried)) : Json()},
           {"longest_sync_ms", longest("longest_sync_ns")},
           {"longest_log_sync_ms", longest("longest_log_sync_ns")},
           {"steal_percent", rounded(100 * total(results, "stolen_ticks") / ticks)},

@@ -44,6 +44,8 @@ constexpr std::string_view kWarmUp =
     "second\n";
 constexpr std::string_view kProcessor =
     "  Processor     {/cpu_us_per_append} us an append in the peers, {/total_cpu_us_per_append} in all\n";
+constexpr std::string_view kStewards =
+    "  Stewards      those beside the leaders carried {/steward_percent}% of the rows\n";
 constexpr std::string_view kDisk =
     "  Disk          {/file_system}; the longest sync took {/longest_sync_ms} ms\n";
 constexpr std::string_view kLocking =
@@ -87,6 +89,7 @@ std::string to_text(const Json& report) {
   if (report.at("api") != "submit") text += fill(kLocking, report);
   if (report.at("warm_up") != 0) text += fill(kWarmUp, report);
   if (!report.at("servers").is_null() && report.at("fabric") != "sim") text += fill(kProcessor, report);
+  if (!report.at("steward_percent").is_null()) text += fill(kStewards, report);
   if (!report.at("longest_sync_ms").is_null()) text += fill(kDisk, report);
   text += fill(kFootprint, report);
   if (!report.at("direct")) text += fill(report.at("servers").is_null() ? kShim : kNetwork, report);

@@ -226,9 +226,20 @@ void Director::replace_fenced(std::uint32_t peer) {
 }
 
 bool Director::server_has_turn() {
-  if (settings_.faults[turn_ % settings_.faults.size()] != Fault::server) return false;
+  const Fault next = settings_.faults[turn_ % settings_.faults.size()];
+  if (next != Fault::server && next != Fault::steward) return false;
   ++turn_;
-  return server_fault_due_ = true;
+  if (next == Fault::steward) strike_a_steward();
+  server_fault_due_ |= next == Fault::server;
+  return true;
+}
+
+void Director::strike_a_steward() {
+  const bool kills = steward_faults_ % 2 == 0;
+  if (!cluster_.strike_steward(Random{settings_.seed, steward_faults_}.below(settings_.stripes), kills))
+    return;
+  ++steward_faults_;
+  board_.signals().counters.add(kills ? "fault.steward_killed" : "fault.steward_paused");
 }
 
 // A stripe can spare only one mirror, so the fault waits until the stripe has recovered from the last.

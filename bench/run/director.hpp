@@ -25,6 +25,8 @@ class Cluster {
   virtual void kill(std::span<const std::uint32_t> peers) = 0;
   virtual void stop(std::uint32_t peer) = 0;
   virtual void resume(std::uint32_t peer) = 0;
+  // Kills or pauses the one beside the stripe's leader, which comes back by itself. False if there is none.
+  virtual bool strike_steward(std::uint32_t /*stripe*/, bool /*kills*/) { return false; }
 };
 
 class Director {
@@ -60,6 +62,7 @@ class Director {
   void replace_fenced(std::uint32_t peer);
   bool server_has_turn();
   void strike_a_server();
+  void strike_a_steward();
   void await_whole_stripes();
   bool all(const std::function<bool(std::uint32_t)>& test) const;
 
@@ -73,6 +76,7 @@ class Director {
   std::size_t turn_ = 0;
   bool server_fault_due_ = false;
   std::size_t server_faults_ = 0;
+  std::size_t steward_faults_ = 0;
   bool aiming_ = false;
   Duration calm_at_{};  // When the last fault should have been dealt with.
 };

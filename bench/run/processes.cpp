@@ -82,10 +82,12 @@ class Session {
       cores_.join_harness();
       Board::Signals& signals = board.signals();
       while (signals.made.get().empty()) std::this_thread::sleep_for(kCollectEvery);
+      RealStewards stewards(board, cores_);
       std::optional<RealMirrors> own;
       RealMirrors* const mirrors =
-          board.settings.mirrors > 1 ? &own.emplace(board, cores_, std::string(signals.made.get())) : nullptr;
-      RealCluster cluster(board, locks_, cores_, mirrors);
+          board.settings.mirrors > 1 ? &own.emplace(board, cores_, std::string(signals.made.get()), stewards)
+                                     : nullptr;
+      RealCluster cluster(board, locks_, cores_, mirrors, stewards);
       // At its first start a mirror fills its log with zeros.
       for (std::uint32_t stripe = 0; own && stripe < board.settings.stripes; ++stripe) {
         while (!own->leader_if_whole(stripe)) cluster.wait_until(Clock::now() + kCollectEvery);
@@ -96,6 +98,7 @@ class Session {
         start_lone_servers(board, cores_);
         while (signals.region.get().empty()) cluster.wait_until(Clock::now() + kCollectEvery);
       }
+      if (board.settings.starts_stewards()) stewards.start_all(std::string(signals.region.get()));
       Director director(board, cluster, mirrors);
       direct(director);
       signals.directed = true;

@@ -10,10 +10,11 @@ namespace fablock::bench {
 void RealCluster::wait_until(Time time) {
   std::this_thread::sleep_until(time);
   if (mirrors_ != nullptr) mirrors_->tend();
+  stewards_.tend();
   int status = 0;
   for (pid_t id = 0; (id = waitpid(-1, &status, WNOHANG | WUNTRACED)) > 0;) {
     const auto child = std::ranges::find(children_, id, &Child::id);
-    if (child == children_.end()) return require_clean_exit(board_, "a word server", status);
+    if (child == children_.end()) return require_clean_exit(board_, "a word server or its steward", status);
     if (WIFSTOPPED(status)) {
       child->state = State::stopped;
     } else if (board_.settings.direct && WIFSIGNALED(status) && WTERMSIG(status) == SIGKILL) {

@@ -10,8 +10,14 @@ namespace fablock::bench {
 
 class RealCluster final : public Cluster {
  public:
-  RealCluster(Board& board, const Locks& locks, const Cores& cores, RealMirrors* mirrors)
-      : board_(board), locks_(locks), cores_(cores), mirrors_(mirrors), children_(board.settings.peers) {}
+  RealCluster(Board& board, const Locks& locks, const Cores& cores, RealMirrors* mirrors,
+              RealStewards& stewards)
+      : board_(board),
+        locks_(locks),
+        cores_(cores),
+        mirrors_(mirrors),
+        stewards_(stewards),
+        children_(board.settings.peers) {}
 
   Time now() override { return std::chrono::steady_clock::now(); }
   void wait_until(Time time) override;
@@ -21,6 +27,7 @@ class RealCluster final : public Cluster {
   void kill(std::span<const std::uint32_t> peers) override;
   void stop(std::uint32_t peer) override;
   void resume(std::uint32_t peer) override;
+  bool strike_steward(std::uint32_t stripe, bool kills) override { return stewards_.strike(stripe, kills); }
 
  private:
   struct Child {
@@ -34,6 +41,7 @@ class RealCluster final : public Cluster {
   const Locks& locks_;
   const Cores& cores_;
   RealMirrors* mirrors_;
+  RealStewards& stewards_;
   std::vector<Child> children_;
 };
 

@@ -36,10 +36,11 @@ void copy_sparse(const std::string& from, const std::string& to) {
 
 }  // namespace
 
-RealMirrors::RealMirrors(Board& board, const Cores& cores, std::string region)
+RealMirrors::RealMirrors(Board& board, const Cores& cores, std::string region, const RealStewards& stewards)
     : board_(board),
       cores_(cores),
       region_(std::move(region)),
+      stewards_(stewards),
       ports_(board.settings.stripes),
       servers_(std::size_t{board.settings.stripes} * mirror::kMirrors),
       health_(servers_.size()) {
@@ -68,6 +69,7 @@ void RealMirrors::strike(std::uint32_t stripe, std::uint32_t mirror, const Serve
   Server& server = servers_[number];
   if (fault.kills) {
     kill_and_reap(std::exchange(server.id, 0));
+    stewards_.set_lead(stripe, mirror, 0);
   } else {
     kill(server.id, SIGSTOP);
     waitpid(server.id, nullptr, WUNTRACED);
@@ -103,7 +105,9 @@ void RealMirrors::serve(std::uint32_t number, const std::string& file) const {
   const mirror::Place place{url(), number % mirror::kMirrors, number / mirror::kMirrors};
   const detail::word::ServerOptions options{.region = file, .listen = {}, .memory = !board_.settings.durable};
   mirror::await_file(options, place, [] { return std::this_thread::sleep_for(kReportEvery), false; });
-  const mirror::MirrorServers servers(options, place);
+  const mirror::MirrorServers servers(options, place, [&](std::uint32_t stripe, std::uint64_t term) {
+    stewards_.set_lead(stripe, place.mirror, term);
+  });
   const std::string address = detail::word::parse_url(url())[*place.stripe][place.mirror];
   const detail::word::Secret secret = detail::word::read_secret({});
   for (;; std::this_thread::sleep_for(kReportEvery)) {

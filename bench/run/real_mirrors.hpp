@@ -4,6 +4,7 @@
 
 #include "run/child.hpp"
 #include "run/mirrors.hpp"
+#include "run/real_stewards.hpp"
 #include "server/mirror/servers.hpp"
 
 namespace fablock::bench {
@@ -11,7 +12,7 @@ namespace fablock::bench {
 class RealMirrors final : public Mirrors {
  public:
   // `region` is a formatted file, which stays as it is.
-  RealMirrors(Board& board, const Cores& cores, std::string region);
+  RealMirrors(Board& board, const Cores& cores, std::string region, const RealStewards& stewards);
 
   const std::string& url() const { return ports_.url(); }
   // Brings back the servers whose time has come.
@@ -35,6 +36,7 @@ class RealMirrors final : public Mirrors {
   Board& board_;
   const Cores& cores_;
   const std::string region_;
+  const RealStewards& stewards_;
   const detail::server::mirror::LocalPorts ports_;
   // Both by stripe, then mirror.
   std::vector<Server> servers_;

@@ -21,14 +21,14 @@ void keep_longest(std::atomic<Duration>& longest, Duration took) {
 
 }  // namespace
 
-void become_server(Board& board, const Cores& cores) {
-  prctl(PR_SET_NAME, "bench-server");
+void become_server(Board& board, const Cores& cores, const std::string& kind) {
+  prctl(PR_SET_NAME, ("bench-" + kind).c_str());
   cores.join_peers();
   served_board = &board;
-  std::thread([&board] {
+  std::thread([&board, counter = kind + "_processor_ns"] {
     for (Duration before = own_processor_time();; std::this_thread::sleep_for(kPublishEvery)) {
       const Duration now = own_processor_time();
-      if (board.timing(Clock::now())) board.signals().counters.add_time("server_processor_ns", now - before);
+      if (board.timing(Clock::now())) board.signals().counters.add_time(counter, now - before);
       before = now;
     }
   }).detach();

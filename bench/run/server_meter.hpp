@@ -5,8 +5,9 @@
 
 namespace fablock::bench {
 
-// Makes this process a server's. Its figures go to the board in instalments, until it is killed.
-void become_server(Board& board, const Cores& cores);
+// Makes this process a server's or a steward's. Its figures go to the board in instalments, until it is
+// killed.
+void become_server(Board& board, const Cores& cores, const std::string& kind = "server");
 
 enum class Sync : std::uint8_t {
   of_log,   // A commit waits for it.

@@ -1,6 +1,7 @@
 #include "steward/standby.hpp"
 
 #include "lock/office/candidacy.hpp"
+#include "lock/office/records.hpp"
 #include "platform/signal.hpp"
 #include "steward/steward.hpp"
 
@@ -56,9 +57,7 @@ class Watcher {
     AccessBatch batch(standby_.pool.spec(), map_.stripe());
     const ReadSlot slot = batch.read_relaxed(map_.term(), kLineBytes);
     if (stream_->post(batch).wait({.deadline = deadline}) != WaitEnd::done) return false;
-    Line line;
-    std::ranges::copy(batch.result(slot), std::as_writable_bytes(std::span(line)).begin());
-    const TermLine term = decode_term(map_, line);
+    const TermLine term = decode_term(map_, line_of(batch, slot));
     return term.open && term.rank != Rank::passer_by;
   }
 

@@ -40,6 +40,14 @@ def test_lost_paused_old_and_empty_mirrors_lose_no_row(bench, tmp_path):
     assert not list(tmp_path.iterdir())
 
 
+def test_killed_and_paused_stewards_lose_no_row_and_harm_no_peer(bench, tmp_path):
+    flags = "--fabric tcp --api submit --peers 4 --domains 16 --rate 2000 --seconds 1.5 --timeout-ms 60000"
+    report = bench.report(f"{flags} --faults steward --dead-after-ms 5000 {POOL} --directory", tmp_path)
+    assert report["appends_verified"] == report["appends"] == report["requests"] > 0
+    assert report["faults"]["steward_killed"] > 0
+    assert (report["revocations"], report["dirty_grants"]) == (0, 0)
+
+
 @pytest.mark.parametrize("api", ["lock", "submit"])
 def test_a_peer_that_the_direct_back_end_kills_is_started_again(bench, tmp_path, api):
     trace = tmp_path / "trace.csv"
