@@ -90,6 +90,7 @@ class ReportingProtocol final : public detail::Protocol {
       : world_(world), checker_(checker), lock_(lock) {}
 
   std::uint32_t spare_lines(std::uint32_t seats) const override { return lock_.spare_lines(seats); }
+  bool admits_offices() const override { return lock_.admits_offices(); }
 
   void post_new_domain(detail::Fabric& fabric, const detail::Layout& layout, DomainIndex index,
                        const detail::Record& record) const override {

@@ -12,6 +12,8 @@ namespace {
 
 class HandoverProtocol final : public Protocol {
  public:
+  bool admits_offices() const override { return true; }
+
   void post_new_domain(Fabric& fabric, const Layout& layout, DomainIndex index,
                        const Record& record) const override {
     Cell(layout.domain(index).record(), layout.salt()).post_first(fabric, pack(record));

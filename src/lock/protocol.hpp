@@ -134,6 +134,8 @@ class Protocol {
   virtual ~Protocol() = default;
 
   virtual std::uint32_t spare_lines(std::uint32_t /*seats*/) const { return 0; }
+  // Whether an office can contend for its locks.
+  virtual bool admits_offices() const { return false; }
   // Starts the writes that make garbage into a free domain with this record. A fence finishes them.
   virtual void post_new_domain(Fabric& fabric, const Layout& layout, DomainIndex index,
                                const Record& record) const = 0;

@@ -29,9 +29,10 @@ class ColumnState {
   std::optional<OfferTarget> target;
   bool may_be_served = true;  // Nothing has shown otherwise since its last target, or its first use.
 
-  // The mailboxes' own.
-  std::uint32_t undecided = 0;  // Parcels.
-  bool listed = false;          // The exchange knows that it has jobs to offer.
+  // For the paths that send parcels.
+  std::uint32_t undecided = 0;  // Runs.
+  bool listed = false;          // The path knows that it has jobs to send.
+  bool bounced = false;         // The office has failed to commit a run, so no more may follow it.
   // That hold cannot be made to end, since its lock is damaged.
   std::optional<std::pair<Epoch, Error>> damage;
 

@@ -65,6 +65,7 @@ struct Job {
   bool may_offer = true;
   Fence fence;
   Time queued_at{};
+  Time deadline = kNever;  // Of a caller that waits.
   std::shared_ptr<Submitter> submitter;
   std::shared_ptr<ReceiptQueue> receipts;
   std::uint64_t tag = 0;

@@ -70,6 +70,21 @@ inline constexpr Duration kHandOverAfter = 20us;
 inline constexpr Duration kQuickYield = 1500ns;
 inline constexpr Duration kTrustCoreFor = 1s;
 
+// ---- Offices ----
+
+// Over a network, a stripe's are used once this peer has met others at its columns so often in a second, or
+// once so many of the peer's columns wait at a time.
+inline constexpr std::uint32_t kMeetingsForAnOffice = 8;
+inline constexpr std::size_t kColumnsForAnOffice = 8;
+// A sender that has heard nothing for this long looks whether the office has a steward.
+inline Duration wait_for_steward(Duration usual_wait) { return std::max<Duration>(10ms, 2 * usual_wait); }
+// It goes on looking for this long after it last needed to.
+inline constexpr Duration kWatchOfficeFor = 20ms;
+// If the last steward was no sender, its successor has this long to come first.
+inline constexpr Duration kHeadStart = 30ms;
+// Where a stripe has none that can be used. Its mirrors may yet be upgraded.
+inline constexpr Duration kLookForOfficesEvery = 10s;
+
 // ---- A holder that serves ----
 
 // Where a time has a count of passes beside it, both must run out. A stalled server, or a stall of this peer,

@@ -10,6 +10,7 @@ bool needs_patience(const Situation& situation) {
 Way choose_way(const Situation& situation) {
   using Holder = Situation::Holder;
   if (situation.preferred_path_accepts) return Way::preferred;
+  if (situation.office_accepts) return Way::office;
 
   if (situation.may_offer && situation.fits_mailbox) {
     if (situation.holder == Holder::clean || (situation.holder == Holder::dirty && !situation.marks_clean))

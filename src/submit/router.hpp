@@ -9,7 +9,9 @@ namespace fablock::detail {
 enum class Way : std::uint8_t {
   preferred,  // The path that Submitter::prefer() has added.
 
-  // Mailboxes.
+  office,  // In a parcel with other columns' rows, to whoever is the steward.
+
+  // Mailboxes between pairs of peers.
   offer,            // To the hold that was seen serving.
   look_for_holder,  // One read in the exchange's pass finds one, where a visit takes three round trips.
 
@@ -36,6 +38,7 @@ struct Situation {
   bool fits_mailbox = true;
   bool marks_clean = false;  // Only a release can do that, so a dirty holder cannot.
   bool preferred_path_accepts = false;
+  bool office_accepts = false;
 
   // The column, since one of its jobs was last decided.
   Holder holder = Holder::none;

@@ -28,7 +28,7 @@ Submitter& Submitter::of(Peer& peer) {
 Submitter::Submitter(Peer& peer)
     : maker(peer.platform()),
       context(peer, [this] { help(); }),
-      mailboxes_(context, queue, [this](ColumnState& column) { visits_.visit_briefly(column); }) {}
+      mailboxes_(context, queue, offices, [this](ColumnState& column) { visits_.visit_briefly(column); }) {}
 
 void Submitter::prefer(std::unique_ptr<Path> path) {
   preferred_ = std::move(path);
@@ -36,7 +36,11 @@ void Submitter::prefer(std::unique_ptr<Path> path) {
 }
 
 void Submitter::dispatch(Lock& lock, ColumnQueue& column, Time now) {
+  if (offices.is_for_every_row() ||
+      (context.over_network && queue.busy_columns(lock) >= pacing::kColumnsForAnOffice))
+    offices.use_for(lock, column, now);
   Situation situation = column.situation(context, now);
+  situation.office_accepts = offices.accepts(column, *column.first());
   situation.fits_mailbox = mailboxes_.accepts(column, *column.first());
   situation.preferred_path_accepts = preferred_ && preferred_->accepts(column, *column.first());
   const Way way = choose_way(situation);
@@ -45,7 +49,9 @@ void Submitter::dispatch(Lock& lock, ColumnQueue& column, Time now) {
   if (context.over_network) column.may_be_served = false;
   if (way != Way::offer) column.target.reset();
   const bool offers = way == Way::offer || way == Way::look_for_holder;
+  if (way == Way::offer) offices.note_meeting(lock, column, now);
   column.path = way == Way::preferred ? preferred_.get()
+                : way == Way::office  ? &offices
                 : offers              ? static_cast<Path*>(&mailboxes_)
                                       : &visits_;
   column.path->take_column(lock, column, way, now);

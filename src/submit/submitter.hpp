@@ -4,6 +4,7 @@
 //   Router   The choice of a way for a column's first job.                              router.hpp
 //   Paths    Visits, where this peer takes the lock, commits and unlocks.               paths/visit_path.hpp
 //            Mailboxes, where it offers rows to a column's holder, or serves others'. paths/mailbox_path.hpp
+//            Offices, where it sends the rows of many columns to a steward.          paths/office_path.hpp
 //
 // path.hpp is the seam between them, and docs/submit.md has the protocol.
 #pragma once
@@ -39,6 +40,7 @@ class Submitter final : public std::enable_shared_from_this<Submitter>, Dispatch
   const Maker maker;
   SubmitContext context;
   RowQueue queue{context, *this};
+  OfficePath offices{context, queue};
   // A flush before the close has told its caller that the jobs up to this serial may not land.
   std::atomic<std::uint64_t> given_up_to{0};
 
@@ -57,7 +59,7 @@ class Submitter final : public std::enable_shared_from_this<Submitter>, Dispatch
   MailboxPath mailboxes_;
   VisitPath visits_{context, queue, mailboxes_};
   std::unique_ptr<Path> preferred_;
-  std::vector<Path*> paths_{&mailboxes_, &visits_};
+  std::vector<Path*> paths_{&offices, &mailboxes_, &visits_};
   std::shared_ptr<void> exit_hook_;        // Until the close.
   std::atomic<std::uint32_t> helpers_{0};  // Callers that are driving a path.
 };

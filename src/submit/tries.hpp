@@ -50,6 +50,10 @@ struct Tries {
   bool stalled = false;           // The last was turned away.
   bool in_task = false;           // It waits for something that a brief try cannot outlast.
   bool must_wait = false;         // Only the lock itself will do.
+
+  Time bounced_since = kNever;  // When the office first bounced its rows.
+  bool off_office = false;      // They have left the office for the other ways.
+  bool went_back = false;       // They returned, on finding that it had the column after all.
 };
 
 // A hold that was seen serving.

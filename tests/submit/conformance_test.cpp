@@ -11,7 +11,7 @@ namespace {
 using detail::Duration;
 using testing::ElementsAreArray;
 
-enum class Kind : std::uint8_t { visits, mailboxes, row_by_row };
+enum class Kind : std::uint8_t { visits, mailboxes, own_office, others_office, row_by_row };
 
 struct Setting {
   const char* name;
@@ -33,6 +33,8 @@ class Rig {
       submitter.prefer(std::move(path));
     }
     if (setting.kind == Kind::mailboxes) make_holder_serve();
+    if (setting.kind == Kind::others_office) make_holder_a_steward();
+    if (setting.kind == Kind::others_office || setting.kind == Kind::own_office) use_offices(*table);
   }
   Rig(const Rig&) = delete;
   ~Rig() {
@@ -57,7 +59,7 @@ class Rig {
   bool took_its_path() const {
     const AppendCounts counts = append_counts(*table);
     if (setting_.kind == Kind::row_by_row) return third_->committed != 0;
-    return setting_.kind == Kind::mailboxes ? counts.offered != 0 : counts.grants != 0 && counts.offered == 0;
+    return setting_.kind == Kind::visits ? counts.grants != 0 && counts.offered == 0 : counts.offered != 0;
   }
 
  private:
@@ -71,13 +73,28 @@ class Rig {
     return world.start_process();
   }
 
+  static void use_offices(const Table& peer) {
+    detail::Submitter::of(detail::Access::peer(peer)).offices.use_for_every_row();
+  }
+
+  void start_pump(const Table& peer) {
+    pump_.emplace(holder.async([this, own = Column(peer.find("x").value())] {
+      for (; !ended_ && holder.alive(); holder.sleep_for(2ms)) std::ignore = own.submit(bytes("other"));
+    }));
+  }
+
+  void make_holder_a_steward() {
+    const Table peer = holder.open().value();
+    use_offices(peer);
+    start_pump(peer);
+    ASSERT_TRUE(world.run_until([&] { return append_counts(peer).served != 0; }));
+  }
+
   // It finds the column taken, and from then on has a steady stream of its own rows.
   void make_holder_serve() {
     holder.at_mark("offer.serving", [this] { serving_ = true; });
     Guard blocker = watched.domain().lock().value();
-    pump_.emplace(holder.async([this, own = Column(holder.open()->find("x").value())] {
-      for (; !ended_ && holder.alive(); holder.sleep_for(2ms)) std::ignore = own.submit(bytes("other"));
-    }));
+    start_pump(holder.open().value());
     world.run_for(5ms);
     append(blocker, bytes("other")).value();
     blocker.unlock().value();
@@ -202,12 +219,17 @@ TEST_P(PathConformance, RowsOutlastLostAnswers) {
 
 TEST_P(PathConformance, RowsOutlastTheHoldersRevocation) {
   expect_exactly_once([](Rig& rig) {
-    if (GetParam().kind == Kind::mailboxes) return rig.holder.revoke();
+    if (GetParam().kind == Kind::mailboxes || GetParam().kind == Kind::others_office)
+      return rig.holder.revoke();
     // Where nobody serves, another peer takes the column between two of the rows, and is revoked with it.
     const Guard held = rig.holder.open()->find("x")->lock().value();
     rig.holder.revoke();
     rig.world.run_for(5ms);
   });
+}
+
+TEST_P(PathConformance, RowsOutlastTheHoldersDeath) {
+  expect_exactly_once([](Rig& rig) { rig.holder.kill(); });
 }
 
 TEST_P(PathConformance, ARowThatIsBoundToADeadGuardNeverLands) {
@@ -240,6 +262,10 @@ INSTANTIATE_TEST_SUITE_P(Of, PathConformance,
                          testing::Values(Setting{"VisitsOnMemory", Kind::visits, false},
                                          Setting{"VisitsThroughAServer", Kind::visits, true},
                                          Setting{"MailboxesThroughAServer", Kind::mailboxes, true},
+                                         Setting{"OwnOfficeOnMemory", Kind::own_office, false},
+                                         Setting{"OwnOfficeThroughAServer", Kind::own_office, true},
+                                         Setting{"OthersOfficeOnMemory", Kind::others_office, false},
+                                         Setting{"OthersOfficeThroughAServer", Kind::others_office, true},
                                          Setting{"RowByRowOnMemory", Kind::row_by_row, false},
                                          Setting{"RowByRowThroughAServer", Kind::row_by_row, true}),
                          [](const auto& test) { return test.param.name; });

@@ -31,6 +31,8 @@ const std::vector<Choice> kChoices{
      {.blocking = true, .turned_away = true, .must_queue = true},
      Way::callers_visit},
 
+    {"the office beats a holder", {.office_accepts = true, .holder = Holder::clean}, Way::office},
+
     {"a holder serves", {.holder = Holder::clean}, Way::offer},
     {"an append is offered too", {.blocking = true, .holder = Holder::clean}, Way::offer},
     {"an offer beats the queue", {.holder = Holder::clean, .must_queue = true}, Way::offer},
@@ -71,12 +73,13 @@ TEST(Router, ChoosesAsTheTableSays) {
 // What the paths rely on.
 TEST(Router, GivesNoPathAJobThatItCannotCarry) {
   for (const Holder holder : {Holder::none, Holder::clean, Holder::dirty}) {
-    for (unsigned bits = 0; bits < 1U << 11; ++bits) {
+    for (unsigned bits = 0; bits < 1U << 12; ++bits) {
       const auto bit = [&](int place) { return (bits >> place & 1) != 0; };
-      const Situation is{bit(0), bit(1), bit(2), bit(3), bit(4), bit(5),
-                         bit(6), holder, bit(7), bit(8), bit(9), bit(10)};
+      const Situation is{bit(0),  bit(1), bit(2), bit(3), bit(4), bit(5), bit(6),
+                         bit(11), holder, bit(7), bit(8), bit(9), bit(10)};
       const Way way = choose_way(is);
       EXPECT_EQ(way == Way::preferred, is.preferred_path_accepts) << bits;
+      EXPECT_EQ(way == Way::office, is.office_accepts && !is.preferred_path_accepts) << bits;
       EXPECT_TRUE(way != Way::offer || holder != Holder::none) << bits;
       EXPECT_TRUE((way != Way::offer && way != Way::look_for_holder) || (is.may_offer && is.fits_mailbox))
           << bits;

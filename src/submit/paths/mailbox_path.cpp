@@ -2,8 +2,9 @@
 
 namespace fablock::detail {
 
-MailboxPath::MailboxPath(SubmitContext& context, RowSource& rows, BriefVisit visit_briefly)
-    : context(context), rows(rows), visit_briefly(std::move(visit_briefly)) {
+MailboxPath::MailboxPath(SubmitContext& context, RowSource& rows, OfficePath& offices,
+                         BriefVisit visit_briefly)
+    : context(context), rows(rows), offices(offices), visit_briefly(std::move(visit_briefly)) {
   for (std::uint32_t stripe = 0; stripe < context.layout.geometry().stripes; ++stripe)
     exchanges_.emplace_back(*this, stripe);
 }

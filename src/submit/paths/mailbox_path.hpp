@@ -5,6 +5,7 @@
 #include <deque>
 
 #include "submit/paths/exchange.hpp"
+#include "submit/paths/office_path.hpp"
 
 namespace fablock::detail {
 
@@ -13,7 +14,7 @@ class MailboxPath final : public Path {
   using BriefVisit = std::function<void(ColumnState&)>;
 
   // On memory the exchanges also keep the time for brief visits, which share their drivers.
-  MailboxPath(SubmitContext& context, RowSource& rows, BriefVisit visit_briefly);
+  MailboxPath(SubmitContext& context, RowSource& rows, OfficePath& offices, BriefVisit visit_briefly);
 
   bool accepts(const ColumnState& column, const Job& job) const override;
   void take_column(Lock& lock, ColumnState& column, Way way, Time now) override;
@@ -40,6 +41,7 @@ class MailboxPath final : public Path {
 
   SubmitContext& context;
   RowSource& rows;
+  OfficePath& offices;
   const BriefVisit visit_briefly;
 
  private:

@@ -155,6 +155,10 @@ void MailboxServer::load(const pacing::Stay& stay, Time now) {
     for (auto& [index, served] : served_) {
       // Its caller's guards are kept until this hold ends.
       if (served.own.any_abandoned()) served.closing = true;
+      // A column that is in demand is the office's. This hold has only to clear the lock's queue for it.
+      if (served.last_row_in_pass + 1 == pass_) path_.offices.note_meeting(lock, *served.column, now);
+      if (served.passes == stay.fewest_passes && path_.offices.is_in_use(lock, *served.column))
+        served.closing = true;
       if (!served.own.empty())
         path_.rows.answer(lock, *served.column, std::exchange(served.own, {}), RunAnswer::committed());
       served.posted = false;

@@ -171,9 +171,20 @@ void VisitPath::turned_away(ColumnState& column, Member& member, const Call& cal
   if (offers && call.manner == Manner::queue) {
     tries = {.withdrawals = tries.withdrawals + 1, .must_wait = tries.withdrawals != 0};
   }
+  if (record && record->delegated()) turn_to_office(lock, column, now);
   // It stood behind another thread, or its lock knows nothing of offers.
   if (!record && !visit.contended) tries.in_task = true;
   rows_.hand_back(lock, column, now);
+}
+
+// The office has the column. Rows that it has refused twice, or cannot carry, ask it to let go.
+void VisitPath::turn_to_office(Lock& lock, ColumnState& column, Time now) {
+  Tries& tries = column.tries;
+  if (tries.off_office && !tries.went_back) tries = {.went_back = true};
+  OfficePath& offices = mailboxes_.offices;
+  if (!offices.use_for(lock, column, now) || column.first() == nullptr ||
+      !offices.accepts(column, *column.first()))
+    tries.must_wait = true;
 }
 
 // Over a network a column is served once it is in demand. On memory the lock changes
@@ -191,6 +202,10 @@ bool VisitPath::worth_serving(ColumnState& column, Holding& holding, const Visit
     return column.tries.grants_missed != 0 || column.tries.stalled;
   };
   if (!visit.contended && !follows_others && !has_met_others(Lock(context_.mutex))) return false;
+  if (context_.over_network) {
+    Lock lock(context_.mutex);
+    mailboxes_.offices.note_meeting(lock, column, now);
+  }
   if (!hold.can_serve() || hold.wanted_locally()) return false;
   // Its columns would stall for the whole of its lease if it stopped.
   if (member.lease > context_.layout.geometry().dead_after) return false;

@@ -39,6 +39,7 @@ class VisitPath final : public Path {
   std::optional<Call> plan_visit(ColumnState& column, const Member& member, std::uint64_t asked_after,
                                  const Job* leader, Time deadline);
   void turned_away(ColumnState& column, Member& member, const Call& call, const Visit& visit);
+  void turn_to_office(Lock& lock, ColumnState& column, Time now);
   bool worth_serving(ColumnState& column, Holding& holding, const Visit& visit);
   void commit_and_leave(ColumnState& column, Holding& holding, CommitRoom room, const Job* leader,
                         Time deadline);

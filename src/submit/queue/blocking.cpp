@@ -12,6 +12,7 @@ std::optional<Receipt> RowQueue::append(const std::shared_ptr<Job>& job, Time de
   const std::shared_ptr<Tenure> tenure =
       fence.is_tied() ? tenure_within(fence, context_.peer) : context_.peer.tenure(deadline);
   job->blocking = true;
+  job->deadline = deadline;
   const std::uint64_t caller =
       context_.peer.process_guards()->any_open() ? Caller::current(context_.platform)->serial : 0;
   fence.require_life(life_id(*tenure->member));

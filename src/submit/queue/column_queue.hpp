@@ -26,6 +26,7 @@ struct ColumnQueue : ColumnState {
 
   Stage stage = Stage::idle;
   Path* path = nullptr;  // The one that has it.
+  bool counted = false;  // Among the queue's busy columns.
   std::size_t charged = 0;
   std::atomic<std::uint64_t> pending{0};  // Submissions that have no receipt.
   LifeId pruned_for = 0;  // The jobs that were bound to earlier lives than this one have been taken out.

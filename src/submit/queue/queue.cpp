@@ -40,10 +40,13 @@ void RowQueue::enqueue(Lock& lock, const std::shared_ptr<Job>& job, Time now) {
 void RowQueue::move_on(Lock& lock, ColumnQueue& column, Time now) {
   column.stage = Stage::idle;
   column.path = nullptr;
+  if (std::exchange(column.counted, false)) --busy_columns_;
   if (column.waiting.empty()) column.tries = {};
   if (column.waiting.empty() || context_.stopping()) return;
   if (column.waiting.front()->joint()) return park(lock, column);
   column.stage = Stage::busy;
+  column.counted = true;
+  ++busy_columns_;
   paths_.dispatch(lock, column, now);
 }
 

@@ -29,6 +29,8 @@ class RowQueue final : public RowSource {
   RowQueue(SubmitContext& context, Dispatcher& paths) : backlog(context), context_(context), paths_(paths) {}
 
   ColumnQueue& column_of(const Domain& domain);
+  // Those that have been given to paths.
+  std::size_t busy_columns(const Lock& /*lock*/) const { return busy_columns_; }
 
   // admission.cpp. The job takes its place at once, unless there is no room and no time to wait for any. Its
   // caller must then call wait_for_room(), which takes it back at the deadline, and fails.
@@ -113,7 +115,8 @@ class RowQueue final : public RowSource {
   SubmitContext& context_;
   Dispatcher& paths_;
   Burst burst_;
-  // The mutex guards these two.
+  // The mutex guards these.
+  std::size_t busy_columns_ = 0;
   Time close_by_ = kNever;
   std::multimap<DomainIndex, std::unique_ptr<ColumnQueue>> columns_;
 };

@@ -1,0 +1,111 @@
+// All that a peer sends to one stripe's offices. A task of its own sends one packet a tick, with the new
+// parcels and a poll for the verdicts of the old. The task ends when rows stop, so an idle peer has none.
+#pragma once
+
+#include "fabric/batch_stream.hpp"
+#include "steward/sender_log.hpp"
+#include "submit/paths/office_sender.hpp"
+#include "submit/paths/tick.hpp"
+#include "submit/paths/volunteer.hpp"
+
+namespace fablock::detail {
+
+class OfficeLink {
+ public:
+  OfficeLink(SubmitContext& context, RowSource& rows, std::uint32_t stripe)
+      : context_(context), rows_(rows), stripe_(stripe) {}
+
+  // Rows go to the offices from now on. False if they cannot.
+  bool use(Lock& lock, Time now);
+  // The same once a steward serves, so that no row waits for one to be found.
+  void prepare(Lock& lock, Time now);
+  // The mutex is held for these two.
+  bool is_in_use() const { return stage_ == Stage::in_use; }
+  bool can_carry(const Job& job) const { return OfficeSender::can_carry(job, largest_run_); }
+
+  // Takes a column that has jobs, and sends none of them before that time.
+  void add(Lock& lock, ColumnState& column, Time due = {});
+  // As Path's.
+  void stop();
+  void close(const Error& error);
+
+ private:
+  enum class Stage : std::uint8_t { unused, preparing, in_use };
+
+  // Of one life, in one office.
+  struct Mailbox {
+    OfficeSender sender;
+    SenderLog log;
+    bool open = false;
+    Time heard{};  // When it last had a verdict.
+  };
+
+  struct Packet {
+    AccessBatch batch;
+    BatchTicket ticket{};
+    std::vector<std::pair<Mailbox*, OutboxPoll>> polls{};
+    Time sent{};
+  };
+  using Packets = std::list<Packet>;
+
+  // The task, and the life that it uses.
+  void wake_task(Lock& lock);
+  void run();
+  // These say when to take the next step. kNever ends the task.
+  Time step();
+  Time review(Time now);
+  void sleep(std::uint32_t ticket, Time until);
+  bool find_life();
+  void find_offices(const std::shared_ptr<Tenure>& tenure);
+  void recover(const Error& error);
+  void decide_for_ended_life(LockTable& locks);
+  // Hands back the columns that have nothing undecided, and takes no more until then.
+  void pause(Lock& lock, Time until, Time now);
+  void stop_sending(const Lock& lock);
+  void give_up(Lock& lock, const Error& error, Time now);
+  bool is_busy(const Lock& lock) const;
+  bool awaits_verdicts() const;
+  void forget_life();
+
+  // The packets, in office_packets.cpp.
+  void receive(Packets& packets);
+  void deal_columns(const Lock& lock, Time now);
+  void open_mailboxes();
+  void close_mailboxes();
+  void send(Time now);
+  Time next_packet(const Lock& lock) const;
+  Packet& new_packet();
+  void post(Packets& packets, Time now);
+
+  SubmitContext& context_;
+  RowSource& rows_;
+  const std::uint32_t stripe_;
+  std::atomic<std::uint32_t> nudges_{0};
+
+  // The queue's mutex guards these.
+  Stage stage_ = Stage::unused;
+  Time wanted_since_{};
+  Time paused_until_ = Time::min();
+  std::size_t largest_run_ = ParcelLimits::kLargestRow;  // A guess, until the offices have been found.
+  std::vector<ColumnState*> arrived_;
+  std::vector<std::pair<Time, ColumnState*>> resting_;  // After a bounce.
+  std::deque<Volunteer> volunteers_;                    // By shard.
+  bool has_task_ = false;
+  bool task_is_alert_ = false;  // It will look again within a tick.
+
+  // These belong to the task.
+  std::shared_ptr<Tenure> tenure_;
+  std::shared_ptr<BatchStream> stream_;
+  std::deque<Mailbox> mailboxes_;  // By shard. With no `tenure_`, they are those of a life that has ended.
+  Packets relaxed_, strict_, spare_;
+  Tick tick_;
+  Time last_busy_{};
+  struct Period {
+    Time began{};
+    std::uint64_t parcels = 0;
+    std::uint64_t rows_served = 0;
+    bool overlapped = false;  // Rows waited while others were on their way.
+  } period_;
+};
+
+}  // namespace fablock::detail

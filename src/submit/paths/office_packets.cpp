@@ -1,0 +1,121 @@
+// What an OfficeLink sends and receives in each tick.
+#include "submit/paths/office_link.hpp"
+
+namespace fablock::detail {
+
+void OfficeLink::receive(Packets& packets) {
+  while (!packets.empty() && packets.front().ticket.poll()) {
+    Packet& packet = packets.front();
+    const Time now = context_.platform.now();
+    for (const auto& [mailbox, poll] : packet.polls) {
+      OfficeSender& sender = mailbox->sender;
+      for (std::span<const RunVerdict> verdicts;
+           !(verdicts = sender.outbox.decide(packet.batch, poll, now)).empty();) {
+        tick_.note_verdict(sender.undecided().front().sent, packet.sent, now);
+        mailbox->heard = now;
+        ++period_.parcels;
+        mailbox->log.keep([&] {
+          Lock lock(context_.mutex);
+          return sender.decide(lock, verdicts, now);
+        }());
+      }
+    }
+    spare_.splice(spare_.begin(), packets, packets.begin());
+  }
+}
+
+void OfficeLink::deal_columns(const Lock& /*lock*/, Time now) {
+  const OfficeMap& map = mailboxes_.front().sender.outbox.map();
+  const auto deal = [&](ColumnState* column) {
+    OfficeSender& sender = mailboxes_[map.shard_of(column->entry().index)].sender;
+    period_.overlapped |= sender.has_rows() || sender.has_runs();
+    sender.add(*column);
+  };
+  std::erase_if(resting_, [&](const auto& rest) { return rest.first <= now && (deal(rest.second), true); });
+  std::ranges::for_each(arrived_, deal);
+  arrived_.clear();
+}
+
+void OfficeLink::open_mailboxes() {
+  if (std::ranges::all_of(mailboxes_, &Mailbox::open)) return;
+  if (const Lock lock(context_.mutex); stage_ == Stage::unused) return;
+  const ScopedDeadline bounded(tenure_->member->fabric, kFarOff);
+  for (Mailbox& mailbox : mailboxes_) {
+    if (!mailbox.open) mailbox.log.open();
+    mailbox.open = true;
+  }
+}
+
+void OfficeLink::close_mailboxes() {
+  Fabric& fabric = tenure_->member->fabric;
+  const ScopedDeadline bounded(fabric, kFarOff);
+  for (Mailbox& mailbox : mailboxes_) {
+    if (!mailbox.open || mailbox.sender.has_runs()) continue;
+    mailbox.sender.outbox.add_wipe(new_packet().batch);
+    post(relaxed_, context_.platform.now());
+    mailbox.log.close();
+    mailbox.open = false;
+  }
+}
+
+Time OfficeLink::next_packet(const Lock& /*lock*/) const {
+  Time rows_at = arrived_.empty() ? kNever : Time{};
+  Time oldest = kNever;
+  for (const Mailbox& mailbox : mailboxes_) {
+    const OfficeSender& sender = mailbox.sender;
+    if (sender.outbox.has_seen_a_seal()) return Time{};
+    if (sender.has_rows()) rows_at = Time{};
+    if (sender.has_runs()) oldest = std::min(oldest, sender.undecided().front().sent);
+  }
+  for (auto rest = resting_.begin(); rest != resting_.end() && rows_at != Time{}; ++rest)
+    rows_at = std::min(rows_at, rest->first);
+  if (oldest == kNever) return rows_at;
+  const Time send = std::max(rows_at, tick_.next_send());
+  return rows_at == Time{} ? send : std::min(send, tick_.next_poll(oldest));
+}
+
+void OfficeLink::send(Time now) {
+  {
+    Lock lock(context_.mutex);
+    if (next_packet(lock) > now || !std::ranges::all_of(mailboxes_, &Mailbox::open)) return;
+    deal_columns(lock, now);
+    for (Mailbox& mailbox : mailboxes_) mailbox.sender.pack(lock, now);
+  }
+  const Pool& pool = tenure_->member->pool;
+  Packet& packet = new_packet();
+  for (Mailbox& mailbox : mailboxes_) {
+    OfficeOutbox& outbox = mailbox.sender.outbox;
+    if (outbox.resend_if_due(now, pool.recovered_at(), tick_.length()))
+      context_.platform.mark("office_link.resends", stripe_);
+    outbox.add_writes(packet.batch);
+    if (const auto poll = outbox.add_poll(packet.batch)) packet.polls.emplace_back(&mailbox, *poll);
+  }
+  tick_.note_packet(now, packet.batch.writes());
+  post(relaxed_, now);
+
+  for (Mailbox& mailbox : mailboxes_) {
+    if (!mailbox.sender.outbox.needs_strict_poll()) continue;
+    Packet& strict = new_packet();
+    strict.polls.emplace_back(&mailbox, mailbox.sender.outbox.add_strict_poll(strict.batch));
+    post(strict_, now);
+  }
+}
+
+OfficeLink::Packet& OfficeLink::new_packet() {
+  if (spare_.empty()) spare_.push_back({AccessBatch(tenure_->member->pool.spec(), stripe_)});
+  Packet& packet = spare_.front();
+  packet.batch.clear();
+  packet.polls.clear();
+  return packet;
+}
+
+// Sends the packet that new_packet() gave.
+void OfficeLink::post(Packets& packets, Time now) {
+  Packet& packet = spare_.front();
+  if (packet.batch.empty()) return;
+  packet.sent = now;
+  packet.ticket = stream_->post(packet.batch);
+  packets.splice(packets.end(), spare_, spare_.begin());
+}
+
+}  // namespace fablock::detail

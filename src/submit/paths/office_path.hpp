@@ -1,0 +1,54 @@
+// The path through offices. This peer sends the rows of many columns in one parcel, and a steward commits
+// them along with everybody's. docs/stewards.md has the protocol.
+//
+// A lone row is committed sooner by a visit. So a stripe's offices are used only once the other paths have
+// shown a demand for them, and until rows stop. journal/when-to-use-stewards.md has the reasons.
+#pragma once
+
+#include "submit/paths/office_link.hpp"
+
+namespace fablock::detail {
+
+class OfficePath final : public Path {
+ public:
+  OfficePath(SubmitContext& context, RowSource& rows);
+
+  bool accepts(const ColumnState& column, const Job& job) const override;
+  void take_column(Lock& lock, ColumnState& column, Way way, Time now) override;
+  void more_jobs(Lock& lock, ColumnState& column) override { link_of(column).add(lock, column); }
+  void stop() override;
+  void close(const Error& error) override;
+
+  // What the other paths have met. The column has other writers:
+  void note_meeting(Lock& lock, const ColumnState& column, Time now);
+  // Visits have fallen behind, or an office has the column. False if its stripe's offices cannot be used.
+  bool use_for(Lock& lock, const ColumnState& column, Time now);
+  bool is_in_use(const Lock& /*lock*/, const ColumnState& column) const {
+    return link_of(column).is_in_use();
+  }
+
+  // For tests, which cannot wait for a demand. It comes before the peer's first row.
+  void use_for_every_row() { for_every_row_ = true; }
+  bool is_for_every_row() const { return for_every_row_; }
+
+ private:
+  struct Stripe {
+    Stripe(SubmitContext& context, RowSource& rows, std::uint32_t stripe) : link(context, rows, stripe) {}
+
+    OfficeLink link;
+    Time first_meeting{};
+    std::uint32_t meetings = 0;
+  };
+
+  OfficeLink& link_of(const ColumnState& column) { return stripes_[context_.stripe_of(column.entry())].link; }
+  const OfficeLink& link_of(const ColumnState& column) const {
+    return stripes_[context_.stripe_of(column.entry())].link;
+  }
+
+  SubmitContext& context_;
+  RowSource& rows_;
+  std::deque<Stripe> stripes_;
+  bool for_every_row_ = false;
+};
+
+}  // namespace fablock::detail

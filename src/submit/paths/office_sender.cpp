@@ -1,0 +1,134 @@
+#include "submit/paths/office_sender.hpp"
+
+#include "column/sent.hpp"
+
+namespace fablock::detail {
+
+bool OfficeSender::carries(const Job& job) const {
+  return can_carry(job, outbox.largest_run()) && job.fence.may_land_in(life_id(sender_.seat, sender_.life));
+}
+
+void OfficeSender::pack(Lock& lock, Time now) {
+  const auto has_more = [&](const ColumnState& column) {
+    return !column.bounced && column.first() != nullptr && carries(*column.first());
+  };
+  while (!listed_.empty()) {
+    ColumnState& column = *listed_.front();
+    if (has_more(column) && !pack_run(lock, column) && has_more(column)) {
+      if (cut(now)) continue;
+      return;  // It keeps its turn, or small rows could keep a large one out for ever.
+    }
+    if (has_more(column)) listed_.push_back(&column);
+    listed_.pop_front();
+    if (has_more(column)) continue;
+    if (column.undecided == 0 && !column.bounced && column.first() != nullptr) column.tries.off_office = true;
+    column.listed = false;
+    let_go(lock, column, now);
+  }
+  cut(now);
+}
+
+bool OfficeSender::pack_run(Lock& lock, ColumnState& column) {
+  if (outbox.room() == 0) return false;
+  JobRun& jobs = runs_.emplace_back(&column).jobs;
+  jobs = rows_.take(lock, column, Job::Place::offered, outbox.room(),
+                    [&](const Job& job) { return carries(job); });
+  if (jobs.empty()) return runs_.pop_back(), false;
+  ++uncut_runs_;
+  const DomainEntry& entry = column.entry();
+  const auto marks_clean = [](const Job& job) { return job.clears_notice(/*dirty=*/true); };
+  outbox.begin_run({.index = entry.index,
+                    .generation = entry.generation,
+                    .origin = entry.origin,
+                    .fresh = column.undecided++ == 0,
+                    .marks_clean = std::any_of(jobs.begin(), jobs.end(), marks_clean)});
+  for (const Job& job : jobs) outbox.add_rows({job.rows.data(), job.rows.size()});
+  return true;
+}
+
+bool OfficeSender::cut(Time now) {
+  const std::optional<ParcelId> id = outbox.cut(now);
+  if (!id) return false;
+  parcels_.push_back({*id, uncut_runs_, now});
+  SentRun sent{.shard = outbox.map().shard(), .sender = sender_.seat, .parcel = *id};
+  for (auto run = runs_.end() - uncut_runs_; run != runs_.end(); ++run, ++sent.run) {
+    const DomainEntry& entry = run->column->entry();
+    const Token column{outbox.map().salt(), entry.index, entry.generation, 0, run->column->last_tail.tail};
+    std::uint64_t lines = 0;
+    for (Job& job : run->jobs) {
+      sent.lines_before =
+          std::min<std::uint64_t>(std::exchange(lines, lines + job.lines), SentRun::kManyLines);
+      job.offer_token = token_of_sent(column, sent);
+    }
+  }
+  uncut_runs_ = 0;
+  return true;
+}
+
+KeptFates OfficeSender::decide(Lock& lock, std::span<const RunVerdict> verdicts, Time now) {
+  KeptFates to_keep;
+  for (std::uint32_t run = 0; run < verdicts.size(); ++run) {
+    if (runs_.front().jobs.any_abandoned())
+      add_fates(to_keep, parcels_.front().id, run, verdicts.subspan(run, 1));
+    end_oldest_run(lock, answer_for(runs_.front(), verdicts[run], now), now);
+  }
+  parcels_.pop_front();
+  return to_keep;
+}
+
+// A visit finds out which of the jobs a full column has room for, and words the error of a deleted one.
+RunAnswer OfficeSender::answer_for(UndecidedRun& run, const RunVerdict& verdict, Time now) const {
+  ColumnState& column = *run.column;
+  if (verdict.kind == RunVerdict::committed) {
+    const DomainEntry& entry = column.entry();
+    run.jobs.place({outbox.map().salt(), entry.index, entry.generation, verdict.epoch}, verdict.position,
+                   verdict.dirty);
+    column.last_tail = {.tail = verdict.position};
+    return RunAnswer::committed();
+  }
+  column.bounced = true;
+  if (verdict.kind == RunVerdict::in_doubt) {
+    run.jobs.leave_unplaced(/*dirty=*/false);
+    return RunAnswer::in_doubt(run.jobs.front().offer_token);
+  }
+  Tries& tries = column.tries;
+  tries.bounced_since = std::min(tries.bounced_since, now);
+  if (verdict.kind != RunVerdict::send_again) tries.off_office = true;
+  if (verdict.kind == RunVerdict::full || verdict.kind == RunVerdict::deleted) tries.must_wait = true;
+  return RunAnswer::not_committed();
+}
+
+void OfficeSender::end_oldest_run(Lock& lock, const RunAnswer& answer, Time now) {
+  ColumnState& column = *runs_.front().column;
+  rows_.answer(lock, column, std::move(runs_.front().jobs), answer);
+  runs_.pop_front();
+  --column.undecided;
+  let_go(lock, column, now);
+}
+
+void OfficeSender::let_go(Lock& lock, ColumnState& column, Time now) {
+  if (column.undecided != 0 || column.listed) return;
+  column.bounced = false;
+  rows_.hand_back(lock, column, now);
+}
+
+std::vector<ColumnState*> OfficeSender::stop_sending(const Lock& /*lock*/) {
+  for (const UndecidedRun& run : runs_) {
+    run.column->bounced = true;
+    run.column->listed = false;
+  }
+  std::vector<ColumnState*> free;
+  std::ranges::copy_if(std::exchange(listed_, {}), std::back_inserter(free), &ColumnState::listed);
+  return free;
+}
+
+void OfficeSender::give_up(Lock& lock, const Error& error, Time now) {
+  while (runs_.size() > uncut_runs_) {
+    runs_.front().jobs.leave_unplaced(/*dirty=*/false);
+    end_oldest_run(lock, RunAnswer::given_up(error), now);
+  }
+  for (; uncut_runs_ != 0; --uncut_runs_) end_oldest_run(lock, RunAnswer::not_committed(), now);
+  parcels_.clear();
+}
+
+}  // namespace fablock::detail

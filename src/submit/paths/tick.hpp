@@ -1,0 +1,52 @@
+// When a sender's next packet leaves for a stripe. Packets, not rows, fill a server, so a busy link sends a
+// fixed number of them in the time that a parcel takes. A server that falls behind makes that time longer,
+// and so gets fewer packets. None of it bears on safety. journal/tick.md has the measurements.
+#pragma once
+
+#include "submit/pacing.hpp"
+
+namespace fablock::detail {
+
+class Tick {
+ public:
+  explicit Tick(Duration round_trip = {}) : until_sealed_(round_trip), until_heard_(2 * round_trip) {}
+
+  // A poll that left at `asked` has brought the verdicts of a parcel.
+  void note_verdict(Time sent, Time asked, Time heard) {
+    average(until_sealed_, asked - sent);
+    average(until_heard_, heard - sent);
+  }
+  void note_packet(Time now, bool has_rows) {
+    last_packet_ = now;
+    if (has_rows) last_rows_ = now;
+  }
+
+  // The usual time from a parcel's departure to its receipts.
+  Duration usual_wait() const { return until_heard_; }
+  Duration length() const { return std::clamp(until_heard_ / 2, kShortest, kLongest); }
+
+  // These two are for a link with undecided parcels. One that has none sends at once.
+  Time next_send() const { return std::max(last_rows_ + length(), last_packet_ + length() / 2); }
+  // If no rows wait. The oldest parcel left at `sent`.
+  Time next_poll(Time sent) const {
+    const Duration overdue = last_packet_ - sent - until_sealed_;
+    const Duration pause = std::max(length() / 2, std::min(overdue / 4, kLongestInAStall));
+    return std::max(sent + until_sealed_ * 7 / 8, last_packet_ + pause);
+  }
+
+ private:
+  static constexpr Duration kShortest = std::chrono::microseconds(20);
+  static constexpr Duration kLongest = std::chrono::milliseconds(50);
+  static constexpr Duration kLongestInAStall = std::chrono::milliseconds(8);
+
+  // One stall counts for little.
+  static void average(Duration& usual, Duration sample) {
+    usual += (std::min(sample, 2 * usual + kShortest) - usual) / 8;
+  }
+
+  Duration until_sealed_;
+  Duration until_heard_;
+  Time last_packet_{}, last_rows_{};
+};
+
+}  // namespace fablock::detail

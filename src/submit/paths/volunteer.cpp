@@ -1,0 +1,80 @@
+#include "submit/paths/volunteer.hpp"
+
+#include "fabric/silence_limit.hpp"
+
+namespace fablock::detail {
+
+void Volunteer::find_steward(Lock& lock, const std::shared_ptr<Tenure>& tenure, Time now) {
+  asked_at_ = now;
+  if (task_ || context_.stopping()) return;
+  const auto body = [this, tenure, stop = task_.emplace().get_token()] {
+    std::ignore = attempt_in_memory([&] { run(*tenure->member, stop); });
+    const Lock lock(context_.mutex);
+    task_.reset();
+  };
+  context_.start_task(lock, body, [this](Lock&, const Error&) { task_.reset(); });
+}
+
+std::uint64_t Volunteer::count_rows(const Lock& /*lock*/) {
+  if (steward_ == nullptr) return 0;
+  const std::uint64_t rows = steward_->counts().rows - std::exchange(rows_counted_, steward_->counts().rows);
+  context_.counts.served += rows;
+  return rows;
+}
+
+void Volunteer::resign(Lock& lock) {
+  if (task_) lock.later([task = *task_]() mutable { request_stop(task); });
+}
+
+bool Volunteer::is_asked() {
+  const Time now = context_.platform.now();
+  const Lock lock(context_.mutex);
+  return now - asked_at_ < pacing::kWatchOfficeFor;
+}
+
+// Whatever fails, the next look shows who has the office.
+void Volunteer::run(Member& member, const std::stop_token& stop) {
+  Platform& platform = context_.platform;
+  Candidacy candidacy(platform, member.pool, member.fabric, map_, Rank::sender);
+  vacant_since_ = kNever;
+  while (!stop.stop_requested() && !member.over && is_asked()) {
+    if (!attempt_in_memory([&] { watch(candidacy, member, stop); })) vacant_since_ = kNever;
+    if (!stop.stop_requested()) platform.sleep_until(platform.now() + OfficeWatch::kInterval);
+  }
+}
+
+void Volunteer::watch(Candidacy& candidacy, Member& member, const std::stop_token& stop) {
+  std::unique_ptr<Stewardship> held;
+  {
+    const ScopedDeadline bounded(member.fabric, kFarOff);
+    const Interruption resigned(stop, "the office is no longer wanted");
+    const OfficeState office = candidacy.watch().look();
+    const Time now = context_.platform.now();
+    if (const Lock lock(context_.mutex); office.served()) seen_served_ = now;
+    vacant_since_ = office.held ? kNever : std::min(vacant_since_, now);
+    if (office.held || (office.term.rank > Rank::sender && now - vacant_since_ < pacing::kHeadStart)) return;
+    held = candidacy.try_take();
+  }
+  if (held) serve(held->term(), stop);
+}
+
+void Volunteer::serve(Term& term, const std::stop_token& stop) {
+  vacant_since_ = kNever;
+  context_.platform.mark("volunteer.serves", map_.stripe());
+  const SilenceLimit bounded(context_.platform, term.fabric(), context_.platform.now());
+  Steward steward(term);
+  const auto show = [&](const Steward* serving) {
+    const Lock lock(context_.mutex);
+    count_rows(lock);
+    steward_ = serving;
+    rows_counted_ = 0;
+  };
+  show(&steward);
+  const Result<> served = attempt_in_memory([&] { steward.run(stop, pacing::kCloseAfter); });
+  show(nullptr);
+  served.value();
+  context_.platform.mark("volunteer.resigns", map_.stripe());
+  steward.resign(context_.platform.now() + kLongestSilence);
+}
+
+}  // namespace fablock::detail

@@ -1,0 +1,43 @@
+// With no set-up, the senders themselves keep an office served. This is one peer's part in that, as a task:
+// it watches the office while the peer waits for it, takes it if nobody has it, and serves until rows stop.
+#pragma once
+
+#include "lock/office/candidacy.hpp"
+#include "steward/steward.hpp"
+#include "submit/context.hpp"
+
+namespace fablock::detail {
+
+// The queue's mutex guards it.
+class Volunteer {
+ public:
+  Volunteer(SubmitContext& context, const OfficeMap& map) : context_(context), map_(map) {}
+
+  // Call it again and again while the office does not answer.
+  void find_steward(Lock& lock, const std::shared_ptr<Tenure>& tenure, Time now);
+  bool has_seen_steward_since(const Lock& /*lock*/, Time time) const {
+    return steward_ != nullptr || seen_served_ >= time;
+  }
+  bool serves(const Lock& /*lock*/) const { return steward_ != nullptr; }
+  // Adds the rows that it has committed to the peer's counts, and gives how many are new. Only for a task.
+  std::uint64_t count_rows(const Lock& lock);
+  // It lets go of the columns and of the office, unless it is asked to find a steward again.
+  void resign(Lock& lock);
+
+ private:
+  void run(Member& member, const std::stop_token& stop);
+  bool is_asked();
+  void watch(Candidacy& candidacy, Member& member, const std::stop_token& stop);
+  void serve(Term& term, const std::stop_token& stop);
+
+  SubmitContext& context_;
+  const OfficeMap map_;
+  std::optional<std::stop_source> task_;  // While it has one.
+  Time asked_at_{};
+  Time seen_served_ = Time::min();
+  const Steward* steward_ = nullptr;
+  std::uint64_t rows_counted_ = 0;
+  Time vacant_since_ = kNever;  // Only the task uses it.
+};
+
+}  // namespace fablock::detail
