@@ -99,7 +99,7 @@ void TiedCall::decided() const {
 // After a revocation the guards are dead, and nothing more of their life lands.
 void note_if_in_doubt(const Fence& fence, const Receipt& receipt) {
   if (receipt.outcome != Outcome::unknown || receipt.is(Errc::revoked)) return;
-  if (sent_in(receipt.token)) return fence.note_sent_in_doubt();
+  if (sent_in(receipt.token)) return fence.note_sent_in_doubt();  // [sent-in-doubt]
   fence.note_in_doubt(receipt.token.domain, receipt.token.epoch);
 }
 

@@ -36,7 +36,6 @@ std::shared_ptr<Job> job_for(Submitter& submitter, const Column& column, const T
   auto job = std::make_shared<Job>();
   job->part = part_for(submitter, column);
   job->fence = tied.fence();
-  job->may_offer = !job->fence.has_guards();
   return job;
 }
 

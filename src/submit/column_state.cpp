@@ -9,7 +9,7 @@ Situation ColumnState::situation(const SubmitContext& context, Time now) const {
   return {.over_network = context.over_network,
           .lock_can_serve = context.lock_can_serve,
           .blocking = job.blocking,
-          .may_offer = job.may_offer,
+          .may_offer = job.may_offer_to_peer(),
           .marks_clean = job.part.on_dirty == OnDirty::mark_clean,
           .holder = !served         ? Holder::none
                     : target->dirty ? Holder::dirty

@@ -43,6 +43,8 @@ struct Job {
     Fate found = Fate::open;
     return fate.compare_exchange_strong(found, wanted);
   }
+  // To a peer that serves its column. Only a steward takes one that is bound to a guard.
+  bool may_offer_to_peer() const { return may_offer && !fence.has_guards(); }
   bool joint() const { return !other_parts.empty(); }
   template <class Visit>
   void for_each_part(Visit&& visit) const {

@@ -42,6 +42,8 @@ class Fence {
   // Whether it needs confirm(), for a guard of another Table or a lost one. Once true, it stays so.
   bool needs_confirming() const { return bonds_ && (bonds_->other_tables || has_lost_guard()); }
   bool is_cancelled() const { return bonds_ && bonds_->unlocking.stop_requested(); }
+  // Whether a steward may commit it.
+  bool may_be_sent() const { return !needs_confirming() && !is_cancelled(); }
   std::stop_token unlocking() const { return bonds_ ? bonds_->unlocking : std::stop_token(); }
 
   // These four are about the lives of the change's own peer (F1), and make no access.

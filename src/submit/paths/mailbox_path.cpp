@@ -41,7 +41,7 @@ void MailboxPath::close(const Error& error) {
 }
 
 bool MailboxPath::may_offer(const ColumnState& column, const Job& job) const {
-  return job.may_offer && !job.clears_notice(column.target->dirty) && accepts(column, job);
+  return job.may_offer_to_peer() && !job.clears_notice(column.target->dirty) && accepts(column, job);
 }
 
 std::optional<OfferTarget> MailboxPath::target_from(const Record& record, const ColumnState& column,

@@ -63,6 +63,7 @@ Time OfficeLink::step() {
   receive(relaxed_);
   receive(strict_);
   open_mailboxes();
+  for (Mailbox& mailbox : mailboxes_) mailbox.sender.fenced.declare_if_wanted(*tenure_);
   const Time now = context_.platform.now();
   send(now);
   return review(now);

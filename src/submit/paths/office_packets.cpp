@@ -79,7 +79,11 @@ void OfficeLink::send(Time now) {
     Lock lock(context_.mutex);
     if (next_packet(lock) > now || !std::ranges::all_of(mailboxes_, &Mailbox::open)) return;
     deal_columns(lock, now);
-    for (Mailbox& mailbox : mailboxes_) mailbox.sender.pack(lock, now);
+    for (Mailbox& mailbox : mailboxes_) {
+      mailbox.sender.fenced.begin_packing(*tenure_, now);
+      mailbox.sender.pack(lock, now);
+      mailbox.sender.fenced.end_packing();
+    }
   }
   const Pool& pool = tenure_->member->pool;
   Packet& packet = new_packet();

@@ -5,7 +5,8 @@
 namespace fablock::detail {
 
 bool OfficeSender::carries(const Job& job) const {
-  return can_carry(job, outbox.largest_run()) && job.fence.may_land_in(life_id(sender_.seat, sender_.life));
+  return can_carry(job, outbox.largest_run()) && fenced.allows(job.fence) &&
+         job.fence.may_land_in(life_id(sender_.seat, sender_.life));
 }
 
 void OfficeSender::pack(Lock& lock, Time now) {
@@ -14,13 +15,15 @@ void OfficeSender::pack(Lock& lock, Time now) {
   };
   while (!listed_.empty()) {
     ColumnState& column = *listed_.front();
+    if (column.first() != nullptr && fenced.wants_declaration_for(column.first()->fence)) break;
     if (has_more(column) && !pack_run(lock, column) && has_more(column)) {
       if (cut(now)) continue;
       return;  // It keeps its turn, or small rows could keep a large one out for ever.
     }
-    if (has_more(column)) listed_.push_back(&column);
+    const bool stays = has_more(column);  // A guard may be lost between two questions.
+    if (stays) listed_.push_back(&column);
     listed_.pop_front();
-    if (has_more(column)) continue;
+    if (stays) continue;
     if (column.undecided == 0 && !column.bounced && column.first() != nullptr) column.tries.off_office = true;
     column.listed = false;
     let_go(lock, column, now);
@@ -37,11 +40,14 @@ bool OfficeSender::pack_run(Lock& lock, ColumnState& column) {
   ++uncut_runs_;
   const DomainEntry& entry = column.entry();
   const auto marks_clean = [](const Job& job) { return job.clears_notice(/*dirty=*/true); };
+  if (std::any_of(jobs.begin(), jobs.end(), [](const Job& job) { return job.fence.has_guards(); }))
+    runs_.back().sending = fenced.sending();  // [run-keeps-guards]
   outbox.begin_run({.index = entry.index,
                     .generation = entry.generation,
                     .origin = entry.origin,
                     .fresh = column.undecided++ == 0,
-                    .marks_clean = std::any_of(jobs.begin(), jobs.end(), marks_clean)});
+                    .marks_clean = std::any_of(jobs.begin(), jobs.end(), marks_clean),
+                    .fenced = runs_.back().sending != nullptr});
   for (const Job& job : jobs) outbox.add_rows({job.rows.data(), job.rows.size()});
   return true;
 }

@@ -11,6 +11,7 @@
 #include "steward/kept_lines.hpp"
 #include "steward/outbox.hpp"
 #include "submit/path.hpp"
+#include "submit/paths/fenced_sending.hpp"
 
 namespace fablock::detail {
 
@@ -29,7 +30,7 @@ class OfficeSender {
 
   // Whether an office whose runs have at most so many bytes could take that job.
   static bool can_carry(const Job& job, std::size_t largest_run) {
-    return job.may_offer && job.bytes() <= largest_run;
+    return job.may_offer && job.fence.may_be_sent() && job.bytes() <= largest_run;
   }
 
   // For a column that is marked as listed.
@@ -51,11 +52,13 @@ class OfficeSender {
   SeatedLife sender() const { return sender_; }
 
   OfficeOutbox outbox;
+  FencedSending fenced;
 
  private:
   struct UndecidedRun {
     ColumnState* column;
     JobRun jobs;
+    Leftovers::Sending sending{};  // If it is fenced.
   };
 
   bool carries(const Job& job) const;

@@ -133,8 +133,10 @@ std::optional<Call> VisitPath::plan_visit(ColumnState& column, const Member& mem
     return Call{Manner::look,
                 tries.watched ? now + (first->blocking ? pacing::kWatchIfBlocking : pacing::kWatch) : now};
   }
-  if (tries.must_wait || !first->may_offer) return Call{Manner::wait, deadline, context_.stop_flag()};
-  if (queues || tries.need_a_place(now)) return Call{Manner::queue, deadline, context_.stop_flag()};
+  if (tries.must_wait || !first->may_offer || !first->fence.may_be_sent())
+    return Call{Manner::wait, deadline, context_.stop_flag()};
+  if (queues || first->fence.has_guards() || tries.need_a_place(now))
+    return Call{Manner::queue, deadline, context_.stop_flag()};
   return Call{Manner::look, std::min(deadline, tries.still_since + tries.look_for), context_.stop_flag()};
 }
 

@@ -57,8 +57,21 @@ bool RowQueue::lead_or_wait(Job& job, Member& member, Time deadline) {
   return true;
 }
 
+// The unlock of its tie waits for that verdict too, so the call need not end in doubt.
+void RowQueue::await_steward(const Job& job) {
+  const auto is_with_steward = [&] {
+    const Lock lock(context_.mutex);
+    return job.state != Job::kDone && job.place == Job::Place::offered;
+  };
+  Platform& platform = context_.platform;
+  const Time until = platform.now() + pacing::kCommitAfterDeadline;
+  while (is_with_steward() && platform.now() < until)
+    platform.sleep_until(platform.now() + std::chrono::milliseconds(1));
+}
+
 // If this peer is committing the job, that is soon done unless a server has gone silent.
 std::optional<Receipt> RowQueue::give_up(Job& job, Member& member) {
+  if (job.fence.is_cancelled()) await_steward(job);  // [tie-awaits-steward]
   std::optional<Interruption> held_off;
   for (bool waited = false;; waited = true) {
     std::optional<Receipt> left = withdraw(job, member.fabric.trouble(), /*at_any_cost=*/waited);

@@ -97,6 +97,7 @@ class RowQueue final : public RowSource {
 
   // blocking.cpp. The first is false at the deadline, and the second empty if the job has ended after all.
   bool lead_or_wait(Job& job, Member& member, Time deadline);
+  void await_steward(const Job& job);
   std::optional<Receipt> give_up(Job& job, Member& member);
   // Takes a job out at its deadline. Empty if this peer is committing it, unless it is to end in doubt
   // `at_any_cost` and has a token.
