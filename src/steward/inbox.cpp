@@ -121,7 +121,7 @@ void OfficeInbox::drop_first(Box& box) {
 
 void OfficeInbox::add_reassurances(AccessBatch& batch) {
   std::ranges::sort(to_reassure_);
-  to_reassure_.erase(std::ranges::unique(to_reassure_).begin(), to_reassure_.end());
+  to_reassure_.erase(std::unique(to_reassure_.begin(), to_reassure_.end()), to_reassure_.end());
   for (const Seat sender : to_reassure_) {
     if (const std::optional<SenderCursor>& cursor = boxes_[sender].judged)
       write_cursor(batch, map_, sender, {cursor->life, cursor->next, /*sealed=*/true});

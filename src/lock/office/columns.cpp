@@ -1,6 +1,6 @@
 #include "lock/office/columns.hpp"
 
-#include <ranges>
+#include <algorithm>
 
 namespace fablock::detail {
 namespace {
@@ -117,7 +117,8 @@ bool OfficeColumns::conclude(DomainIndex index, Entry& entry) {
 }
 
 void OfficeColumns::see_results() {
-  for (const DomainIndex index : std::views::reverse(awaited_)) {
+  std::ranges::reverse(awaited_);
+  for (const DomainIndex index : awaited_) {
     Entry& entry = entries_.at(index);
     entry.move->see_results(batch_);
     if (!conclude(index, entry)) queue_.push_front(index);
