@@ -19,12 +19,17 @@ constexpr int kWritesToOutlastDamage = 2;
 constexpr std::chrono::milliseconds kPatienceForAnIndex{20};
 
 // Gives `entry` an index and an extent, from the first stripe that has both.
-std::optional<Error> place(Plan& plan, DomainEntry& entry, std::span<const DomainIndex> avoided) {
+std::optional<Error> place(const Member& member, Plan& plan, DomainEntry& entry,
+                           std::span<const DomainIndex> avoided) {
   const Geometry& geometry = plan.change.layout().geometry();
   const std::uint64_t pages = pages_for(entry.extent.size);
   bool has_index = false;
   for (std::uint32_t tried = 1; tried <= geometry.stripes; ++tried) {
-    ExtentAllocator allocator(plan.change, (plan.root.creations + tried) % geometry.stripes, avoided);
+    const std::uint32_t stripe = (plan.root.creations + tried) % geometry.stripes;
+    // A few of a stripe's links lie in the stripe itself. See hear_from_stripes().
+    std::optional<OwnDeadline> unless_silent;
+    if (stripe != 0) unless_silent.emplace(member.fabric, member.platform.now());
+    ExtentAllocator allocator(plan.change, stripe, avoided);
     plan.change.prefetch(allocator.lines());
     entry.index = allocator.next_index();
     if (entry.index == 0) continue;
@@ -116,8 +121,8 @@ class Creator {
       if (default_bytes_ == 0) default_bytes_ = default_domain_bytes(member_.fabric, layout_);
       entry.extent.size = default_bytes_;
     }
-    std::optional<Error> refusal = place(plan, entry, busy_);
-    if (refusal && !busy_.empty()) refusal = place(plan, entry, {});
+    std::optional<Error> refusal = place(member_, plan, entry, busy_);
+    if (refusal && !busy_.empty()) refusal = place(member_, plan, entry, {});
     if (refusal) return refusal;
     const Address line = state_line(layout_, entry.index);
     entry.generation = entry.index > highest_

@@ -16,6 +16,14 @@ class LostStripe : public TwoStripes {
   void cut_off_for(Duration length) {
     world.servers().wires().cut(process.number(), server(1).machine(), length);
   }
+  void expect_a_creation_to_wait_without_the_catalogue() {
+    table.domain("healthy", kPage).value();
+    server(1).pause_for(10s);
+    auto creating = process.async([&] { return bool(table.domain("new", kPage)); });
+    world.run_for(100ms);
+    EXPECT_TRUE(rival.remove("healthy", 1s));
+    EXPECT_TRUE(creating.get(15s));
+  }
   static bool warned(Guard& guard) {
     pollfd loss{guard.loss_descriptor().value(), POLLIN, 0};
     return poll(&loss, 1, 0) == 1;
@@ -134,12 +142,12 @@ TEST_F(LostStripe, RevokedLockAllOutwaitsCut) {
 }
 
 TEST_F(LostStripe, ACreationWaitsForItsStripeWithoutTheCatalogue) {
-  table.domain("healthy", kPage).value();
-  server(1).pause_for(10s);
-  auto creating = process.async([&] { return bool(table.domain("new", kPage)); });
-  world.run_for(100ms);
-  EXPECT_TRUE(rival.remove("healthy", 1s));
-  EXPECT_TRUE(creating.get(15s));
+  expect_a_creation_to_wait_without_the_catalogue();
+}
+
+TEST_F(LostStripe, ACreationWaitsForAnEmptyStripeWithoutTheCatalogue) {
+  for (const char* name : {"far", "farther"}) table.remove(name).value();
+  expect_a_creation_to_wait_without_the_catalogue();
 }
 
 TEST_F(LostStripe, CostsNoLockIfEverybodyHasLostIt) {
