@@ -6,6 +6,7 @@
 
 #include "catalogue/catalogue.hpp"
 #include "sim/search/stage.hpp"
+#include "submit/submitter.hpp"
 
 namespace fablock::sim {
 namespace {
@@ -36,8 +37,11 @@ std::shared_ptr<Client::Session> Client::session() {
     if (!std::exchange(joining_, true)) {
       Result<Table> table = process_.open();
       joining_ = false;
-      if (succeeded(table, {Errc::no_seat}))
+      if (succeeded(table, {Errc::no_seat})) {
+        if (stage_.setting.offices)
+          detail::Submitter::of(detail::Access::peer(*table)).offices.use_for_every_row();
         return session_ = std::make_shared<Session>(Session{*table, {}, ++sessions_});
+      }
     }
     process_.sleep_for(Duration(stage_.setting.format.dead_after) / 8);
   }

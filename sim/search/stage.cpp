@@ -7,6 +7,7 @@
 #include "membership/seats.hpp"
 
 #include "sim/net/servers.hpp"
+#include "sim/search/lone_steward.hpp"
 
 namespace fablock::sim {
 namespace {
@@ -25,6 +26,7 @@ FormatOptions sized(const Setting& setting) {
   format.domains = setting.plain_domains + setting.columns + setting.registers + (setting.dataset ? 1 : 0) +
                    std::max(setting.passing_names, 2U) - 1;
   format.size = (format.domains + 16) * (format.peers + 512) * std::uint64_t{4} * kLineBytes * format.stripes;
+  if (setting.offices) format.size *= 4;  // Even their smallest rings need more.
   return format;
 }
 
@@ -41,7 +43,8 @@ Stage::Stage(const Setting& setting, Tally& tally)
       world(world_of(setting)),
       checker(world, sized(setting)),
       tally_(tally),
-      peers_(setting.peers) {
+      peers_(setting.peers),
+      stewards_(setting.stewards) {
   world.on_mark([&tally](Process&, std::string_view branch, std::uint64_t) { tally.count_mark(branch); });
   world.on_revoked([this](Seat seat, const detail::Revocation& ended) { check_revocation(seat, ended); });
   world.on_landing([this](const Landing& landing) {
@@ -56,6 +59,7 @@ Stage::Stage(const Setting& setting, Tally& tally)
   }
   if (setting.patient) checker.expect_patient_visitors();
   for (std::uint32_t peer = 0; peer < setting.peers; ++peer) restart(peer);
+  restart_dead_stewards();
 }
 
 void Stage::note_sweeps() {
@@ -102,6 +106,23 @@ Client& Stage::restart(std::uint32_t peer) {
   }
   peers_[peer] = &clients_.emplace_back(*this, process);
   return *peers_[peer];
+}
+
+// The first outranks the others, which are equals.
+void Stage::restart_dead_stewards() {
+  for (Process*& steward : stewards_) {
+    if (steward != nullptr && steward->alive()) continue;
+    const detail::Rank rank =
+        &steward == stewards_.data() ? detail::Rank::beside_leader : detail::Rank::standalone;
+    steward = &world.start_process(world.random(setting.peers));
+    if (setting.remote == Remote::all) steward->state_latency(kRemote);
+    clients_.emplace_back(*this, *steward);  // It never joins, but faults are noted there.
+    for (std::uint32_t stripe = 0; stripe < setting.format.stripes; ++stripe) {
+      steward->spawn("steward", [this, steward, stripe, rank] {
+        work_as_steward(world, checker, *steward, stripe, rank);
+      });
+    }
+  }
 }
 
 Thread& Stage::start(Client& client, std::function<void()> body) {

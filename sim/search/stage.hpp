@@ -20,7 +20,9 @@ struct Setting {
   std::uint32_t passing_names = 0;  // Of domains that are made and removed.
   std::uint32_t registers = 0;
   bool dataset = false;
-  bool patient = false;  // No append has a deadline.
+  bool offices = false;        // Every row that can goes to an office, with no wait for a demand.
+  std::uint32_t stewards = 0;  // Processes that are no peers. With none, senders serve.
+  bool patient = false;        // No append has a deadline.
 };
 
 // Slow enough for the library to count as a network.
@@ -53,6 +55,7 @@ class Stage {
   // A peer's present process.
   Client& client(std::uint32_t peer) { return *peers_.at(peer); }
   Client& restart(std::uint32_t peer);
+  void restart_dead_stewards();
   // Runs `body` on a new thread of the client.
   Thread& start(Client& client, std::function<void()> body);
   Thread& start(Client& client, const Script& script);
@@ -89,6 +92,7 @@ class Stage {
   Tally& tally_;
   std::deque<Client> clients_;  // By process number.
   std::vector<Client*> peers_;
+  std::vector<Process*> stewards_;
   std::map<std::string, DomainIndex> indexes_;
   std::map<std::pair<Seat, Life>, Time> first_written_;  // To the life's door.
   std::vector<Thread*> threads_;

@@ -47,7 +47,7 @@ Setting draw_setting(Chance& chance, const Trial& trial, std::uint32_t peers) {
     setting.columns = one_of(chance, {1U, 1U, 2U, 4U});
     setting.patient = trial.scenario == "offers" && chance.one_in(3);  // A cancelled row gives up too.
   }
-  if (trial.scenario == "servers") {
+  if (trial.scenario == "servers" || (trial.scenario == "stewards" && chance.one_in(8))) {
     setting.remote = Remote::all;
     setting.format.dead_after = one_of(chance, {100ms, 200ms});
     setting.world.servers = {.round_trip = one_of<Duration>(chance, {50us, 500us, 2ms}),
@@ -55,6 +55,12 @@ Setting draw_setting(Chance& chance, const Trial& trial, std::uint32_t peers) {
                              .sync_time = one_of<Duration>(chance, {20us, 500us}),
                              .judged = true};
     setting.columns = one_of(chance, {0U, 1U, 2U});
+  }
+  if (trial.scenario == "stewards") {
+    setting.plain_domains = 1;
+    setting.columns = one_of(chance, {1U, 2U, 4U, 8U});
+    setting.offices = true;
+    setting.stewards = one_of(chance, {0U, 1U, 3U});
   }
   if (trial.scenario == "raw") setting.registers = one_of(chance, {1U, 2U, 3U, 5U});
   if (trial.scenario == "all") {
@@ -124,6 +130,9 @@ Script draw_acts(Chance& chance, const Setting& setting, unsigned threads, const
       acts.insert(acts.end(), one_of<std::size_t>(chance, {0, 2, 16}), act);
     return acts;
   }
+  if (mix == "stewards")
+    return draw_acts(chance, setting, threads,
+                     one_of<std::string>(chance, {"offers", "offers", "leaders", "helpers"}));
   if (mix != "leaders" && mix != "helpers") return draw_acts(chance, setting, threads, mix == "offers");
   Script acts = draw_acts(chance, setting, threads + 1, true);
   acts.insert(acts.end(), one_of<std::size_t>(chance, {20, 200}),
@@ -154,7 +163,7 @@ class Swarm {
         longest_rest_(one_of<Duration>(chance_, {0us, 4us, 20us, 100us}) * stage_.setting.peers),
         hiccup_odds_(one_of(chance_, {0U, 0U, 3U, 12U})),
         wavering_odds_(stage_.setting.remote == Remote::even ? one_of(chance_, {0U, 8U, 200U}) : 0),
-        server_fault_odds_(trial.scenario == "servers" ? 1 + chance_.below(2) : 8),
+        server_fault_odds_(stage_.setting.format.dead_after >= 100ms ? 1 + chance_.below(2) : 8),
         calls_per_fault_(one_of(chance_, {10U, 50U, 250U}) *
                          (trial.scenario == "locks" || trial.scenario == "network" ? 5 : 1)) {
     stage_.world.on_step([this](Process& process, const Step& step) { on_step(process, step); });
@@ -199,6 +208,7 @@ class Swarm {
     for (std::uint32_t peer = 0; peer < stage_.setting.peers; ++peer) {
       if (!stage_.client(peer).process().alive() && chance_.one_in(2)) put_to_work(stage_.restart(peer));
     }
+    if (stage_.setting.stewards != 0 && chance_.one_in(4)) stage_.restart_dead_stewards();
   }
 
   void take_aim() {
