@@ -4,6 +4,7 @@
 #include "fablock/column.hpp"
 #include "fablock/dataset.hpp"
 #include "fablock/error.hpp"
+#include "fablock/follow.hpp"
 #include "fablock/mutex.hpp"
 #include "fablock/options.hpp"
 #include "fablock/raw.hpp"

@@ -13,8 +13,9 @@ from fablock._native import (
     Column, ColumnReader, Domain, FlushMark, Guard, Receipt, Receipts, Rows, Submission, append_all,
     bounds_all, format, read_all, submit_all, truncate_all, version,
 )
-from fablock._native import Dataset, DatasetReader, DomainReader, Moment, Snapshot, Transaction
-from fablock.errors import Busy, Cancelled, Error, Pending, Revoked, Timeout, UnknownOutcome
+from fablock._native import Dataset, DatasetReader, DomainReader, Follower, Moment, Snapshot, Transaction
+from fablock.errors import Busy, Cancelled, Error, Pending, Revoked, Timeout, Truncated, UnknownOutcome
+from fablock.following import follow
 from fablock.leader import Stop
 from fablock.raw import Peeked
 from fablock.table import AppendCounts, Guards, Identity, Table
@@ -28,4 +29,5 @@ __all__ = [
     "Pending", "Receipt", "Receipts", "Revoked", "Rows", "Submission", "Table", "Timeout", "UnknownOutcome",
     "append_all", "bounds_all", "errors", "format", "read_all", "submit_all", "truncate_all",
     "Dataset", "DatasetReader", "Snapshot",
+    "Follower", "Truncated", "follow",
 ]

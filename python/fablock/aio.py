@@ -16,8 +16,8 @@ from typing import Any, TypeVar
 from fablock import _native
 from fablock._listener import Listener, listening
 from fablock._native import (
-    Bell, Block, Caller, Column, Dataset, DatasetReader, Domain, Errand, FlushMark, Guard, Receipt, Receipts,
-    Submission,
+    Bell, Block, Caller, Column, Dataset, DatasetReader, Domain, Errand, FlushMark, Follower, Guard, Receipt,
+    Receipts, Rows, Snapshot, Submission,
 )
 from fablock._tasks import inside, require_free_to_wait, waiting
 from fablock.errors import Error, InvalidArgument, Pending, Timeout
@@ -30,6 +30,8 @@ _Check = Callable[[], object]  # It refuses a wait for the present caller's own 
 _LOOK_AGAIN_EVERY = 0.002
 _LOOK_FOR_A_STOP_EVERY = 0.05
 _LOOK_FOR_A_DEADLOCK_EVERY = 0.25
+
+_being_read: set[int] = set()  # Followers' descriptors. A loop has one reader for each.
 
 
 def _stopped() -> bool:
@@ -262,3 +264,20 @@ async def _drop_before(caller: Caller, dataset: Dataset, row: int) -> None:
 def drop_before(dataset: Dataset, row: int) -> Coroutine[Any, Any, None]:
     """Dataset.drop_before(). If it is cancelled, the rows are all dropped or all kept."""
     return _drop_before(Caller(), dataset, row)
+
+
+async def read(follower: Follower) -> dict[str, Rows | Snapshot]:
+    """Follower.read(), for one task at a time. A cancellation loses no row."""
+    loop, descriptor, ready = asyncio.get_running_loop(), follower.fileno(), asyncio.Event()
+    if descriptor in _being_read:
+        raise InvalidArgument("another task is reading this follower")
+    _being_read.add(descriptor)
+    loop.add_reader(descriptor, ready.set)
+    try:
+        await asyncio.sleep(0)  # Or a busy follower would starve the other tasks.
+        while not (news := follower.read(timeout=0)):
+            await _until_set(ready, _LOOK_FOR_A_STOP_EVERY if _native.stops.get() else None)
+        return news
+    finally:
+        loop.remove_reader(descriptor)
+        _being_read.remove(descriptor)

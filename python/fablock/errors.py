@@ -7,6 +7,10 @@ class Error(Exception):
     transient = False
     """Whether the same call may succeed later with nobody stepping in."""
 
+    name: str
+    next: int
+    """Only Follower.read() sets these two: which name failed, and where to go on in it."""
+
 
 class UnknownOutcome(Error):
     """An append was cut short while it committed. Give `token` to Table.settle().

@@ -6,11 +6,11 @@ import builtins
 import os
 import time
 import warnings
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Mapping
 from typing import TYPE_CHECKING, NamedTuple, TypeVar
 
 from fablock import _native
-from fablock._native import Column, Dataset, Domain, FlushMark, Guard, Receipts
+from fablock._native import Column, Dataset, Domain, FlushMark, Follower, Guard, Receipts
 from fablock.errors import Deleted, Error, Forked, InvalidArgument
 
 T = TypeVar("T")
@@ -117,6 +117,10 @@ class Table:
         that differs from the stored one raises InvalidArgument, which names the column.
         """
         return _native.open_dataset(self._peer, name, schema, size, timeout)
+
+    def follow(self, starts: Mapping[str, int], timeout: float | None = None) -> Follower:
+        """Follows each column from that position, and each dataset from that row. 0 is the very first."""
+        return _native.follow_table(self._peer, dict(starts), timeout)
 
     def find(self, name: str, timeout: float | None = None) -> Domain:
         """Opens the domain, or raises NotFound."""

@@ -8,6 +8,7 @@
 #include <mutex>
 
 #include "fablock/dataset.hpp"
+#include "fablock/follow.hpp"
 #include "fablock/raw.hpp"
 #include "fablock/submit.hpp"
 #include "interpreter.hpp"
@@ -157,6 +158,11 @@ struct SharedReceipts {
   std::vector<TaggedReceipt> taken;
 };
 
+struct SharedFollower {
+  Follower follower;
+  std::vector<Update> untold{};  // An exception came first. Guarded by the interpreter's lock.
+};
+
 class Bell;
 class Errand;
 class SharedMoment;
@@ -169,7 +175,7 @@ template <class T>
 concept bound =
     one_of<T, Table, Domain, SharedGuard, Column, ColumnReader, Receipt, Rows, SharedSubmission,
            SharedReceipts, DomainReader, SharedMoment, SharedTransaction, Errand, LossWatch, std::stop_source,
-           Dataset, DatasetReader, Snapshot, PeerName, FlushMark, SharedCaller, Block, Bell>;
+           Dataset, DatasetReader, Snapshot, PeerName, FlushMark, SharedCaller, Block, Bell, SharedFollower>;
 
 void bind_callers(py::module_& module);
 void bind_blocks(py::module_& module);
@@ -181,6 +187,7 @@ void bind_raw(py::module_& module, py::class_<SharedGuard>& guard);
 void bind_errand(py::module_& module);
 void bind_submit(py::module_& module, HandleClass<Column>& column);
 void bind_dataset(py::module_& module);
+void bind_follow(py::module_& module);
 
 }  // namespace fablock::python
 

@@ -2,32 +2,13 @@
 #include <bit>
 
 #include "c/boundary.hpp"
+#include "c/owned_rows.hpp"
 #include "platform/fail.hpp"
 
 using namespace fablock;
 using namespace fablock::c;
 
 namespace {
-
-// A fablock_rows, with the memory that it points into.
-class OwnedRows : public fablock_rows {
- public:
-  explicit OwnedRows(Rows read)
-      : fablock_rows{nullptr, read.rows.size(), read.next, nullptr, read.skipped.size()} {
-    bytes_ = std::move(read.bytes);
-    for (const Row& row : read.rows) {
-      entries_.push_back({bytes_.data() + row.offset, row.size, row.position, row.epoch});
-    }
-    for (const auto& [head, tail] : read.skipped) skipped_.push_back({head, tail});
-    rows = entries_.data();
-    skipped = skipped_.data();
-  }
-
- private:
-  std::vector<std::byte> bytes_;
-  std::vector<fablock_row> entries_;
-  std::vector<fablock_bounds> skipped_;
-};
 
 template <class Read>
 int read_into(fablock_rows** rows, uint64_t from, size_t max_bytes, Read&& read) {

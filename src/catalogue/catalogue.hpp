@@ -29,6 +29,9 @@ inline Cargo with_phase(Cargo cargo, Phase phase) {
 // Where a column's next row goes. For the catalogue's own lock, the highest index whose lines are ready.
 inline std::uint64_t tail_of(const Cargo& cargo) { return cargo.value & low_bits(kTailBits); }
 
+// Whoever has missed this many epochs asks the catalogue, since the stamp may have come full circle.
+inline constexpr Epoch kEpochsTrusted = (1U << Cargo::kStampBits) / 2;
+
 struct DomainEntry {
   std::string name;
   DomainIndex index = 0;

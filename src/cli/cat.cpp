@@ -4,6 +4,7 @@
 #include "cli/command.hpp"
 #include "cli/output.hpp"
 #include "cli/records.hpp"
+#include "fablock/follow.hpp"
 
 namespace fablock::cli {
 namespace {
@@ -19,6 +20,7 @@ struct CatArguments {
   // See Range::skip_damage for what it gains and risks, and journal/switches.md.
   bool skip_damaged = false;
   bool json = false;
+  bool follow = false;
 };
 
 // A row may have a gibibyte, so its text goes out a piece at a time.
@@ -39,6 +41,19 @@ void print_as_json(const Rows& batch) {
   print(text);
 }
 
+// Calls `show(news)` for each that comes, until the process is stopped. It gives where to go on.
+template <class Show>
+[[noreturn]] void follow(const CatArguments& arguments, std::uint64_t from, Show&& show) {
+  std::array cursors{Cursor{arguments.name, from}};
+  const Follower follower = Follower::open(arguments.region.path, cursors, arguments.region.options).value();
+  for (;;) {
+    for (const Update& news : follower.read().value()) {
+      cursors[0].next = show(news);
+      if (news.error) follower.add(cursors).value();
+    }
+  }
+}
+
 int cat_dataset(const CatArguments& arguments) {
   const auto dataset =
       DatasetReader::open(arguments.region.path, arguments.name, arguments.region.options).value();
@@ -47,8 +62,15 @@ int cat_dataset(const CatArguments& arguments) {
                 "--skip-damaged is for columns: pass a dataset's damage with --from, or restore the region");
   Selection selection{.from = arguments.from};
   if (!arguments.columns.empty()) selection.columns = arguments.columns;
-  (arguments.json ? print_json_lines : print_csv)(dataset.snapshot(selection).value());
-  return EX_OK;
+  const auto print_selection = [&](bool with_header) {
+    const Snapshot snapshot = dataset.snapshot(selection).value();
+    arguments.json ? print_json_lines(snapshot) : print_csv(snapshot, with_header);
+    return selection.from.emplace(snapshot.range().end);
+  };
+  const RowNumber end = print_selection(/*with_header=*/true);
+  if (!arguments.follow) return EX_OK;
+  // The follower's own snapshots have every column.
+  follow(arguments, end, [&](const Update& /*news*/) { return print_selection(/*with_header=*/false); });
 }
 
 int cat(const CatArguments& arguments) {
@@ -59,9 +81,7 @@ int cat(const CatArguments& arguments) {
   const Position tail = column.bounds().value().tail;  // Or a busy writer could keep this going for ever.
   std::optional<Position> from = arguments.from;
   int status = EX_OK;
-  do {
-    const Rows batch =
-        column.read({.from = from, .max_bytes = kBatchBytes, .skip_damage = arguments.skip_damaged}).value();
+  const auto print_rows = [&](const Rows& batch) {
     for (const Bounds& damage : batch.skipped) {
       complain(fmt::format("skipped damaged rows from position {} to {}", damage.head, damage.tail));
       status = EX_DATAERR;
@@ -71,9 +91,17 @@ int cat(const CatArguments& arguments) {
     } else {
       print({reinterpret_cast<const char*>(batch.bytes.data()), batch.bytes.size()});
     }
-    from = batch.next;
-  } while (from < tail);
-  return status;
+    return from.emplace(batch.next);
+  };
+  const auto read_on = [&] {
+    return print_rows(
+        column.read({.from = from, .max_bytes = kBatchBytes, .skip_damage = arguments.skip_damaged}).value());
+  };
+  while (read_on() < tail) continue;
+  if (!arguments.follow) return status;
+  // A read meets the same error, or passes the damage.
+  follow(arguments, *from,
+         [&](const Update& news) { return news.error ? read_on() : print_rows(news.rows); });
 }
 
 }  // namespace
@@ -89,6 +117,7 @@ Action declare_cat(CLI::App& command) {
       ->allow_extra_args(false);
   command.add_flag("--skip-damaged", arguments->skip_damaged,
                    "Go on after a damaged row, and fail only at the end");
+  command.add_flag("-f,--follow", arguments->follow, "Keep printing rows as they are committed");
   add_json_flag(command, arguments->json);
   add_examples(command,
                {"fablock cat /dev/shm/pool events", "fablock cat --json --from 4096 /dev/shm/pool events"});

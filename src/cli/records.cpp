@@ -41,12 +41,12 @@ void print_rows(const Snapshot& snapshot, const std::vector<std::string>& prefix
 
 }  // namespace
 
-void print_csv(const Snapshot& snapshot) {
+void print_csv(const Snapshot& snapshot, bool with_header) {
   std::vector<std::string> prefixes;
   std::string header;
   for (const Field& field : snapshot.schema())
     header.append(prefixes.emplace_back(prefixes.empty() ? "" : ",")).append(csv_field(field.name));
-  print(header += '\n');
+  if (with_header) print(header += '\n');
   const std::string null = prefixes.size() == 1 ? csv_field({}) : "";
   print_rows(snapshot, prefixes, "\n", [&](const Batch& batch, std::size_t column, std::size_t row) {
     return std::holds_alternative<std::monostate>(batch.value(column, row))

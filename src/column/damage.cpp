@@ -13,7 +13,8 @@ Bytes line_of(const std::vector<std::byte>& lines, std::uint64_t line) {
   return Bytes(lines).subspan(line * kLineBytes, kLineBytes);
 }
 
-// The end of the nearest row that starts before `at`, with no gap in between.
+}  // namespace
+
 std::optional<Position> end_of_row_before(const Ring& ring, Position head, Position at) {
   const Position lowest = at - std::min({at - head, ring.capacity(), frame_lines(kMaxRowBytes + kLinkBytes)});
   for (Position end = at; end > lowest;) {
@@ -27,8 +28,6 @@ std::optional<Position> end_of_row_before(const Ring& ring, Position head, Posit
   }
   return {};
 }
-
-}  // namespace
 
 Position next_header(const Ring& ring, const Bounds& bounds, Position from) {
   if (from >= bounds.tail || ring.capacity() == 0) return bounds.tail;

@@ -9,6 +9,8 @@ namespace fablock::detail {
 // Otherwise the row there is damaged, and this gives the position of the next intact one, or the tail.
 Position skip_damage(const Ring& ring, const Bounds& bounds, Position at);
 
+// The end of the nearest row that starts before `at`, with no gap in between.
+std::optional<Position> end_of_row_before(const Ring& ring, Position head, Position at);
 // The first row with an intact header whose place is that of `from` or later, or else the tail.
 Position next_header(const Ring& ring, const Bounds& bounds, Position from);
 

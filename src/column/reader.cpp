@@ -33,9 +33,8 @@ SeatlessDomain::SeatlessDomain(Platform& platform, std::shared_ptr<Pool> pool, s
       layout_(read_layout(*fabric_, pool_->spec())),
       entry_(find(*fabric_, layout_, name)) {}
 
-// A file that has been replaced stays mapped, and would show its last contents for ever.
-void SeatlessDomain::require_not_replaced() const {
-  if (pool_->revoked_through(0) == kRetiredLife)
+void detail::require_not_replaced(Pool& pool) {
+  if (!pool.costs().network && pool.revoked_through(0) == kRetiredLife)
     fail(Errc::bad_region, "the region was formatted again; open it anew");
 }
 

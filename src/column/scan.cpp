@@ -41,29 +41,6 @@ std::vector<std::byte> read_window(const Ring& ring, Position from, Position end
   return window;
 }
 
-// Moves the contents of the window's whole, intact rows to its start.
-Rows unframe(const Ring& ring, Position from, std::vector<std::byte> window, const FrameVisitor& visit) {
-  Rows rows{.bytes = std::move(window), .next = from};
-  std::size_t used = 0;
-  for (Bytes rest = rows.bytes; !rest.empty();) {
-    const auto header = decode_header(ring, rows.next, rest);
-    if (!header || header->promises || frame_lines(header->size) * kLineBytes > rest.size()) break;
-    const Bytes frame = rest.first(frame_lines(header->size) * kLineBytes);
-    const auto body = decode_body(ring, rows.next, frame);
-    if (!body) break;
-    if (visit) visit(rows.next, *header, *body);
-    if (!body->withdrawn()) {
-      std::memmove(rows.bytes.data() + used, body->contents.data(), body->contents.size());
-      rows.rows.push_back({rows.next, header->epoch, used, body->contents.size()});
-      used += body->contents.size();
-    }
-    rows.next += frame.size() / kLineBytes;
-    rest = rest.subspan(frame.size());
-  }
-  rows.bytes.resize(used);
-  return rows;
-}
-
 // The end of a column, read further back as need arises.
 class Suffix {
  public:
@@ -160,6 +137,28 @@ Bounds look_at_bounds(const Ring& ring) {
 }
 
 }  // namespace
+
+Rows unframe(const Ring& ring, Position from, std::vector<std::byte> window, const FrameVisitor& visit) {
+  Rows rows{.bytes = std::move(window), .next = from};
+  std::size_t used = 0;
+  for (Bytes rest = rows.bytes; !rest.empty();) {
+    const auto header = decode_header(ring, rows.next, rest);
+    if (!header || header->promises || frame_lines(header->size) * kLineBytes > rest.size()) break;
+    const Bytes frame = rest.first(frame_lines(header->size) * kLineBytes);
+    const auto body = decode_body(ring, rows.next, frame);
+    if (!body) break;
+    if (visit) visit(rows.next, *header, *body);
+    if (!body->withdrawn()) {
+      std::memmove(rows.bytes.data() + used, body->contents.data(), body->contents.size());
+      rows.rows.push_back({rows.next, header->epoch, used, body->contents.size()});
+      used += body->contents.size();
+    }
+    rows.next += frame.size() / kLineBytes;
+    rest = rest.subspan(frame.size());
+  }
+  rows.bytes.resize(used);
+  return rows;
+}
 
 void add_rows(Rows& rows, Rows more) {
   rows.next = more.next;

@@ -24,11 +24,22 @@ auto with_seat(OpenDomain& open, Time deadline, Read&& read, bool brief = false)
   });
 }
 
+// A file that has been replaced stays mapped, and would show its last contents for ever. A server refuses the
+// readers of a region that it no longer has.
+void require_not_replaced(Pool& pool);
+
 class SeatlessDomain {
  public:
   static std::shared_ptr<SeatlessDomain> open(const std::string& region, std::string_view name,
                                               const OpenOptions& options);
   SeatlessDomain(Platform& platform, std::shared_ptr<Pool> pool, std::string_view name);
+  SeatlessDomain(Platform& platform, std::shared_ptr<Pool> pool, std::shared_ptr<Fabric> observer,
+                 const Layout& layout, const DomainEntry& entry)
+      : platform_(platform),
+        pool_(std::move(pool)),
+        fabric_(std::move(observer)),
+        layout_(layout),
+        entry_(entry) {}
 
   Platform& platform() const { return platform_; }
   const DomainEntry* entry() const { return entry_.get(); }
@@ -44,19 +55,16 @@ class SeatlessDomain {
           return read(Ring{*fabric_, layout_, entry, pool_.get()});
         });
       });
-      // A server refuses the readers of a region that it no longer has.
-      if (!costs().network) require_not_replaced();
+      require_not_replaced(*pool_);
       return std::move(result).value();
     });
   }
 
  private:
-  void require_not_replaced() const;
-
   Platform& platform_;
   Maker maker_{platform_};
   std::shared_ptr<Pool> pool_;
-  std::unique_ptr<Fabric> fabric_;
+  std::shared_ptr<Fabric> fabric_;
   Layout layout_;
   mutable LatestEntry entry_;
 };

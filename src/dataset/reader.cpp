@@ -170,6 +170,17 @@ void choose_rows(SnapshotData& snapshot, const Store& store, const Heads& heads,
 
 }  // namespace
 
+RowNumber detail::first_row_from(DatasetSource& source, RowNumber row, Time deadline) {
+  return source.read(deadline, [&](const Store& store) {
+    return at_one_moment(source, store, deadline,
+                         [&](const Store& seen, const Heads& heads, const Bounds& bounds) {
+                           const Log log = read_log(seen.log, bounds);
+                           const RowNumber kept = std::max(row, heads.first_row);
+                           return first_row_from(seen, log, seek(seen, log.manifest, heads, kept), kept);
+                         });
+  });
+}
+
 Result<DatasetReader> DatasetReader::open(const std::string& region, std::string_view name,
                                           const OpenOptions& options) {
   return attempt_call([&] { return DatasetReader(DatasetSource::of(region, name, options)); });

@@ -16,7 +16,11 @@ std::shared_ptr<DatasetSource> DatasetSource::of(const Domain& domain, Time dead
 
 std::shared_ptr<DatasetSource> DatasetSource::of(const std::string& region, std::string_view name,
                                                  const OpenOptions& options) {
-  const std::shared_ptr<SeatlessDomain> domain = SeatlessDomain::open(region, name, options);
+  return of(SeatlessDomain::open(region, name, options), kNever);
+}
+
+std::shared_ptr<DatasetSource> DatasetSource::of(const std::shared_ptr<SeatlessDomain>& domain,
+                                                 Time deadline) {
   const auto with_no_seat = [domain](Time until, const Reading& reading) {
     const auto in_time = [&](const Ring& log) {
       const ScopedDeadline bounded(log.fabric, until);
@@ -24,7 +28,7 @@ std::shared_ptr<DatasetSource> DatasetSource::of(const std::string& region, std:
     };
     domain->call(in_time).value();
   };
-  return std::make_shared<DatasetSource>(domain->platform(), with_no_seat, kNever);
+  return std::make_shared<DatasetSource>(domain->platform(), with_no_seat, deadline);
 }
 
 DatasetSource::DatasetSource(Platform& platform, Path path, Time deadline)

@@ -15,6 +15,7 @@ class DatasetSource {
   static std::shared_ptr<DatasetSource> of(const Domain& domain, Time deadline);
   static std::shared_ptr<DatasetSource> of(const std::string& region, std::string_view name,
                                            const OpenOptions& options);
+  static std::shared_ptr<DatasetSource> of(const std::shared_ptr<SeatlessDomain>& domain, Time deadline);
 
   using Reading = std::function<void(const Ring&)>;
   using Path = std::function<void(Time deadline, const Reading&)>;
@@ -57,5 +58,8 @@ class DatasetSource {
 
   Path path_;
 };
+
+// The first row that is stored from that one on, or else the number that the next will get.
+RowNumber first_row_from(DatasetSource& source, RowNumber row, Time deadline);
 
 }  // namespace fablock::detail

@@ -6,12 +6,6 @@
 #include "table/late_release.hpp"
 
 namespace fablock::detail {
-namespace {
-
-// An owner that has missed this many epochs asks the catalogue, since the stamp may have come full circle.
-constexpr Epoch kEpochsTrusted = (1U << Cargo::kStampBits) / 2;
-
-}  // namespace
 
 Holding::Holding(std::shared_ptr<Peer> peer, std::shared_ptr<Tenure> tenure,
                  std::shared_ptr<LatestEntry> latest)

@@ -36,6 +36,7 @@ class Peer : public std::enable_shared_from_this<Peer> {
   // Only for what it declares: a life may use a later one.
   const Pool& pool() const { return *pool_; }
   Pool& pool() { return *pool_; }
+  const std::shared_ptr<Pool>& shared_pool() const { return pool_; }
   Identity identity();
   bool forked() const { return maker_.forked(); }
   const std::shared_ptr<ProcessGuards>& process_guards() const { return process_guards_; }

@@ -6,7 +6,8 @@ from pathlib import Path
 CHECKOUT = Path(__file__).parents[2]
 
 LIBRARY = ["platform", "fabric", "region", "membership", "lock", "reclaim", "catalogue", "offer", "migrate",
-           "table", "column", "raw", "packed", "restore", "capacity", "steward", "submit", "dataset"]
+           "table", "column", "raw", "packed", "restore", "capacity", "steward", "submit", "dataset",
+           "follow"]
 # The folders under src/ whose headers each folder may include, besides its own.
 BELOW = {layer: LIBRARY[:height] for height, layer in enumerate(LIBRARY)} | {
     "c": ["platform"],
@@ -21,7 +22,7 @@ BELOW = {layer: LIBRARY[:height] for height, layer in enumerate(LIBRARY)} | {
 PUBLIC = {"error.hpp": "platform", "options.hpp": "fabric", "table.hpp": "table", "mutex.hpp": "table",
           "stop.hpp": "platform", "raw.hpp": "raw",
           "column.hpp": "column", "submit.hpp": "submit", "schema.hpp": "packed",
-          "dataset.hpp": "dataset", "fablock.hpp": "dataset", "fablock.h": "dataset"}
+          "dataset.hpp": "dataset", "follow.hpp": "follow", "fablock.hpp": "follow", "fablock.h": "follow"}
 
 
 def includes(folder):

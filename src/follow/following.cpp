@@ -1,0 +1,196 @@
+#include "follow/following.hpp"
+
+#include "column/scan.hpp"
+#include "fabric/locate.hpp"
+#include "platform/system.hpp"
+
+namespace fablock {
+namespace detail {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration kPatienceForOneLook = 250ms;
+// Only one answer can be waited for. The others, and other threads, are seen to this often.
+constexpr Duration kAmongSeveralLooks = 500us, kBesideOneLook = 16ms;
+
+// A domain of plain bytes would pass for a column that has had no row.
+void require_no_plain_bytes(const Onlooker& onlooker, std::span<const std::shared_ptr<Followed>> domains) {
+  Fabric& fabric = *onlooker.fabric;
+  for (const auto& domain : domains)
+    request_line(fabric, delivery_line(onlooker.layout, domain->entry().index));
+  fabric.fence();
+  std::vector<const DomainEntry*> written;
+  for (const auto& domain : domains) {
+    const DomainEntry& entry = domain->entry();
+    const Line line = load_line(fabric, delivery_line(onlooker.layout, entry.index));
+    const auto blank = attempt([&] { return decode_blank_start(onlooker.layout, entry, line); });
+    if (!entry.dataset && blank && blank->value_or(0) != 0) written.push_back(&entry);
+  }
+  for (const DomainEntry* const entry : written)
+    column_bounds({fabric, onlooker.layout, *entry, onlooker.pool.get()});
+}
+
+}  // namespace
+
+Follower Following::open(Platform& platform, std::shared_ptr<Pool> pool, std::span<const Cursor> cursors,
+                         Deadline deadline) {
+  std::shared_ptr<Following> following = Maker(platform).own(new Following(platform, std::move(pool)));
+  following->add(cursors, deadline);
+  return Follower(std::move(following));
+}
+
+Following::Following(Platform& platform, std::shared_ptr<Pool> pool)
+    : maker(platform), onlooker_(platform, std::move(pool)), changed_(platform) {}
+
+Following::~Following() {
+  closing_ = true;
+  changed_.raise();
+  background_.reset();
+}
+
+void Following::add(std::span<const Cursor> cursors, Deadline deadline) {
+  const ScopedDeadline bounded(*onlooker_.fabric, deadline.from(onlooker_.platform.now()));
+  std::vector<std::string_view> names;
+  for (const Cursor& cursor : cursors) check_name(names.emplace_back(cursor.name));
+  const std::vector<std::optional<DomainEntry>> entries = onlooker_.find_all(names);
+  std::vector<std::shared_ptr<Followed>> added;
+  for (std::size_t i = 0; i < cursors.size(); ++i) {
+    if (!entries[i]) fail(Errc::not_found, "there is no domain named '", names[i], "'");
+    added.push_back(std::make_shared<Followed>(onlooker_, *entries[i], cursors[i].next));
+  }
+  require_no_plain_bytes(onlooker_, added);
+
+  const std::scoped_lock lock(looking_, giving_);
+  for (const std::shared_ptr<Followed>& domain : added) {
+    forget(domain->entry().name);
+    followed_.emplace(domain->entry().name, domain);
+    const std::uint32_t stripe = onlooker_.layout.stripe_of(domain->entry().index);
+    stripes_.try_emplace(stripe, onlooker_, stripe).first->second.add(domain);
+  }
+  changed_.raise();
+}
+
+void Following::remove(std::string_view name) {
+  const std::scoped_lock lock(looking_, giving_);
+  if (!forget(name)) fail(Errc::not_found, "'", name, "' is not being followed");
+}
+
+bool Following::forget(std::string_view name) {
+  const auto found = followed_.find(name);
+  if (found == followed_.end()) return false;
+  const bool had_news = std::erase_if(ready_, [&](const Update& news) { return news.name == name; }) != 0;
+  if (beacon_ && !has_something()) beacon_->put_out();
+  const bool had_ended = std::exchange(found->second->ended, true);
+  followed_.erase(found);
+  return had_news || !had_ended;
+}
+
+std::vector<Update> Following::read(Deadline deadline) {
+  Platform& platform = onlooker_.platform;
+  const Time start = platform.now(), until = deadline.from(start);
+  for (;;) {
+    const std::uint32_t ticket = changed_.ticket();
+    const bool expired = platform.expired(until);
+    const Pause pause = has_background_ ? Pause{} : step(expired ? start : Time::min());
+    if (std::vector<Update> news = take(); !news.empty()) return news;
+    // An interrupted call has expired before its time, and is owed no look.
+    const Time last = std::max(until, start + kPatienceForOneLook);
+    if (expired && (pause.up_to_date || platform.expired(last))) return {};
+    wait(pause, ticket, expired ? last : until);
+  }
+}
+
+Following::Pause Following::step(Time asked_at) {
+  const std::scoped_lock looking(looking_);
+  if (const std::scoped_lock giving(giving_); has_something()) return {};
+  std::vector<Update> news;
+  Pause pause;
+  const Result<> looked = attempt([&] {
+    for (auto& [number, stripe] : stripes_) {
+      stripe.advance(news, asked_at);
+      pause.up_to_date &= stripe.is_up_to(asked_at);
+      if (stripe.look()) pause.looks.push_back(*stripe.look());
+      if (!stripe.look()) pause.until = std::min(pause.until, stripe.due_at());
+    }
+    require_not_replaced(*onlooker_.pool);
+  });
+  if (looked && news.empty()) return pause;
+
+  const std::scoped_lock giving(giving_);
+  ready_ = std::move(news);
+  if (!looked) failure_ = looked.error();
+  if (beacon_) beacon_->light();
+  changed_.raise();
+  return {};
+}
+
+void Following::wait(const Pause& pause, std::uint32_t ticket, Time deadline) const {
+  const Time until = std::min(pause.until, deadline);
+  if (pause.looks.empty()) return changed_.wait(ticket, until);
+  const Duration longest = pause.looks.size() > 1 ? kAmongSeveralLooks : kBesideOneLook;
+  // The next step reports a failure.
+  std::ignore = attempt([&] {
+    return pause.looks.front().wait({.deadline = std::min(until, onlooker_.platform.now() + longest)});
+  });
+}
+
+std::vector<Update> Following::take() {
+  const std::scoped_lock lock(giving_);
+  if (!has_something()) return {};
+  std::vector<Update> news = std::exchange(ready_, {});
+  const std::optional<Error> failure = news.empty() ? std::exchange(failure_, std::nullopt) : std::nullopt;
+  if (beacon_ && !has_something()) beacon_->put_out();
+  changed_.raise();
+  if (failure) throw Error(*failure);
+  return news;
+}
+
+int Following::descriptor() {
+  const std::scoped_lock lock(giving_);
+  if (!beacon_) beacon_.emplace();
+  if (has_something()) beacon_->light();
+  if (!background_)
+    background_ = onlooker_.platform.start_thread("fablock-follow", [this] { look_in_the_background(); });
+  has_background_ = true;
+  return beacon_->descriptor();
+}
+
+void Following::look_in_the_background() {
+  for (std::uint32_t ticket = changed_.ticket(); !closing_; ticket = changed_.ticket())
+    wait(step(Time::min()), ticket, kNever);
+}
+
+}  // namespace detail
+
+using namespace detail;
+
+Result<Follower> Follower::open(const Table& table, std::span<const Cursor> cursors, Deadline deadline) {
+  Peer& peer = Access::peer(table);
+  return peer.call([&] { return Following::open(peer.platform(), peer.shared_pool(), cursors, deadline); });
+}
+
+Result<Follower> Follower::open(const std::string& region, std::span<const Cursor> cursors,
+                                const OpenOptions& options, Deadline deadline) {
+  return attempt_call([&] {
+    return Following::open(system_platform(), open_pool(region, options, Intent::read), cursors, deadline);
+  });
+}
+
+Result<> Follower::add(std::span<const Cursor> cursors, Deadline deadline) const {
+  return following_->maker.call([&] { following_->add(cursors, deadline); });
+}
+
+Result<> Follower::remove(std::string_view name) const {
+  return following_->maker.call([&] { following_->remove(name); });
+}
+
+Result<std::vector<Update>> Follower::read(Deadline deadline) const {
+  return following_->maker.call([&] { return following_->read(deadline); });
+}
+
+Result<int> Follower::descriptor() const {
+  return following_->maker.call([&] { return following_->descriptor(); });
+}
+
+}  // namespace fablock

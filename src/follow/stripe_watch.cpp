@@ -1,0 +1,183 @@
+#include "follow/stripe_watch.hpp"
+
+#include <cstring>
+
+#include "column/gaps.hpp"
+#include "column/scan.hpp"
+
+namespace fablock::detail {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr std::size_t kBytesOfALook = 16 << 20;
+constexpr std::uint64_t kLeastLinesOfAFetch = 16;
+// Every write changes every word of a record. So of one that has stood still for this long, one word is read.
+constexpr Duration kQuiet = 1s;
+// A look pauses for an eighth of the time since the last change, within these limits.
+constexpr Duration kShortestPauseOnMemory = 50us, kShortestPauseOverNetwork = 1ms, kLongestPause = 16ms;
+// A server that leaves a slow read unanswered must not keep the other domains waiting for long, or often.
+constexpr Duration kSlowPatience = 250ms, kSlowRetry = 1s;
+
+}  // namespace
+
+StripeWatch::StripeWatch(const Onlooker& onlooker, std::uint32_t stripe)
+    : onlooker_(onlooker),
+      stream_(open_stream(*onlooker.fabric, stripe)),
+      batch_(onlooker.pool->spec(), stripe) {}
+
+void StripeWatch::add(std::shared_ptr<Followed> domain) {
+  domains_.push_back(std::move(domain));
+  due_at_ = {};
+}
+
+void StripeWatch::advance(std::vector<Update>& news, Time asked_at) {
+  const Time now = onlooker_.platform.now();
+  if (!look_ && (now >= due_at_ || look_began_ < asked_at)) begin_look(now);
+  if (!look_ || !look_->poll()) return;
+  look_.reset();
+  end_look(news);
+  // The frames then travel while the caller is busy.
+  if (onlooker_.over_network && !behind_.empty()) begin_look(onlooker_.platform.now());
+}
+
+void StripeWatch::begin_look(Time now) {
+  batch_.clear();
+  fetches_.clear();
+  records_.clear();
+  std::erase_if(behind_, std::mem_fn(&Followed::ended));
+  for (Followed* const domain : behind_)
+    add_fetch(*domain, std::max(kBytesOfALook / kLineBytes / behind_.size(), kLeastLinesOfAFetch));
+  if (behind_.empty() || onlooker_.over_network) {
+    std::erase_if(domains_, std::mem_fn(&Followed::ended));
+    // A word comes back after enough writes, so now and then every record is read whole.
+    const bool thorough = now.time_since_epoch() / kQuiet != look_began_.time_since_epoch() / kQuiet;
+    for (const std::shared_ptr<Followed>& domain : domains_) {
+      const bool quiet = !thorough && domain->settled && now - domain->changed_at > kQuiet;
+      records_.push_back(
+          {domain.get(), batch_.read(domain->cell.address(), quiet ? sizeof(Line{}[0]) : kLineBytes)});
+    }
+    look_began_ = now;
+    look_again_ = false;
+  }
+  behind_.clear();
+  look_ = stream_->post(batch_);
+}
+
+void StripeWatch::add_fetch(Followed& domain, std::uint64_t most_lines) {
+  ReadSlot all = batch_.read(domain.cell.address(), 0);
+  const Position to = std::min(domain.fetch_to, domain.next + most_lines);
+  for (const auto& [begin, end] : ring_of(domain).ranges(domain.next, to))
+    all.size += batch_.read(begin, end - begin).size;
+  fetches_.push_back({&domain, all});
+}
+
+void StripeWatch::end_look(std::vector<Update>& news) {
+  const Time now = onlooker_.platform.now();
+  slow_.clear();
+  unconfirmed_.clear();
+  for (const auto& [domain, slot] : fetches_) {
+    if (!domain->ended) take_frames(*domain, batch_.result(slot), news);
+  }
+  for (const auto& [domain, slot] : records_) {
+    if (!domain->ended) judge(*domain, batch_.result(slot), now);
+  }
+  try_slow_work(news, now);
+  const bool has_more = look_again_ || !behind_.empty();
+  if (!has_more) up_to_ = look_began_;
+  due_at_ = has_more ? now : look_began_ + pause(now);
+}
+
+void StripeWatch::take_frames(Followed& domain, Bytes frames, std::vector<Update>& news) {
+  Rows rows = unframe(ring_of(domain), domain.next, {frames.begin(), frames.end()});
+  domain.fetched = rows.rows.empty() ? Followed::Fetched::nothing : Followed::Fetched::rows;
+  look_again_ |= rows.rows.empty() || rows.next != domain.fetch_to;
+  if (rows.rows.empty()) return;
+  domain.next = rows.next;
+  news.push_back({{domain.entry().name, domain.next}, std::move(rows)});
+}
+
+void StripeWatch::judge(Followed& domain, Bytes seen, Time now) {
+  if (std::memcmp(domain.last_line.data(), seen.data(), seen.size()) != 0) {
+    std::memcpy(domain.last_line.data(), seen.data(), seen.size());
+    domain.changed_at = changed_at_ = now;
+    domain.settled = false;
+  }
+  if (domain.settled) return;
+  if (seen.size() < kLineBytes) return void(look_again_ = true);
+
+  const Followed::Fetched fetched = std::exchange(domain.fetched, Followed::Fetched::not_yet);
+  const auto bits = attempt([&] { return domain.cell.look_at(domain.last_line); });
+  const bool whole = bits && *bits && !domain.cell.torn();
+  if (bits && !*bits) return void(look_again_ = true);
+  // A record that is being written reads as the one before. If that lasts, it may be damage.
+  const bool readable = whole || (bits && now - domain.changed_at < kQuiet);
+  const Record record = readable ? unpack<Record>(**bits) : Record{};
+  if (!readable || !domain.has_plain_news(record) || fetched == Followed::Fetched::nothing) {
+    if (fetched == Followed::Fetched::rows) return void(look_again_ = true);
+    return slow_.push_back(&domain);
+  }
+  domain.fetch_to = tail_of(record.cargo);
+  if (domain.fetch_to == domain.next) return void(domain.settled = whole);
+  if (!onlooker_.over_network) onlooker_.fabric->secure(domain.cell.address());
+  if (!domain.needs_the_catalogue(record)) return behind_.push_back(&domain);
+  if (fetched == Followed::Fetched::rows) return void(look_again_ = true);
+  unconfirmed_.push_back({&domain, record});
+}
+
+// Whatever it leaves undone is not settled, and so is judged again.
+void StripeWatch::try_slow_work(std::vector<Update>& news, Time now) {
+  if ((slow_.empty() && unconfirmed_.empty()) || now < slow_work_at_) return;
+  const Result<> done = attempt([&] {
+    const ScopedDeadline bounded(*onlooker_.fabric, now + kSlowPatience);
+    ask_the_catalogue();
+    read_slowly(news, now + kSlowPatience);
+  });
+  if (!done.is(Errc::timeout) && !done.is(Errc::unavailable)) return done.value();
+  slow_work_at_ = onlooker_.platform.now() + kSlowRetry;
+}
+
+void StripeWatch::ask_the_catalogue() {
+  std::vector<std::string_view> names;
+  for (const Sight& sight : unconfirmed_) names.push_back(sight.domain->entry().name);
+  const auto entries = attempt([&] { return onlooker_.find_all(names); });
+  for (std::size_t i = 0; i < names.size(); ++i) {
+    Followed& domain = *unconfirmed_[i].domain;
+    const std::optional<DomainEntry> found = entries.is(Errc::corrupt) ? std::nullopt : entries.value()[i];
+    const bool same = found && found->generation == domain.entry().generation &&
+                      found->index == domain.entry().index && found->extent == domain.entry().extent;
+    if (same) domain.found_at = unconfirmed_[i].record.epoch;
+    (same ? behind_ : slow_).push_back(&domain);
+  }
+}
+
+// The longest neglected go first, since the deadline may leave some out.
+void StripeWatch::read_slowly(std::vector<Update>& news, Time deadline) {
+  std::ranges::stable_sort(slow_, {}, &Followed::read_slowly_at);
+  for (Followed* const domain : slow_) {
+    const Time now = onlooker_.platform.now();
+    if (domain != slow_.front() && now >= deadline) return void(look_again_ = true);
+    domain->read_slowly_at = now;
+    std::optional<Update> found = domain->read_slowly(kBytesOfALook / slow_.size(), deadline);
+    // A snapshot has all the rows that there are, unless it stops at a restore's gap.
+    const DomainEntry& entry = domain->entry();
+    const auto has_gaps = [&] {
+      const auto bits = attempt([&] { return domain->cell.look_at(domain->last_line); });
+      return !bits || !*bits || may_have_gaps(entry.origin, tail_of(unpack<Record>(**bits).cargo));
+    };
+    domain->settled = !found || (found->snapshot && !has_gaps());
+    look_again_ |= !domain->settled;
+    if (found) news.push_back(*std::move(found));
+  }
+}
+
+Duration StripeWatch::pause(Time now) const {
+  const Duration shortest = onlooker_.over_network ? kShortestPauseOverNetwork : kShortestPauseOnMemory;
+  return std::clamp<Duration>((now - changed_at_) / 8, shortest, kLongestPause);
+}
+
+Ring StripeWatch::ring_of(const Followed& domain) const {
+  return {*onlooker_.fabric, onlooker_.layout, domain.entry(), onlooker_.pool.get()};
+}
+
+}  // namespace fablock::detail

@@ -1,0 +1,72 @@
+// Looks for news in a follower's domains on one stripe. journal/following.md has the reasons.
+//
+//   look    one batch: the frames that the last look showed to be committed, and every domain's record
+//   judge   a record that only shows more frames: fetch them in the next look;  any other change: read slowly
+//
+// Frames are read after the record that commits them, and their checksums cover their positions. So those
+// that pass are the committed rows, whatever has happened since, if the record was of the extent that the
+// entry names. Anything that does not pass is read again slowly, which gives the exact error.
+#pragma once
+
+#include "fabric/batch_stream.hpp"
+#include "follow/followed.hpp"
+
+namespace fablock::detail {
+
+// Not thread-safe.
+class StripeWatch {
+ public:
+  StripeWatch(const Onlooker& onlooker, std::uint32_t stripe);
+
+  // It is forgotten once it has ended.
+  void add(std::shared_ptr<Followed> domain);
+  // Begins a look if one is due, or if none has begun since `asked_at`, and takes in one that has ended. Adds
+  // at most one update for a domain. Only a slow read waits for a server.
+  void advance(std::vector<Update>& news, Time asked_at);
+
+  // Whether it has given all that was committed before then.
+  bool is_up_to(Time time) const { return up_to_ >= time; }
+  // What to wait for: the look that is on its way, or else that time.
+  const std::optional<BatchTicket>& look() const { return look_; }
+  Time due_at() const { return due_at_; }
+
+ private:
+  struct Read {
+    Followed* domain;
+    ReadSlot slot;
+  };
+  struct Sight {
+    Followed* domain;
+    Record record;
+  };
+
+  void begin_look(Time now);
+  void add_fetch(Followed& domain, std::uint64_t most_lines);
+  void end_look(std::vector<Update>& news);
+  void take_frames(Followed& domain, Bytes frames, std::vector<Update>& news);
+  void judge(Followed& domain, Bytes seen, Time now);
+  void ask_the_catalogue();
+  void read_slowly(std::vector<Update>& news, Time deadline);
+  void try_slow_work(std::vector<Update>& news, Time now);
+  Duration pause(Time now) const;
+  Ring ring_of(const Followed& domain) const;
+
+  const Onlooker& onlooker_;
+  const std::shared_ptr<BatchStream> stream_;
+  AccessBatch batch_;
+  std::vector<std::shared_ptr<Followed>> domains_;
+
+  std::optional<BatchTicket> look_;
+  Time look_began_{};
+  std::vector<Read> fetches_, records_;
+
+  // What the last look left to do.
+  std::vector<Followed*> behind_, slow_;
+  std::vector<Sight> unconfirmed_;
+  bool look_again_ = false;
+
+  Time due_at_{}, changed_at_{}, slow_work_at_{};
+  Time up_to_ = Time::min();
+};
+
+}  // namespace fablock::detail

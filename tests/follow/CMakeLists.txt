@@ -1,0 +1,1 @@
+fablock_tests(follow_tests fablock_sim)
