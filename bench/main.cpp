@@ -71,6 +71,8 @@ void declare_load(CLI::App& app, Settings& settings) {
   add("--warm-up", settings.warm_up, "Seconds of the same load before the timed part")
       ->check(between(0, 86'400));
   add("--seed", settings.seed, "Fixes the load and the faults, and on sim the whole run");
+  add("--followers", settings.followers, "Processes that follow every column between them")
+      ->check(between(0, 256));
   add("--busy", settings.busy, "Other programs that each want a whole core")->check(between(0, 4096));
   add("--steal", settings.steal_percent, "Percent of each core to take away, in pieces of 2 ms")
       ->check(between(0, 50));
@@ -195,6 +197,8 @@ void complete(const CLI::App& app, Command& command) {
   if ((settings.busy != 0 || settings.steal_percent != 0) && settings.simulated()) {
     throw CLI::ValidationError("--busy and --steal need real processes: give --fabric shm or tcp");
   }
+  if (settings.followers != 0 && settings.fabric == "sim")
+    throw CLI::ValidationError("--followers needs real processes: give --fabric shm or tcp");
   complete_servers(app, settings);
   complete_region(app, settings);
   if (settings.makes_region()) settings.room_bytes = spare_bytes_in(settings.directory) / settings.mirrors;

@@ -48,6 +48,7 @@ struct Settings {
   // See journal/switches.md.
   bool consume = false;
 
+  std::uint32_t followers = 0;
   std::uint32_t busy = 0;    // Other programs, each of which wants a whole core.
   double steal_percent = 0;  // Of each core's time, which is taken from the peers in pieces of 2 ms.
   std::vector<Fault> faults{};

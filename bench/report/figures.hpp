@@ -35,6 +35,7 @@ class Figures {
   std::uint64_t settled_by_token = 0;
   std::uint64_t unsettled = 0;
   Histogram wait;          // A timeout counts with the time that it took.
+  Histogram visible;       // From the intended start until a follower has the row.
   Histogram first_second;  // The waits of that second's requests, timed or not.
   Histogram commit;        // Until the receipt, whatever it says.
   std::array<Histogram, kStages> stages;

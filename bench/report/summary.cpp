@@ -21,8 +21,9 @@ void visit_fields(auto& results, auto&& sum, auto&& most, auto&& histogram) {
   for (auto& tally : verdict.tallies) sum(tally.checked), sum(tally.broken);
   // Every part hears of every revocation.
   for (auto* count : {&verdict.max_bypass, &verdict.max_bypass_from_call, &verdict.revocations}) most(*count);
-  for (auto* times : {&figures.wait, &figures.first_second, &figures.commit, &figures.accesses,
-                      &figures.lock_trips, &figures.append_trips, &verdict.regrant, &verdict.sweep}) {
+  for (auto* times :
+       {&figures.wait, &figures.visible, &figures.first_second, &figures.commit, &figures.accesses,
+        &figures.lock_trips, &figures.append_trips, &verdict.regrant, &verdict.sweep}) {
     histogram(*times);
   }
   for (auto& stage : figures.stages) histogram(stage);

@@ -39,6 +39,8 @@ constexpr std::string_view kFigures =
   Rate          {/appends_per_s} appends/s in {/grants_per_s} grants/s, {/offers} offers, {/timeouts} timeouts
   Commit, us    p50 {/commit_p50_us}, p99 {/commit_p99_us}, p99.9 {/commit_p999_us}, max {/commit_max_us}
 )";
+constexpr std::string_view kVisible =
+    "  Visible, us   p50 {/visible_p50_us}, p99 {/visible_p99_us}, of {/followed_rows} rows\n";
 constexpr std::string_view kWarmUp =
     "  Warm-up       {/warm_up} s, {/warm_up_timeouts} timeouts; p99 {/first_second_p99_us} us in the first "
     "second\n";
@@ -87,6 +89,7 @@ constexpr std::string_view kPromises = R"(
 std::string to_text(const Json& report) {
   std::string text = fill(kFigures, report);
   if (report.at("api") != "submit") text += fill(kLocking, report);
+  if (report.at("followers") != 0) text += fill(kVisible, report);
   if (report.at("warm_up") != 0) text += fill(kWarmUp, report);
   if (!report.at("servers").is_null() && report.at("fabric") != "sim") text += fill(kProcessor, report);
   if (!report.at("steward_percent").is_null()) text += fill(kStewards, report);

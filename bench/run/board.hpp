@@ -5,6 +5,7 @@
 #include "load/plan.hpp"
 #include "report/report.hpp"
 #include "run/atomic_columns.hpp"
+#include "run/intentions.hpp"
 #include "run/log.hpp"
 #include "run/tally.hpp"
 
@@ -127,6 +128,7 @@ class Board {
   const Plan& plan;
   const Settings& settings;
   const Time origin;  // Events' times count from here.
+  const Intentions intentions{settings.followers != 0};
 
  private:
   SharedArray<Signals> signals_{1};

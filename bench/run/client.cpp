@@ -100,6 +100,7 @@ void Client::prepare(const Request& request, std::span<const std::uint32_t> doma
     events_[part].domain = domains[part];
     if (domains.size() > 1) domains_.push_back(column(events_[part]).domain());
   }
+  board_.intentions.note(events_.front().id, request.at);
   make_row(events_.front().id, request.bytes, row_);
 }
 

@@ -12,6 +12,7 @@
 #include "locks.hpp"
 #include "platform/system.hpp"
 #include "run/collector.hpp"
+#include "run/followers.hpp"
 #include "run/gather.hpp"
 #include "run/machine.hpp"
 #include "run/neighbours.hpp"
@@ -146,6 +147,8 @@ class Session {
     board.signals().counters.add("stolen_ticks", after.stolen - before->stolen);
   }
 
+  void finish_following(Results& results) { followers_.finish(results); }
+
   Board board;
 
  private:
@@ -186,6 +189,7 @@ class Session {
   std::string folder_;
   pid_t director_ = 0;
   Neighbours neighbours_{board, cores_};
+  Followers followers_{board, cores_};
 };
 
 }  // namespace
@@ -201,6 +205,7 @@ Results run_processes(const Plan& plan) {
 
   const Time began = Clock::now();
   Results results = collector.finish(session.free_all_audit_threads());
+  session.finish_following(results);
   if (!whole && plan.settings().accounted()) results = gather(session.board, *pool, std::move(results));
   results.totals["audit_ns"] = (Clock::now() - began).count();
   if (plan.settings().makes_region()) results.file_system = file_system_of(plan.settings().directory);

@@ -5,15 +5,6 @@
 namespace fablock::bench {
 namespace {
 
-bool intact(const Rows& rows) {
-  std::vector<std::byte> expected;
-  for (std::size_t row = 0; row < rows.rows.size(); ++row) {
-    make_row(id_in(rows[row]), rows[row].size(), expected);
-    if (!std::ranges::equal(expected, rows[row])) return false;
-  }
-  return true;
-}
-
 Result<bool> read_rightly(Peer& peer, std::uint32_t domain, std::uint32_t bytes) {
   const Duration timeout = std::chrono::milliseconds(peer.board.settings.timeout_ms);
   const Column& column = *peer.columns[domain];
@@ -29,6 +20,15 @@ Result<bool> read_rightly(Peer& peer, std::uint32_t domain, std::uint32_t bytes)
 }
 
 }  // namespace
+
+bool intact(const Rows& rows) {
+  std::vector<std::byte> expected;
+  for (std::size_t row = 0; row < rows.rows.size(); ++row) {
+    make_row(id_in(rows[row]), rows[row].size(), expected);
+    if (!std::ranges::equal(expected, rows[row])) return false;
+  }
+  return true;
+}
 
 void run_reader(Peer& peer) {
   Board& board = peer.board;

@@ -5,6 +5,9 @@
 
 namespace fablock::bench {
 
+// Whether each row is the one that its id stands for.
+bool intact(const Rows& rows);
+
 // Each read starts at the newest row that the peer knows of. It must find its own last row, and all intact.
 void run_reader(Peer& peer);
 

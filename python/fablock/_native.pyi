@@ -515,6 +515,7 @@ def dropping(caller: Caller, dataset: Dataset, row: int, /) -> Errand: ...
 def flush_every_table() -> list[Error]: ...
 def lock_all(domains: list[Domain], timeout: float | None, /) -> list[Guard]: ...
 
+
 class Follower:
     """Gives each committed row of its columns and datasets once, and in order."""
 
@@ -524,13 +525,17 @@ class Follower:
         An error of one name is raised with that `name` and its `next`, and the others' rows stay for the next
         call. After Truncated the follower goes on from `next`. After any other it has dropped that name.
         """
+
     def add(self, starts: dict[str, int], timeout: float | None = None) -> None:
         """Adds all or none. A name that is followed already goes on from its new start."""
     def remove(self, name: str) -> None: ...
+
     def fileno(self) -> int:
         """Becomes readable when there is news. Then read until the result is {}."""
 
+
 def follow_table(peer: Peer, starts: dict[str, int], timeout: float | None) -> Follower: ...
+
 def follow_region(
     region: _Path, secret_file: _Path, starts: dict[str, int], timeout: float | None,
 ) -> Follower: ...

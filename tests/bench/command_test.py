@@ -127,6 +127,14 @@ def test_a_warm_up_is_checked_and_not_timed(bench, tmp_path, api):
     assert (report["seconds"], report["requests"]) == (0.5, 1)
 
 
+@pytest.mark.parametrize("fabric, api", [("shm", "lock"), ("tcp", "submit")])
+def test_followers_get_and_time_every_row(bench, fabric, api):
+    report = bench.report(f"--fabric {fabric} --api {api} --peers 2 --domains 9 --rate 400 --seconds 0.25 "
+                          "--dead-after-ms 60000 --followers 2")
+    assert report["followed_rows"] == report["followed_rows_timed"] == report["appends"] > 0
+    assert report["visible_p99_us"] >= report["visible_p50_us"] > 0
+
+
 @pytest.mark.parametrize("api", ["lock", "submit"])
 def test_a_warm_up_comes_on_top_of_the_seconds_and_not_into_the_rate(bench, api):
     whole = bench.report(f"{SMALL} --api {api} --seconds 0.125")
