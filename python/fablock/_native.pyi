@@ -536,6 +536,7 @@ class Follower:
 
 def follow_table(peer: Peer, starts: dict[str, int], timeout: float | None) -> Follower: ...
 
+
 def follow_region(
     region: _Path, secret_file: _Path, starts: dict[str, int], timeout: float | None,
 ) -> Follower: ...

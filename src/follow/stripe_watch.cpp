@@ -46,8 +46,7 @@ void StripeWatch::begin_look(Time now) {
   fetches_.clear();
   records_.clear();
   std::erase_if(behind_, std::mem_fn(&Followed::ended));
-  for (Followed* const domain : behind_)
-    add_fetch(*domain, std::max(kBytesOfALook / kLineBytes / behind_.size(), kLeastLinesOfAFetch));
+  add_fetches();
   if (behind_.empty() || onlooker_.over_network) {
     std::erase_if(domains_, std::mem_fn(&Followed::ended));
     // A word comes back after enough writes, so now and then every record is read whole.
@@ -64,12 +63,22 @@ void StripeWatch::begin_look(Time now) {
   look_ = stream_->post(batch_);
 }
 
-void StripeWatch::add_fetch(Followed& domain, std::uint64_t most_lines) {
-  ReadSlot all = batch_.read(domain.cell.address(), 0);
-  const Position to = std::min(domain.fetch_to, domain.next + most_lines);
-  for (const auto& [begin, end] : ring_of(domain).ranges(domain.next, to))
-    all.size += batch_.read(begin, end - begin).size;
-  fetches_.push_back({&domain, all});
+// Each gets an equal share of what those that need less have left.
+void StripeWatch::add_fetches() {
+  const auto need = [](const Followed* domain) { return domain->fetch_to - domain->next; };
+  std::uint64_t room = kBytesOfALook / kLineBytes, needed = 0;
+  for (const Followed* const domain : behind_) needed += need(domain);
+  const bool all_fit = needed <= room;
+  if (!all_fit) std::ranges::stable_sort(behind_, {}, need);
+  for (std::size_t left = behind_.size(); Followed* const domain : behind_) {
+    const std::uint64_t lines =
+        std::min(need(domain), all_fit ? room : std::max(room / left--, kLeastLinesOfAFetch));
+    room -= std::min(room, lines);
+    ReadSlot all = batch_.read(domain->cell.address(), 0);
+    for (const auto& [begin, end] : ring_of(*domain).ranges(domain->next, domain->next + lines))
+      all.size += batch_.read(begin, end - begin).size;
+    fetches_.push_back({domain, all});
+  }
 }
 
 void StripeWatch::end_look(std::vector<Update>& news) {

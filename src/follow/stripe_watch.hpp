@@ -41,7 +41,7 @@ class StripeWatch {
   };
 
   void begin_look(Time now);
-  void add_fetch(Followed& domain, std::uint64_t most_lines);
+  void add_fetches();
   void end_look(std::vector<Update>& news);
   void take_frames(Followed& domain, Bytes frames, std::vector<Update>& news);
   void judge(Followed& domain, Bytes seen, Time now);

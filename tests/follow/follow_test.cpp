@@ -186,6 +186,20 @@ TEST(FollowFaults, GivesExactlyTheColumnsRowsWhereverTheirWriterIsKilled) {
   }
 }
 
+TEST(FollowCosts, LeaveABusyColumnTheRoomThatQuietOnesDoNotNeed) {
+  FollowScene scene(false, 1, 200);
+  std::vector<Cursor> cursors{{"busy"}};
+  const Column busy = scene.writer->column("busy", 1 << 20);
+  for (int row = 0; row < 4; ++row) busy.append(bytes(pattern(100'000))).value();
+  while (cursors.size() < 200) {
+    cursors.push_back({std::to_string(cursors.size())});
+    scene.writer->column(cursors.back().name).append(bytes("row")).value();
+  }
+  scene.follow(cursors);
+  scene.read(1s);
+  EXPECT_EQ(scene.seen["busy"].size(), 4U);
+}
+
 TEST(FollowCosts, AreAFewRoundTripsHoweverManyColumnsHaveGrown) {
   FollowScene scene(true, 1, 200);
   Texts names;
