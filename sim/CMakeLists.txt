@@ -10,3 +10,6 @@ find_package(nlohmann_json REQUIRED)
 file(GLOB search_sources CONFIGURE_DEPENDS search/*.cpp)
 add_executable(fablock-search ${search_sources})
 target_link_libraries(fablock-search PRIVATE fablock_sim CLI11::CLI11 nlohmann_json::nlohmann_json)
+
+add_executable(fablock-reclaim-times tools/reclaim_times.cpp)
+target_link_libraries(fablock-reclaim-times PRIVATE fablock_sim CLI11::CLI11)

@@ -82,6 +82,7 @@ Domains Clearance::leftovers() const {
 
 void Clearance::pass_over_all() {
   before_pass_();
+  member_.platform.mark("sweep.pass", member_.seat);
   member_.repair_lives.prepare(member_.layout.domain(duties_.part.number).record());
   Domains domains = begin_pass(member_, duties_.part);
   // So that survivors whose turns overlap seldom meet.
