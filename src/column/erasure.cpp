@@ -3,14 +3,24 @@
 namespace fablock::detail {
 
 bool Erasure::operator()(Holding& holding) {
+  if (holding.entry().extent != extent) return false;
+  Owner owner(holding);
+  // A dead holder may have committed a row that the tail does not show yet.
+  owner.repair(holding.peer().platform().now() + Holding::kChoresPatience);
+  return step(owner, holding.tenure().member->pool);
+}
+
+void Erasure::do_all(Holding& holding) {
+  const Owner owner(holding);
+  holding.chore = nullptr;
+  erase(owner, holding.tenure().member->pool, lines);
+  finish(owner.ring, head_line);
+}
+
+bool Erasure::step(const Owner& owner, Pool& pool) {
   // Zeros cost by the line. Giving space back costs a system call, which must be worth making.
   constexpr std::uint64_t kZeroedLines = Layout::kPageBytes / kLineBytes;
   constexpr std::uint64_t kFreedLines = 128 * kZeroedLines;
-  if (holding.entry().extent != extent) return false;
-  Owner owner(holding);
-  Pool& pool = holding.tenure().member->pool;
-  // A dead holder may have committed a row that the tail does not show yet.
-  owner.repair(holding.peer().platform().now() + Holding::kChoresPatience);
   erase(owner, pool, owner.ring.keeps_space(pool) ? kZeroedLines : kFreedLines);
   if (lines == 0) finish(owner.ring, owner.ring.read_head_line());
   return lines != 0;

@@ -12,9 +12,15 @@ struct Erasure {
   std::uint64_t lines = 0;  // Those still to wipe, which come just before `head`.
   Position lap_end = 0;     // The tail at which new rows will have overwritten them all.
   bool is_all = true;       // The ring has no other dropped rows.
+  bool overdue = false;     // It takes in an earlier one that was not finished.
+  HeadLine head_line{};     // As the hold that began it wrote it.
 
   // Wipes a piece, and says whether there is more.
   bool operator()(Holding& holding);
+  // The same, in a column that has been repaired.
+  bool step(const Owner& owner, Pool& pool);
+  // Within the hold that began it.
+  void do_all(Holding& holding);
   // Wipes the oldest `most`, but for any that new rows have reached.
   void erase(const Owner& owner, Pool& pool, std::uint64_t most);
   // `line` is the head line as it stands.

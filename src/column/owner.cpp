@@ -3,6 +3,7 @@
 #include "catalogue/erase.hpp"
 #include "catalogue/lines.hpp"
 #include "column/cuts.hpp"
+#include "column/erasure.hpp"
 #include "column/gaps.hpp"
 #include "column/promise.hpp"
 #include "column/scan.hpp"
@@ -89,13 +90,36 @@ void Owner::adopt_erasure_of_the_dead() {
   const std::uint64_t lives_ended = member.roster.lives_revoked();
   if (std::exchange(memory.lives_ended, lives_ended) == lives_ended) return;
   if (member.pool.costs().network || ring.entry.dataset) return;
-  if (const Result<> erased = attempt([&] { finish_erasure(); }); !erased.is(Errc::corrupt)) erased.value();
+  const Result<> erased = attempt([&] {
+    if (std::optional<Erasure> erasure = unfinished_erasure()) erase_briefly(*erasure);
+  });
+  if (!erased.is(Errc::corrupt)) erased.value();
 }
 
-void Owner::finish_erasure() {
-  if (tail() == ring.entry.origin) return;
+std::optional<Erasure> Owner::unfinished_erasure() {
+  if (tail() == ring.entry.origin) return std::nullopt;
   const HeadLine line = ring.read_head_line();
-  if (line.erasing && !settles_tokens(ring, {line.head, tail()})) drop_and_erase(line.head);
+  return line.erasing && !settles_tokens(ring, {line.head, tail()}) ? move_head(line.head) : std::nullopt;
+}
+
+// No call waits for another life's erasing. Whoever sweeps that life does the rest: see table/chores.hpp.
+bool Owner::erase_briefly(Erasure& erasure) {
+  constexpr std::chrono::milliseconds kLongest{5};
+  Pool& pool = holding_.tenure().member->pool;
+  if (pool.costs().network) {
+    erasure.do_all(holding_);
+    return true;
+  }
+  const Time until = holding_.peer().platform().now() + kLongest;
+  while (erasure.step(*this, pool)) {
+    if (holding_.peer().platform().now() >= until) return false;
+  }
+  return true;
+}
+
+void Owner::resume_erasure() {
+  std::optional<Erasure> erasure = unfinished_erasure();
+  if (erasure && !erase_briefly(*erasure)) holding_.chore = *erasure;
 }
 
 void Owner::prepare_for_rows(Time deadline) {
@@ -118,7 +142,10 @@ void Owner::note_cut() {
     const HeadLine line = ring.read_head_line();
     log_cut(ring, line, {grant().epoch, tail()});
     const Position head = ring.read_head();
-    if (head > line.head || (line.erasing && !settles_tokens(ring, {head, tail()}))) drop_and_erase(head);
+    if (head <= line.head && (!line.erasing || settles_tokens(ring, {head, tail()}))) return;
+    std::optional<Erasure> erasure = move_head(head);
+    // A sweeper knows nothing of a head that had yet to move.
+    if (erasure && !erase_briefly(*erasure) && head > line.head) holding_.do_later(*erasure);
   });
   if (!noted.is(Errc::corrupt)) noted.value();
 }

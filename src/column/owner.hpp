@@ -6,6 +6,7 @@
 
 namespace fablock::detail {
 
+struct Erasure;
 struct Redo;
 
 // What a life remembers of a column from one call to the next.
@@ -84,8 +85,8 @@ class Owner {
   std::optional<Position> head_for(Position position);
   // Truncates at a position that has been checked. It also finishes an erasure that was cut short.
   void drop_and_erase(Position head);
-  // Only that, for a column.
-  void finish_erasure();
+  // Only that, for a column, as a chore: the release takes turns with the waiters until it is done.
+  void resume_erasure();
   // Only moves the head, and gives the rest. That must wait until the record is out of Phase::redo.
   Eraser drop(Position head);
 
@@ -96,6 +97,11 @@ class Owner {
   void abandon_store(const Error& error, Position at, Position end);
   void adopt_rows_of_the_dead();
   void adopt_erasure_of_the_dead();
+  // Empty if there is nothing to erase.
+  std::optional<Erasure> move_head(Position head);
+  std::optional<Erasure> unfinished_erasure();
+  // False if it is not done.
+  bool erase_briefly(Erasure& erasure);
   void note_cut();
   Redo own_redo() const;
   void finish_redo(Time deadline);

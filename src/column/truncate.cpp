@@ -32,6 +32,18 @@ void Owner::drop_and_erase(Position head) {
 }
 
 Owner::Eraser Owner::drop(Position head) {
+  const std::optional<Erasure> planned = move_head(head);
+  if (!planned) return {};
+  return [&holding = holding_, erasure = *planned]() mutable {
+    // Over a network it is one access. And truncations that each left the rest to the next might never
+    // finish.
+    if (erasure.overdue || holding.peer().pool().costs().network) return erasure.do_all(holding);
+    holding.chore = erasure;
+    holding.work_until_wanted();
+  };
+}
+
+std::optional<Erasure> Owner::move_head(Position head) {
   const Result<HeadLine> found = attempt([&] { return ring.read_head_line(); });
   // Dropping everything depends on nothing that was there, so it also cures a damaged head.
   const bool cure = found.is(Errc::corrupt) && head == tail();
@@ -57,24 +69,13 @@ Owner::Eraser Owner::drop(Position head) {
   ring.write_head_line(line);
   memory.known_head = tail() - kept;
 
-  Erasure erasure{.extent = ring.entry.extent,
-                  .head = head,
-                  .lines = lines,
-                  .lap_end = tail() + ring.capacity() - kept,
-                  .is_all = !overdue || !has_draft};
-  return [&holding = holding_, erasure, line, overdue]() mutable {
-    Pool& pool = holding.tenure().member->pool;
-    // Over a network it is one access. And truncations that each left the rest to the next might never
-    // finish.
-    if (overdue || pool.costs().network) {
-      const Owner owner(holding);
-      holding.chore = nullptr;
-      erasure.erase(owner, pool, erasure.lines);
-      return erasure.finish(owner.ring, line);
-    }
-    holding.chore = erasure;
-    holding.work_until_wanted();
-  };
+  return Erasure{.extent = ring.entry.extent,
+                 .head = head,
+                 .lines = lines,
+                 .lap_end = tail() + ring.capacity() - kept,
+                 .is_all = !overdue || !has_draft,
+                 .overdue = overdue,
+                 .head_line = line};
 }
 
 void drop_together(std::span<Holding* const> columns, std::span<const Position> heads, Time deadline,

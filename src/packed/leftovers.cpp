@@ -62,7 +62,9 @@ std::vector<DomainEntry> find_leftovers(Member& member, const std::function<void
 
 // True if somebody's hold has kept it from that.
 bool is_held_up(Peer& peer, const std::shared_ptr<Tenure>& tenure, const DomainEntry& entry) {
-  Holding holding(peer.shared_from_this(), tenure, std::make_shared<LatestEntry>(entry));
+  const auto shared =
+      std::make_shared<Holding>(peer.shared_from_this(), tenure, std::make_shared<LatestEntry>(entry));
+  Holding& holding = *shared;
   const Time until = peer.platform().now() + Holding::kChoresPatience;
   if (!holding.acquire(until)) return true;
   peer.platform().mark("chore.inherited", entry.index);
@@ -70,10 +72,10 @@ bool is_held_up(Peer& peer, const std::shared_ptr<Tenure>& tenure, const DomainE
   const Result<> erased = attempt([&] {
     Owner owner(holding);
     owner.repair(until);
-    entry.dataset ? Packer().finish_erasure(holding) : owner.finish_erasure();
+    entry.dataset ? Packer().resume_erasure(holding) : owner.resume_erasure();
     holding.fabric().complete();
   });
-  holding.give_back(until);
+  erased&& holding.chore ? holding.release(holding.hold().grant()) : holding.give_back(until);
   if (!erased.is(Errc::timeout)) erased.value();
   return !erased;
 }

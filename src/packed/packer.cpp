@@ -271,10 +271,10 @@ void Packer::store(Holding& holding, const Bulk& bulk) {
   }).value();
 }
 
-void Packer::finish_erasure(Holding& holding) {
-  const Store store = store_of(Owner(holding));
-  const Heads heads = store.read_heads();
-  erase_up_to(holding, store, heads, heads.first_block);
+void Packer::resume_erasure(Holding& holding) {
+  store_of(Owner(holding));
+  holding.chore = [stored = stored_](Holding& held) { return erase_some(held, *stored); };
+  holding.work_until_wanted();
 }
 
 void Packer::drop_before(Holding& holding, RowNumber row, CallDoubt& doubt) {
@@ -299,14 +299,10 @@ void Packer::drop_before(Holding& holding, RowNumber row, CallDoubt& doubt) {
       holding.peer().platform().mark("dataset.dropped", owner.ring.entry.index);
     }
     pass_dropped_blocks(store, heads, log.manifest);
-    const auto erase_blocks = [&] {
-      holding.chore = [stored = stored_](Holding& held) { return erase_some(held, *stored); };
-      holding.work_until_wanted();
-    };
     erase_past_tail(holding, store, log.manifest);
     move_log_head(owner, *log.manifest_at);
     if (!log.loose.empty() && log.loose.front().end_row() <= heads.first_row) {
-      erase_blocks();  // On a full disk, the packing needs their pages.
+      resume_erasure(holding);  // On a full disk, the packing needs their pages.
       // It only clears the log of dropped rows. If the others do not fit yet, a later drop or append does
       // that.
       const Result<> packed = attempt_as_owner(owner, [&] { pack(holding, store, log); });
@@ -314,7 +310,7 @@ void Packer::drop_before(Holding& holding, RowNumber row, CallDoubt& doubt) {
         packed.value();
     }
     owner.drop_and_erase(owner.ring.read_head());
-    erase_blocks();
+    resume_erasure(holding);
   }).value();
 }
 

@@ -52,7 +52,7 @@ class Packer {
   void store(Holding& holding, const Bulk& bulk);
   void drop_before(Holding& holding, RowNumber row, CallDoubt& doubt);
   // Erases the blocks that a drop has left, all in this hold.
-  void finish_erasure(Holding& holding);
+  void resume_erasure(Holding& holding);
 
  private:
   // Why the log could not be packed, and what must change before another try.

@@ -131,8 +131,12 @@ void Holding::release(Grant outcome) {
   Chore rest = std::exchange(chore, nullptr);
   outcome = as_left(outcome);
   take_hold().release(outcome);
-  if (!rest || !work_in_turns(rest)) return;
-  peer_->chores.adopt([self = shared_from_this(), rest]() mutable { return self->work_in_turns(rest); });
+  if (rest && work_in_turns(rest)) do_later(std::move(rest));
+}
+
+void Holding::do_later(Chore rest) {
+  peer_->chores.adopt(
+      [self = shared_from_this(), rest = std::move(rest)]() mutable { return self->work_in_turns(rest); });
 }
 
 // Submitters only look at a held domain, and do not ring. So on a shared one it also stops unasked.

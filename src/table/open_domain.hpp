@@ -72,6 +72,8 @@ class Holding : public std::enable_shared_from_this<Holding> {
   Chore chore;
   // Takes one step of it, and goes on until `not_before` and then until somebody waits.
   void work_until_wanted(Time not_before = Time::min());
+  // Leaves a chore to one of the peer's tasks.
+  void do_later(Chore rest);
 
   Attachment attachment;
   Epoch writing_in = 0;                  // The last grant whose own record has said that it writes.

@@ -1,4 +1,5 @@
 // Dropped rows leave no trace, and several columns drop theirs together.
+#include "catalogue/column_lines.hpp"
 #include "table/open_domain.hpp"
 #include "tests/column/scene.hpp"
 
@@ -238,6 +239,35 @@ TEST_F(ContendedTruncation, LetsInAnAppendThatDoesNotQueue) {
   guard.unlock().value();
   EXPECT_TRUE(appending.get());
   EXPECT_FALSE(has_secret());
+}
+
+TEST(Erasing, NoCallWaitsForThatOfADeadTruncator) {
+  if (kSanitized) GTEST_SKIP() << "too slow under a sanitizer";
+  constexpr std::uint64_t kColumnBytes = 8 << 20;
+  Scene scene(1, {.peers = 6, .domains = 2, .size = 4 * kColumnBytes});
+  Peer &truncator = scene.join(), &other = scene.join();
+  const Column column = truncator.column("a", kColumnBytes), theirs = other.column("a", kColumnBytes);
+  column.append(bytes(pattern(16 * kPage))).value();
+  Guard guard = column.domain().lock().value();
+  auto waiting = other.process.async([&] { theirs.domain().lock().value(); });
+  scene.world.run_for(1ms);
+  truncate(guard).value();
+  truncator.process.kill();
+  scene.revoke(truncator);
+  waiting.get();
+
+  const detail::DomainEntry entry = find_domain(scene.world.memory(), scene.world.layout(), "a").value();
+  const auto erasing = [&] {
+    const detail::Line line = read_line(scene.world.memory(), head_line(scene.world.layout(), entry.index));
+    return decode_head_line(scene.world.layout(), entry, line).erasing;
+  };
+  ASSERT_TRUE(erasing());
+  for (int append = 0; append < 300 && erasing(); ++append, scene.world.run_for(10ms)) {
+    const detail::Time began = scene.world.now();
+    theirs.append(bytes("row")).value();
+    EXPECT_LT(scene.world.now() - began, 25ms);
+  }
+  EXPECT_FALSE(erasing());
 }
 
 // Three full columns, whose rows have different lengths. Gives the positions of their second rows.
