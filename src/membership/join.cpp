@@ -54,7 +54,10 @@ struct Vacancy {
   std::optional<Life> life;
   std::optional<Life> door;
   Revocation last{};
+  RevocationCounts counts{};
 
+  // A contender that died halfway may have shut the door without counting the last revocation.
+  bool needs_mending() const { return !door || (door == life && counted(counts, last) != counts); }
   bool taken() const { return life && (!door || door == life); }
   bool operator==(const Vacancy& other) const { return life == other.life && door == other.door; }
 };
@@ -66,15 +69,16 @@ std::vector<Vacancy> read_vacancies(const Applicant& applicant, Fabric& observer
   for (Seat seat = 0; seat < revocations.size(); ++seat) {
     const std::optional<Revocation>& ended = revocations[seat];
     if (ended && ended->life == kRetiredLife) fail_formatted();
-    vacancies.push_back(
-        {ended ? next_life(ended->life) : std::nullopt, doors[seat].life, ended.value_or(Revocation{})});
+    vacancies.push_back({ended ? next_life(ended->life) : std::nullopt, doors[seat].life,
+                         ended.value_or(Revocation{}), doors[seat].revocations});
   }
   return vacancies;
 }
 
 // Somebody may have won the life behind a damaged door. So it is mended shut, and opens for the next life.
-void mend_door(Fabric& fabric, const Layout& layout, Seat seat, Life life) {
-  post_door(fabric, layout, seat, life);
+void mend_door(Fabric& fabric, const Layout& layout, Seat seat, const Vacancy& vacancy) {
+  post_door(fabric, layout, seat, *vacancy.life,
+            vacancy.door ? counted(vacancy.counts, vacancy.last) : RevocationCounts{});
   fabric.complete();
 }
 
@@ -94,8 +98,8 @@ std::unique_ptr<Member> try_seat(const Applicant& applicant, Seat seat, const Va
     const ScopedDeadline bounded(*fabric, applicant.platform.now() + patience::kJoin);
     if (read_layout(*fabric, applicant.pool.spec()).geometry() != applicant.layout.geometry())
       fail_formatted();
-    if (!vacancy.door) {
-      mend_door(*fabric, applicant.layout, seat, life);
+    if (vacancy.needs_mending()) {
+      mend_door(*fabric, applicant.layout, seat, vacancy);
       return nullptr;
     }
   }
@@ -168,7 +172,7 @@ std::unique_ptr<Member> take_seat(Applicant applicant, Seat first, const std::fu
     for (std::uint32_t i = 0; i < seats; ++i) {
       const Seat seat = (first + i * stride) % seats;
       const Vacancy& vacancy = vacancies[seat];
-      if (!vacancy.life || vacancy.door == vacancy.life) continue;
+      if (!vacancy.life || (vacancy.door == vacancy.life && !vacancy.needs_mending())) continue;
       // In a crowd most have gone by now, and a look costs far less than attaching.
       if (read_doors(*observer, applicant.layout, std::span(&seat, 1)).front().life != vacancy.door) continue;
       if (auto member = try_seat(applicant, seat, vacancy)) return member;

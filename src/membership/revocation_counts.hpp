@@ -17,6 +17,8 @@ inline constexpr std::array kCountedCauses{Cause::silent, Cause::exited, Cause::
 struct RevocationCount {
   std::uint32_t count = 0;
   Life through = 0;  // The last life that is among them.
+
+  bool operator==(const RevocationCount&) const = default;
 };
 
 using RevocationCounts = std::array<RevocationCount, kCountedCauses.size()>;
