@@ -3,6 +3,7 @@
 #include <fmt/chrono.h>
 #include <fmt/format.h>
 
+#include "lock/footprint.hpp"
 #include "sim/check/reporting_lock.hpp"
 
 template <>
@@ -111,6 +112,7 @@ void Checker::announced(DomainIndex index) {
   Ledger& ledger = ledgers_[index];
   const auto waiter = std::ranges::find(ledger.waiters, &world_.scheduler().current(), &Waiter::thread);
   if (waiter == ledger.waiters.end() || waiter->announced_at != kNever) return;
+  check_footprint(waiter->party, index);
   waiter->announced_at = world_.now();
   waiter->horizon = attendance_.heard_until();
   if (world_.options().servers) return;  // There the cost is in round trips.
@@ -140,6 +142,7 @@ void Checker::returned(const Party& party, DomainIndex index, const std::optiona
   if (grant->epoch <= ledger.epoch) return check_overtaken_grant(party, index, *grant);
 
   check_grant(&party, index, *grant);
+  check_footprint(party, index);
   count_bypasses(index, &caller);
   note_reclaim(index);
   ledger.epoch = ledger.released_epoch = grant->epoch;
@@ -219,6 +222,16 @@ void Checker::check_overtaken_grant(const Party& party, DomainIndex index, const
   }
 }
 
+// Only a large sweep goes by the footprints, so few runs would show a wrong one in any other way.
+void Checker::check_footprint(const Party& party, DomainIndex index) {
+  if (!party.process->alive() || revoked(party)) return;
+  const detail::Layout& layout = world_.layout();
+  const auto space =
+      detail::attempt([&] { return read_office_space(world_.memory(), layout, layout.stripe_of(index)); });
+  if (space && *space && !footprint_has(world_.memory(), {layout, *space, {}}, party.seat, index))
+    fail(fmt::format("I10: domain {} is not in the footprint of {}", index, party));
+}
+
 bool Checker::speaks_for(const Ledger& ledger, const Party& party) const {
   return party.process->alive() && ledger.owner && same_life(*ledger.owner, party);
 }
@@ -237,6 +250,7 @@ void Checker::releasing(const Party& party, DomainIndex index, const Grant& outc
   ledger.cargoes.push_back(outcome.cargo);
   ledger.released_epoch = outcome.epoch;
   if (revoked(party)) return;
+  check_footprint(party, index);
   ledger.inside = false;
   ledger.leaving = true;
   ledger.left_dirty = outcome.dirty;

@@ -121,6 +121,7 @@ class Checker {
   void count_bypasses(DomainIndex index, const Waiter* winner);
   void check_grant(const Party* party, DomainIndex index, const detail::Grant& grant);
   void check_overtaken_grant(const Party& party, DomainIndex index, const detail::Grant& grant);
+  void check_footprint(const Party& party, DomainIndex index);
   void note_revocation(Seat seat, const detail::Revocation& revocation);
   void note_landing(const Landing& landing);
   void note_offices_record(DomainIndex index);

@@ -57,6 +57,7 @@ class ReportingLock final : public DomainLock {
   void serve() override { lock_->serve(); }
   void request_bell() override { lock_->request_bell(); }
   bool wanted() override { return lock_->wanted(); }
+  std::optional<Duration> at_rest() const override { return lock_->at_rest(); }
   bool met_the_office() const override { return lock_->met_the_office(); }
   detail::Epoch unrecorded_hold() const override { return lock_->unrecorded_hold(); }
   void vouch(detail::Epoch held) const override { lock_->vouch(held); }

@@ -34,13 +34,16 @@ WorldOptions world_of(const Settings& settings) {
 class Trial {
  public:
   explicit Trial(const Settings& settings) : settings_(settings), world_(world_of(settings)) {
-    world_.format(
-        {.peers = settings.peers, .domains = settings.domains, .dead_after = 500ms, .stripes = settings.stripes});
+    world_.format({.peers = settings.peers,
+                   .domains = settings.domains,
+                   .dead_after = 500ms,
+                   .stripes = settings.stripes});
   }
   ~Trial() { world_.shut_down(); }
 
   void run() {
     join_all();
+    fmt::print(stderr, "joined by {:.0f} ms; ", in_ms(world_.now() - Scheduler::kStart));
     take_locks();
     observe();
     kill_some();
@@ -48,9 +51,11 @@ class Trial {
     const double busy = background_ms() - background_before_;
     const std::uint64_t passes = passes_, repairs = repairs_;
     world_.run_until([&] { return swept_.size() >= settings_.deaths; }, 3s);
-    fmt::print("reclaim {:.0f} ms, swept {} in {:.0f} ms, {} revoked, {} passes, {} repairs, {:.0f} ms of accesses\n",
-               in_ms(reclaim), swept_.size(), in_ms(world_.now() - first_revocation_), revoked_at_.size(), passes,
-               repairs, busy);
+    fmt::print(
+        "reclaim {:.0f} ms, swept {} in {:.0f} ms, {} revoked, {} passes, {} repairs, {:.0f} ms of "
+        "accesses\n",
+        in_ms(reclaim), swept_.size(), in_ms(world_.now() - first_revocation_), revoked_at_.size(), passes,
+        repairs, busy);
   }
 
  private:
@@ -98,7 +103,8 @@ class Trial {
     for (Peer& peer : peers_) {
       if (settings_.locks_a_second != 0) peer.process.spawn("task", [&] { keep_locking(peer); });
     }
-    world_.run_for(300ms);
+    world_.run_for(settings_.round_trip_us != 0 ? 1500ms
+                                                : 300ms);  // For the news of the joiners to die down.
   }
 
   void keep_locking(Peer& peer) {
@@ -143,7 +149,8 @@ class Trial {
       for (const auto& [seat, since] : revoked_at_) {
         if (!victims_.contains(seat)) continue;
         std::vector<DomainIndex>& left = victims_.at(seat);
-        while (!left.empty() && read_record(world_.memory(), world_.layout(), left.back()).dirty) left.pop_back();
+        while (!left.empty() && read_record(world_.memory(), world_.layout(), left.back()).dirty)
+          left.pop_back();
         longest = std::max(longest, world_.now() - since);
         if (left.empty()) victims_.erase(seat);
       }

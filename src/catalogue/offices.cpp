@@ -4,6 +4,7 @@
 #include "catalogue/extent_allocator.hpp"
 #include "catalogue/offer_space.hpp"
 #include "catalogue/rebuild.hpp"
+#include "lock/footprint.hpp"
 #include "lock/office/term_lines.hpp"
 
 namespace fablock::detail {
@@ -130,6 +131,8 @@ void post_new_offices(Fabric& fabric, const Layout& layout, DomainIndex highest)
     for (const OfficeMap& map : offices) fabric.discard(map.term(), map.ring(0) - map.term());
     fabric.fence();
     for (const OfficeMap& map : offices) post_new_office_lock(fabric, map);
+    for (Seat seat = 0; seat < layout.seats() && !offices.empty(); ++seat)
+      post_new_footprint(fabric, offices.front(), seat, /*empty=*/true);
     for (DomainIndex index = stripe; index <= highest; index += layout.geometry().stripes)
       post_new_office_slot(fabric, spaces, index);
   }

@@ -112,7 +112,15 @@ void DomainView::remember_heir(const std::optional<Heir>& heir) {
   last_heir_ = heir ? std::uint64_t{heir->seat} << 32 | heir->life : 0;
   if (!handed_to_the_dead()) return;
   mark("unlock.heir_died");
+  ++member_.grants_to_the_dead;
   member_.roster.changed.raise();
+}
+
+// Its heir may be dead and swept already, and it takes a while to hear of that.
+std::optional<Duration> DomainView::at_rest() const {
+  if (mine_.waiting() || mine_.entry != Entry::none || mine_.repairer() || mine_.inherited)
+    return std::nullopt;
+  return last_heir_ != 0 ? patience::kSweep : Duration::zero();
 }
 
 bool DomainView::handed_to_the_dead() const {

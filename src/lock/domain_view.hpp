@@ -152,6 +152,8 @@ class DomainView {
 
   // Whoever grants must see to an heir that turns out dead, since every sweep may have passed already.
   void remember_heir(const std::optional<Heir>& heir);
+  // See DomainLock.
+  std::optional<Duration> at_rest() const;
   // Any thread may ask.
   bool handed_to_the_dead() const;
 

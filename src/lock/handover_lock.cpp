@@ -181,9 +181,10 @@ bool HandoverLock::last_try(const Call& call) {
   const bool had_no_time = call.deadline <= attempt_.visit.since;
   withdraw();
   std::optional<Time> until;
-  for (int round = 0; round < Tuning::kRoundsOfALastTry; ++round) {
+  for (int round = 0;; ++round) {
     if (poll_twice() && try_enter()) return true;
     withdraw();
+    if (round == Tuning::kRoundsOfALastTry) break;
     if (ask_office(call)) {
       if (outwait_office(call)) continue;
       break;

@@ -26,6 +26,7 @@ class HandoverLock final : public DomainLock {
   void serve() override { hold_.serving = true; }
   void request_bell() override { view_.request_bell(); }
   bool wanted() override;
+  std::optional<Duration> at_rest() const override { return view_.at_rest(); }
   bool met_the_office() const override { return view_.met_the_office(); }
 
   void release(const Grant& outcome) override;

@@ -95,6 +95,9 @@ class HandoverProtocol final : public Protocol {
     const Time deadline = view_of(domains.front()).now() + patience::kSweep;
     for (const Abandoned& domain : stuck)
       repairs.emplace_back(view_of(domain), domain.record, domain.sign.seat(), deadline, Repair::kInBatch);
+    const DomainView& first = view_of(domains.front());
+    const Footprints footprints = footprints_for_repairs(first.member(), first.index(), repairs.size());
+    for (Repair& repair : repairs) repair.request_slots(footprints);
     std::vector<Repair*> unopposed;
     for (Repair& repair : repairs) {
       if (repair.scan(nullptr)) unopposed.push_back(&repair);

@@ -1,6 +1,7 @@
 #include "lock/lock_table.hpp"
 
 #include "fabric/order.hpp"
+#include "lock/footprint.hpp"
 #include "lock/office/asker.hpp"
 #include "lock/office/drain.hpp"
 #include "lock/tuning.hpp"
@@ -105,6 +106,7 @@ LockTable::LockTable(Member& member, const Protocol& protocol)
     : member_(member),
       protocol_(protocol),
       office_asker_(std::make_unique<OfficeAsker>(member, candidate_)),
+      footprint_(std::make_unique<FootprintWriter>(member)),
       office_drain_(std::make_unique<OfficeDrain>(member.platform, member.pool, member.fabric,
                                                   member.office_spaces, &candidate_)) {
   member.office_drain = office_drain_.get();
@@ -122,6 +124,7 @@ std::vector<LocalLock*> LockTable::open(std::span<const DomainIndex> domains) {
   }
   lock.unlock();
   auto opened = protocol_.open(member_, missing);
+  if (!footprint_->follows_calls()) footprint_->enter(missing);  // [footprint-open]
 
   // If another thread has opened one meanwhile, it may have written this life's slot since: its lock stays.
   lock.lock();
@@ -180,14 +183,20 @@ Visit LockTable::visit(LocalLock& local, Call call) {
   Passage passage(local.gate, member_.platform);
   member_.require_alive();
   const Stripes followed = member_.fabric.followed();
-  if (followed != 0) {
+  if (followed != 0 || footprint_->follows_calls()) {
     const ScopedDeadline bounded(member_.fabric, call.deadline);
-    if (attempt([&] { catch_up(local); }).is(Errc::timeout)) return {.contended = true};
+    const Result<> ready = attempt([&] {
+      catch_up(local);
+      enter_footprint({&local.index, 1});  // [footprint-call]
+    });
+    if (ready.is(Errc::timeout)) return {.contended = true};
+    member_.or_end([&] { ready.value(); }, {Errc::corrupt, Errc::no_space});
   }
   const Visit visit = member_.or_end([&] { return local.lock->visit(call); },
                                      {Errc::timeout, Errc::corrupt, Errc::exhausted});
   local.kept_out_by.store(visit.record ? visit.record->holder_epoch() : 0, std::memory_order_relaxed);
   if (!visit.grant) {
+    leave_footprint(local);
     member_.fabric.follow(followed);  // Its withdrawal may wait for a silent stripe, and the others need not.
     return visit;
   }
@@ -211,13 +220,30 @@ std::optional<Hold> LockTable::acquire(LocalLock& local, Time deadline) {
   return grant ? std::optional(Hold(local, *grant)) : std::nullopt;
 }
 
+void LockTable::enter_footprint(std::span<const DomainIndex> domains) {
+  if (footprint_->follows_calls()) footprint_->enter(domains);
+}
+
+void LockTable::leave_footprint(const LocalLock& local) {
+  if (!footprint_->follows_calls()) return;
+  if (const std::optional<Duration> stay = local.lock->at_rest()) footprint_->leave(local.index, *stay);
+}
+
+// Only news of a death, or a grant that crossed it, can add one. Roster::lives_revoked() grows too early.
 std::vector<DomainIndex> LockTable::handed_to_the_dead() {
-  std::vector<DomainIndex> domains;
+  std::uint64_t news = member_.grants_to_the_dead;
+  for (Seat seat = 0; seat < member_.layout.seats(); ++seat) news += member_.roster.state(seat).revoked;
   const std::lock_guard lock(mutex_);
-  for (const auto& [index, local] : locks_) {
-    if (local.lock->handed_to_the_dead()) domains.push_back(index);
+  if (news > news_when_listed_) {
+    handed_to_the_dead_.clear();
+    for (const auto& [index, local] : locks_) {
+      if (local.lock->handed_to_the_dead()) handed_to_the_dead_.push_back(index);
+    }
+    news_when_listed_ = news;
   }
-  return domains;
+  std::erase_if(handed_to_the_dead_,
+                [&](DomainIndex index) { return !locks_.at(index).lock->handed_to_the_dead(); });
+  return handed_to_the_dead_;
 }
 
 std::vector<UnrecordedHold> LockTable::unrecorded_holds() {
@@ -288,6 +314,7 @@ void LockTable::release_with(void (DomainLock::*release)(const Grant&), const Ow
   if (released) {
     if (release == &DomainLock::release) local.released.store(owed.second.epoch, std::memory_order_release);
     local.behind = 0;
+    leave_footprint(local);
     return local.needs.store(0, std::memory_order_relaxed);
   }
   passage.stay();

@@ -12,6 +12,7 @@
 
 namespace fablock::detail {
 
+class FootprintWriter;
 class LockTable;
 
 // A domain as one life sees it. Only the thread that has passed `gate` uses `lock`.
@@ -128,6 +129,11 @@ class LockTable {
   // own threads it waits in turn, and at the deadline has seen no record.
   Visit visit(LocalLock& local, Call call);
 
+  // Whoever has passed these locks' gates calls them around its use of the locks. The first may fail with
+  // Errc::timeout.
+  void enter_footprint(std::span<const DomainIndex> domains);
+  void leave_footprint(const LocalLock& local);
+
   // Open domains that this life handed to one that has since been revoked.
   std::vector<DomainIndex> handed_to_the_dead();
 
@@ -170,11 +176,14 @@ class LockTable {
   Candidate candidate_{member_.platform, member_.pool, member_.fabric, member_.seat, member_.life};
   const std::unique_ptr<OfficeAsker> office_asker_;
   const std::unique_ptr<OfficeDrain> office_drain_;
+  const std::unique_ptr<FootprintWriter> footprint_;
   std::atomic<Epoch> floor_{0};
   std::atomic<bool> has_floor_{false};
   std::mutex mutex_;
   std::unordered_map<DomainIndex, LocalLock> locks_;
   std::vector<Owed> owed_;
+  std::vector<DomainIndex> handed_to_the_dead_;
+  std::uint64_t news_when_listed_ = 0;
 };
 
 }  // namespace fablock::detail

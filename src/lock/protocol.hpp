@@ -92,6 +92,9 @@ class DomainLock {
   // slots at a time, so a waiter that is not running may take several calls to find.
   virtual void request_bell() {}
   virtual bool wanted() { return true; }
+  // Empty unless this life's slot shows nothing. Then for how long a sweep after its death should still look
+  // at the domain.
+  virtual std::optional<Duration> at_rest() const { return std::nullopt; }
   // Whether the last repair stopped for the column's office, which must then be asked to let go.
   virtual bool met_the_office() const { return false; }
 

@@ -65,7 +65,7 @@ std::optional<Slot> accounted_for(DomainView& view, const Record& record, Seat& 
   return std::nullopt;
 }
 
-Repair::Repair(DomainView& view, const Record& stuck, Seat likely, Time deadline, Company company)
+Repair::Repair(DomainView& view, const Record& stuck, Time deadline, Company company)
     : view_(view),
       roster_(view.member().roster),
       stuck_(stuck),
@@ -73,8 +73,12 @@ Repair::Repair(DomainView& view, const Record& stuck, Seat likely, Time deadline
       deadline_(deadline),
       offset_before_(view.mine().repair_offset),
       holder_died_(view.mine().reports_death(stuck)),
-      writer_died_(holder_died_ || !roster_.known_swept(view.me(), view.mine().repairer().value_or(0))) {
-  if (stuck_.delegated()) return;  // [not-delegated]
+      writer_died_(holder_died_ || !roster_.known_swept(view.me(), view.mine().repairer().value_or(0))) {}
+
+// It delegates, so that the destructor lowers the flag even if a read here fails.
+Repair::Repair(DomainView& view, const Record& stuck, Seat likely, Time deadline, Company company)
+    : Repair(view, stuck, deadline, company) {
+  if (stuck_.delegated()) return;
   Member& member = view_.member();
   const bool every_slot = view_.tuning().reads_every_slot(member.layout.seats(), roster_.live_count());
   if (!every_slot) member.keep_roster_recent();  // Or a joiner would make this start over.
@@ -95,8 +99,21 @@ Repair::Repair(DomainView& view, const Record& stuck, Seat likely, Time deadline
   } else {
     choose_seats(likely);
   }
-  view_.request_slots(seats_);
+  if (company_ == kAlone) request_slots({});
+}
+
+// A late grant may name a seat whose life has been swept.
+void Repair::request_slots(const Footprints& footprints) {
+  if (!life_) return;
+  may_have_a_part_ = footprints.seats_in(view_.index());
+  if (stuck_.owned) may_have_a_part_[stuck_.seat] = true;
+  view_.request_slots(with_a_part(seats_));
   view_.fence();
+}
+
+std::vector<Seat> Repair::with_a_part(std::vector<Seat> seats) const {
+  std::erase_if(seats, [&](Seat seat) { return !may_have_a_part_[seat]; });
+  return seats;
 }
 
 // A life that was fenced in the middle of the record stays named until it is swept, to explain the tear.
@@ -137,6 +154,7 @@ void Repair::choose_seats(Seat likely) {
 // Damage to an empty seat's slot is nobody's concern, unless a peer has joined there.
 void Repair::drop_damaged_empty_seats() {
   std::erase_if(seats_, [&](Seat seat) {
+    if (!may_have_a_part_[seat]) return false;
     if (roster_.state(seat).present() || (stuck_.owned && seat == stuck_.seat)) return false;
     return attempt([&] { return view_.load_slot(seat); }).is(Errc::corrupt);
   });
@@ -148,7 +166,7 @@ bool Repair::scan(Pace* pace) {
   if (holder_died_) note_death(view_.me(), view_.member().life - 1);
   if (!pass_all(seats_, pace)) return false;
   if (!dead_seats_.empty() && !(holder_died_ && writer_died_)) {
-    view_.request_slots(dead_seats_);
+    view_.request_slots(with_a_part(dead_seats_));
     view_.fence();
     if (!pass_all(dead_seats_, pace)) return false;
   } else {
@@ -171,7 +189,7 @@ bool Repair::pass_all(std::span<const Seat> seats, Pace* pace) {
   for (const Seat seat : seats) {
     if (seat == view_.me()) {
       consider(seat, view_.mine());
-    } else if (!pass(seat, pace)) {
+    } else if (may_have_a_part_[seat] && !pass(seat, pace)) {
       obstacle_ = seat;
       return false;
     }

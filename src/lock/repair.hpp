@@ -18,6 +18,7 @@
 #pragma once
 
 #include "lock/domain_view.hpp"
+#include "lock/footprint.hpp"
 #include "lock/office/drain.hpp"
 #include "lock/pace.hpp"
 
@@ -28,7 +29,7 @@ namespace fablock::detail {
 // record requested, so that the caller can see whether that has moved meanwhile.
 std::optional<Slot> accounted_for(DomainView& view, const Record& record, Seat& likely);
 
-// It goes in three steps, each of which requests what the next one loads, so that a sweep can take many
+// It goes in four steps, each of which requests what the next one loads, so that a sweep can take many
 // domains through them together. Repairers exclude each other as in the bakery: each raises a flag in its own
 // slot and then reads every other (I6).
 class Repair {
@@ -41,6 +42,9 @@ class Repair {
   Repair(const Repair&) = delete;
   ~Repair();
 
+  // Only for one of a batch. The footprints must have been read since it was made, and it skips the slots
+  // that they rule out (I10).
+  void request_slots(const Footprints& footprints);
   // False if a live peer stands in the way. Given a pace, it waits for repairers that will give way.
   bool scan(Pace* pace);
   // False if the record has moved meanwhile.
@@ -52,7 +56,10 @@ class Repair {
   Seat obstacle() const { return obstacle_; }
 
  private:
+  Repair(DomainView& view, const Record& stuck, Time deadline, Company company);
+
   void choose_seats(Seat likely);
+  std::vector<Seat> with_a_part(std::vector<Seat> seats) const;
   void drop_damaged_empty_seats();
   bool read_every_slot() const { return seats_.size() == view_.member().layout.seats(); }
   bool pass_all(std::span<const Seat> seats, Pace* pace);
@@ -81,6 +88,7 @@ class Repair {
   std::vector<Seat> dead_seats_;      // Those that could only say "dirty" again.
   std::vector<std::function<bool()>> office_reads_;
   std::vector<std::pair<EndedLives, LateLine>> died_inside_;
+  SeatSet may_have_a_part_;
   std::optional<Heir> heir_;
   std::optional<Heir> behind_;         // A waiter that the cursor has passed already.
   bool holder_may_be_unread_ = false;  // It may be among the dead seats.

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "lock/census.hpp"
+#include "lock/footprint.hpp"
 #include "lock/tuning.hpp"
 
 namespace fablock::detail {
@@ -85,9 +86,23 @@ std::vector<Suspect> find_suspects(Member& member, std::span<const DomainIndex> 
     const bool named = hints_first || census.record.owned;
     return with_signer(census.worth_reading(named ? Seats() : dead), census, member.layout);
   });
+  const std::size_t unnamed = std::ranges::count_if(survey.censuses(), [&](const Census& census) {
+    return !census.record.owned && !census.idle() && !abandoned(roster, census);
+  });
+  Footprints footprints;
+  if (hints_first && Tuning(member.pool.costs()).reads_footprints(dead.size(), unnamed * dead.size()))
+    footprints = {member, member.layout.stripe_of(domains.front()), dead};
+  const auto dead_in = [&](const Census& census) {
+    Seats seats;
+    if (census.idle()) return seats;
+    const SeatSet there = footprints.seats_in(census.index);
+    std::ranges::copy_if(dead, std::back_inserter(seats), [&](Seat seat) { return there[seat]; });
+    return seats;
+  };
   survey.count([&](const Census& census) {
     // [every-dead]
-    if (!abandoned(roster, census)) return census.record.owned ? Seats() : census.worth_reading(dead);
+    if (!abandoned(roster, census))
+      return census.record.owned ? Seats() : census.worth_reading(dead_in(census));
     const bool in_doubt =
         look == Look::thorough && !attended(roster, census) && !left_to_another(roster, census, dead);
     return in_doubt ? census.worth_reading(roster.present_seats()) : Seats();

@@ -47,6 +47,13 @@ class Tuning {
   bool reads_every_slot(std::uint32_t seats, std::uint32_t peers) const {
     return network() && seats <= std::max(64U, 4 * peers);
   }
+  // Whether to read so many footprints first, if that may spare so many lines. A link of 1 Gbit/s carries one
+  // in about half a microsecond.
+  bool reads_footprints(std::size_t seats, std::size_t lines) const {
+    return lines > seats + (network() ? costs_.access / Duration(500) : 256);
+  }
+  // Among more peers than this, one sweeper takes all deaths.
+  static constexpr std::uint32_t kCrowd = 128;
   // Whether every survivor sweeps a share. Over a network they would only queue at the same servers.
   bool shares_sweeps() const { return !network(); }
   // How long a sweeper has before another takes over. Most passes take less, and after one lost turn there is
@@ -58,13 +65,13 @@ class Tuning {
   static constexpr int kRoundsOfALastTry = 16;
   // What the other repairers need to see a lower flag and give way.
   Duration brief_repair(std::uint32_t peers) const {
-    return 8 * costs_.access + 2 * peers * costs_.next_line;
+    return 12 * costs_.access + 2 * peers * costs_.next_line;
   }
 
   // The most domains that a sweep repairs together. They are all shut meanwhile, which pays only for as many
-  // as it takes to outweigh the round trips.
-  std::size_t largest_batch() const {
-    return network() ? std::max<std::size_t>(64, costs_.access / Duration(500)) : 1;
+  // as it takes to outweigh the round trips, or on memory a crowd's footprints.
+  std::size_t largest_batch(std::uint32_t peers) const {
+    return network() ? std::max<std::size_t>(64, costs_.access / Duration(500)) : (peers > kCrowd ? 32 : 1);
   }
   // How long a caller with no time waits for a repair that is under way, or for such a batch.
   Duration longest_repair(std::uint32_t peers) const {

@@ -10,6 +10,8 @@ namespace {
 // Every peer reads every seat after a ring. So each waits this long for each seat and peer between two
 // readings, and together they take ten cores at most, or one under strain.
 constexpr Duration kPauseBetweenReadings{120};
+// A word server sends 28 bytes for each, and this leaves the sweep two thirds of a link of 1 Gbit/s.
+constexpr Duration kUrgentPauseOverANetwork{640};
 constexpr int kLongerUnderStrain = 10;
 // There one core of one server answers them all.
 constexpr int kLongerOverANetwork = 30;
@@ -112,16 +114,24 @@ void Heartbeat::answer(std::uint64_t bell, Time asked_at) {
   if (has_rung(bell, bell_answered_)) {
     // Joiners never put off the news of a death. Only another death does.
     Time& not_before = is_routine(bell) ? next_reading_ : next_urgent_reading_;
-    if (asked_at < not_before) return;
+    const bool network = member_.pool.costs().network;
+    const std::uint32_t readings = member_.roster.live_count() * member_.layout.seats();
+    // Over a network a crowd takes turns, or the server's link would be theirs for the whole of a reclaim.
+    const Duration turn = network && next_reading_ != Time::min()
+                              ? readings * kUrgentPauseOverANetwork * member_.seat / member_.layout.seats()
+                              : Duration{};
+    ring_seen_at_ = std::min(ring_seen_at_, asked_at);
+    if (asked_at < std::max(not_before, ring_seen_at_ + turn - beat_interval(Duration::max()))) return;
+    ring_seen_at_ = kNever;
     secure_roster_bell(member_.fabric);
     member_.read_roster();
     member_.hush.expect();
     member_.bell_heard_ = bell_answered_ = bell;
     member_.revoked_when_heard_ = member_.roster.lives_revoked();
     const Duration pause = member_.roster.live_count() * member_.layout.seats() * kPauseBetweenReadings;
-    not_before = asked_at + pause;
-    const int longer = (strain_grace_ > Duration::zero() ? kLongerUnderStrain : 1) *
-                       (member_.pool.costs().network ? kLongerOverANetwork : 1);
+    not_before = asked_at + (network ? readings * kUrgentPauseOverANetwork : pause);
+    const int longer =
+        (strain_grace_ > Duration::zero() ? kLongerUnderStrain : 1) * (network ? kLongerOverANetwork : 1);
     next_reading_ = asked_at + std::min<Duration>(longer * pause, kLongestBetweenReadings);
   }
   member_.heard_at_ = asked_at;

@@ -41,6 +41,7 @@ class Heartbeat {
   std::uint64_t bell_answered_ = 0;
   Time next_reading_ = Time::min();
   Time next_urgent_reading_ = Time::min();
+  Time ring_seen_at_ = kNever;  // Of the first that it has yet to answer.
   Strain strain_;
 };
 

@@ -87,6 +87,7 @@ class Member {
   YieldPolicy yield_policy{platform};
   std::atomic<std::uint32_t> beats{0};  // The count in its last beat.
   std::atomic<std::uint32_t> holds_begun{0}, holds_ended{0};
+  std::atomic<std::uint32_t> grants_to_the_dead{0};
   std::atomic<std::uint32_t> parked{0};   // Threads that sleep behind a long hold.
   std::atomic<LostStripe> lost_stripe{};  // For its beats.
   std::atomic<bool> over{false};

@@ -80,9 +80,20 @@ Beat load_beat(Fabric& fabric, const Layout& layout, Seat seat) {
           {static_cast<std::uint8_t>(threads >> kLostStripeAt), (threads & kNeedsLostStripe) != 0}};
 }
 
+// A word server sends no more than is asked for.
+void request_life(Fabric& fabric, Address address, std::size_t word) {
+  fabric.invalidate(address + word * sizeof(std::uint64_t), sizeof(std::uint64_t));
+}
+
+std::optional<Life> load_life(Fabric& fabric, const Layout& layout, Address address, std::size_t word) {
+  Line line{};
+  fabric.load(address + word * sizeof(std::uint64_t),
+              std::as_writable_bytes(std::span(line).subspan(word, 1)));
+  return get(line, layout, address, word);
+}
+
 std::optional<Life> load_swept(Fabric& fabric, const Layout& layout, Seat seat) {
-  const Address address = Layout::seat(seat).swept();
-  return get(load_line(fabric, address), layout, address, 0);
+  return load_life(fabric, layout, Layout::seat(seat).swept(), 0);
 }
 
 enum OccupantWord { kLifeAndProcess, kKernel, kHost, kHostAndLifeline = 6, kChecksum };
@@ -93,8 +104,7 @@ std::optional<Occupant> load_occupant(Fabric& fabric, const Layout& layout, Seat
 
 // Where the beat is damaged the door is the other witness, and where both are, somebody may sit there.
 Life load_newest_life(Fabric& fabric, const Layout& layout, Seat seat) {
-  const Beat beat = load_beat(fabric, layout, seat);
-  if (!beat.damaged) return beat.life;
+  if (const auto life = load_life(fabric, layout, Layout::seat(seat).beat(), kLife)) return *life;
   return read_doors(fabric, layout, std::span(&seat, 1)).front().life.value_or(kRetiredLife);
 }
 
@@ -215,8 +225,8 @@ std::vector<Life> read_newest_lives(Fabric& fabric, const Layout& layout, std::s
 
 std::vector<SeatState> read_seats(Fabric& fabric, Pool& pool, const Layout& layout) {
   for (Seat seat = 0; seat < layout.seats(); ++seat) {
-    request_line(fabric, Layout::seat(seat).beat());
-    request_line(fabric, Layout::seat(seat).swept());
+    request_life(fabric, Layout::seat(seat).beat(), kLife);
+    request_life(fabric, Layout::seat(seat).swept(), 0);
   }
   fabric.fence();
   fabric.dispatch();

@@ -2,6 +2,8 @@
 #include "catalogue/offices.hpp"
 
 #include "catalogue/catalogue.hpp"
+#include "lock/footprint.hpp"
+#include "membership/seats.hpp"
 #include "migrate/steps.hpp"
 
 namespace fablock::detail {
@@ -29,6 +31,16 @@ void find_room_for_offices(Fabric& fabric, const Layout& layout) {
 
 void furnish_offices(Fabric& fabric, const Layout& layout) {
   unless_catalogue_is_damaged([&] { post_new_offices(fabric, layout, highest_index(fabric, layout)); });
+  fabric.fence();
+  // The slots of a life that is not swept may show it inside any domain (I10).
+  const std::vector<Seat> seats = every_seat(layout);
+  const std::vector<std::optional<Life>> swept = read_swept(fabric, layout, seats);
+  const std::vector<Life> newest = read_newest_lives(fabric, layout, seats);
+  for (std::uint32_t stripe = 0; stripe < layout.geometry().stripes; ++stripe) {
+    const OfficeSpace space = read_office_space(fabric, layout, stripe);
+    for (Seat seat = 0; space && seat < layout.seats(); ++seat)
+      post_new_footprint(fabric, {layout, space, {}}, seat, /*empty=*/swept[seat] >= newest[seat]);
+  }
 }
 
 }  // namespace fablock::detail

@@ -84,7 +84,7 @@ void Clearance::pass_over_all() {
   before_pass_();
   member_.platform.mark("sweep.pass", member_.seat);
   member_.repair_lives.prepare(member_.layout.domain(duties_.part.number).record());
-  Domains domains = begin_pass(member_, duties_.part);
+  Domains domains = begin_pass(member_, duties_.part, seats());
   // So that survivors whose turns overlap seldom meet.
   const auto start = static_cast<std::ptrdiff_t>(member_.platform.random() % (domains.size() + 1));
   std::rotate(domains.begin(), domains.begin() + start, domains.end());

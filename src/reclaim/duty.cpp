@@ -1,5 +1,7 @@
 #include "reclaim/duty.hpp"
 
+#include "lock/tuning.hpp"
+
 namespace fablock::detail {
 
 Seat sweeper_of(const Member& member, Seat dead) {
@@ -23,6 +25,12 @@ std::vector<Seat> dead_seats(const Roster& roster) {
   return seats;
 }
 
+bool Duties::in_a_crowd() {
+  const Roster& roster = member_.roster;
+  const bool lasts = in_a_crowd_ && roster.lives_swept() != roster.lives_revoked();
+  return in_a_crowd_ = lasts || roster.present_seats().size() > Tuning::kCrowd;
+}
+
 std::vector<SeatedLife> Duties::take(std::vector<SeatedLife> deaths) {
   const std::lock_guard lock(mutex_);
   std::erase_if(deaths, [&](SeatedLife death) { return taken(death); });
@@ -31,6 +39,7 @@ std::vector<SeatedLife> Duties::take(std::vector<SeatedLife> deaths) {
 }
 
 std::vector<SeatedLife> Duties::take_own() {
+  if (in_a_crowd()) return {};
   std::vector<SeatedLife> deaths;
   for (const Seat seat : dead_seats(member_.roster)) {
     if (sweeper_of(member_, seat) == member_.seat)

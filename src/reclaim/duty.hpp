@@ -23,8 +23,10 @@ class Duties {
 
   // Gives those of the deaths that nobody has taken, which are the caller's from now on.
   std::vector<SeatedLife> take(std::vector<SeatedLife> deaths);
-  // The same for all that fall to this peer.
+  // The same for all that fall to this peer. In a crowd none does, without the baton.
   std::vector<SeatedLife> take_own();
+  // A crowd stays one until all its dead have been swept.
+  bool in_a_crowd();
   bool taken(SeatedLife death) const { return seats_[death.seat].taken >= death.life; }
 
   void note_cleared(SeatedLife death);
@@ -41,6 +43,7 @@ class Duties {
   const Member& member_;
   std::mutex mutex_;  // For changes.
   std::vector<Progress> seats_;
+  std::atomic<bool> in_a_crowd_{false};
 };
 
 }  // namespace fablock::detail

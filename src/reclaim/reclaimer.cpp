@@ -4,6 +4,7 @@
 #include <deque>
 
 #include "fabric/access.hpp"
+#include "lock/footprint.hpp"
 #include "lock/office/asker.hpp"
 #include "lock/tuning.hpp"
 #include "membership/patience.hpp"
@@ -14,14 +15,30 @@ namespace {
 
 // A batch costs a few round trips whatever its size, but keeps its domains' waiters out for as long as it
 // takes.
-std::size_t batch_size(const Member& member) {
-  const std::size_t by_slots = (1U << 16) / (member.roster.live_count() + 2 * Tuning::kFewDead);
-  return std::min(std::max<std::size_t>(64, by_slots), Tuning(member.pool.costs()).largest_batch());
+std::size_t batch_size(const Member& member, std::size_t slots_of_each) {
+  const std::size_t by_slots = (1U << 16) / (slots_of_each + 2 * Tuning::kFewDead);
+  return std::min(std::max<std::size_t>(64, by_slots),
+                  Tuning(member.pool.costs()).largest_batch(member.roster.live_count()));
+}
+
+// The footprints may allow fewer and larger batches. Each reads them again, once its flags are raised.
+std::size_t repairs_at_once(Member& member, std::span<const Suspect> suspects) {
+  constexpr std::size_t kSlotsWorthOfOtherLines = 48;
+  const std::size_t least = batch_size(member, member.roster.live_count());
+  if (suspects.size() <= least || !member.pool.costs().network) return least;
+  const ScopedDeadline bounded(member.fabric, member.platform.now() + patience::kSweep);
+  const Footprints footprints = footprints_for_repairs(member, suspects.front().index, suspects.size());
+  SeatSet present;
+  for (const Seat seat : member.roster.present_seats()) present[seat] = true;
+  std::size_t slots = 0;
+  for (const Suspect& suspect : suspects) slots += (footprints.seats_in(suspect.index) & present).count();
+  return std::max(least, batch_size(member, slots / suspects.size() + kSlotsWorthOfOtherLines));
 }
 
 // A quick look reads only a few lines of each domain.
 std::size_t look_size(const Member& member, Look look) {
-  return member.pool.costs().network && look == Look::quick ? 16384 : batch_size(member);
+  return member.pool.costs().network && look == Look::quick ? 16384
+                                                            : batch_size(member, member.roster.live_count());
 }
 
 // The sweeper's stay behind a domain's gate.
@@ -42,7 +59,7 @@ class SweepersPassage {
 
 }  // namespace
 
-Domains begin_pass(Member& member, Part part) {
+Domains begin_pass(Member& member, Part part, std::span<const Seat> dead) {
   const ScopedDeadline bounded(member.fabric, member.platform.now() + patience::kSweep);
   Cell record(member.layout.domain(kCatalogueIndex).record(), member.layout.salt());
   record.request(member.fabric);
@@ -55,6 +72,12 @@ Domains begin_pass(Member& member, Part part) {
       catalogue.is(Errc::corrupt) ? member.layout.geometry().domains : catalogue->cargo.value;
   Domains domains;
   for (DomainIndex index = part.number; index <= last; index += part.count) domains.push_back(index);
+  if (!Tuning(member.pool.costs()).reads_footprints(dead.size(), 2 * domains.size())) return domains;
+
+  const Footprints footprints(member, member.layout.stripe_of(domains.front()), dead);
+  SeatSet wanted;
+  for (const Seat seat : dead) wanted[seat] = true;
+  std::erase_if(domains, [&](DomainIndex index) { return (footprints.seats_in(index) & wanted).none(); });
   return domains;
 }
 
@@ -77,8 +100,9 @@ Suspects Reclaimer::reclaim_batch(std::span<const DomainIndex> domains, std::spa
   Suspects left, mine;
   for (Suspect& suspect : find(domains, dead, look))
     (!suspect.attended && chosen(suspect) ? mine : left).push_back(std::move(suspect));
+  const std::size_t size = repairs_at_once(member_, mine);
   for (std::span<const Suspect> rest = mine; !rest.empty();) {
-    const auto batch = rest.first(std::min(rest.size(), batch_size(member_)));
+    const auto batch = rest.first(std::min(rest.size(), size));
     if (!repair(batch)) std::ranges::copy(batch, std::back_inserter(left));
     rest = rest.subspan(batch.size());
   }
@@ -123,7 +147,12 @@ bool Reclaimer::repair(std::span<const Suspect> suspects) {
       opened[i]->lock->urge(suspects[i].record.holder_epoch());
     }
   }
-  if (locks_.protocol().reclaim(idle) == suspects.size()) return true;
+  Domains passed;
+  for (const SweepersPassage& passage : passages) passed.push_back(passage.local().index);
+  locks_.enter_footprint(passed);  // [footprint-sweep]
+  const std::size_t moved = locks_.protocol().reclaim(idle);
+  for (const SweepersPassage& passage : passages) locks_.leave_footprint(passage.local());
+  if (moved == suspects.size()) return true;
 
   Domains with_an_office;
   for (const SweepersPassage& passage : passages) {

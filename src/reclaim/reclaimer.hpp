@@ -11,10 +11,10 @@ using Suspects = std::vector<Suspect>;
 // Which of them to repair.
 using Chosen = std::function<bool(const Suspect&)>;
 
-// The domains of the part that have been made. In the same round trip it brings the roster's revocations up
-// to date. A sweeper may have heard of one death and not of an earlier, and would take a grant to that life
-// for a live one's.
-Domains begin_pass(Member& member, Part part);
+// The domains of the part that have been made, and that those seats may have had a part in. In the same round
+// trip it brings the roster's revocations up to date. A sweeper may have heard of one death and not of an
+// earlier, and would take a grant to that life for a live one's.
+Domains begin_pass(Member& member, Part part, std::span<const Seat> dead);
 
 class Reclaimer {
  public:

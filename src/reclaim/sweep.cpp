@@ -9,6 +9,7 @@ namespace fablock::detail {
 namespace {
 
 constexpr std::chrono::milliseconds kLeftToOthers{100};
+constexpr std::chrono::milliseconds kBetweenQuestions{10};
 
 }  // namespace
 
@@ -26,6 +27,7 @@ Time Sweep::advance() {
 }
 
 Time Sweep::see_to_deaths() {
+  ask_for_news();
   const bool news = note_deaths();
   if (news) witness_.start();
   if (const Time until = left_to_others_until(); member_.platform.now() < until)
@@ -47,7 +49,7 @@ bool Sweep::note_deaths() {
   const Time overdue_at = member_.platform.now() + Tuning(member_.pool.costs()).sweepers_turn();
   for (const Seat seat : dead_seats(roster)) {
     const SeatedLife who{seat, roster.state(seat).revoked};
-    if (std::ranges::count(deaths_, who, &Death::who) == 0) deaths_.push_back({who, overdue_at});
+    if (std::exchange(noted_[seat], who.life) != who.life) deaths_.push_back({who, overdue_at});
   }
   return deaths_.size() > known;
 }
@@ -69,27 +71,51 @@ void Sweep::sweep_share() {
   if (survivors <= 1 || !Tuning(member_.pool.costs()).shares_sweeps()) return;
   std::uint32_t rank = 0;
   for (Seat seat = 0; seat < member_.seat; ++seat) rank += roster.state(seat).live() ? 1 : 0;
-  const Domains share = begin_pass(member_, duties_.part.share(rank, survivors));
+  const Domains share = begin_pass(member_, duties_.part.share(rank, survivors), dead_seats(roster));
   reclaimer_.reclaim(share, dead_seats(roster), Look::quick, [](const Suspect&) { return true; });
 }
 
 // Takes the deaths that are overdue, if this peer has the baton. Says when to ask again.
 Time Sweep::take_over() {
   const Time now = member_.platform.now();
-  Time due = kNever;
+  const bool crowd = duties_.in_a_crowd();
+  const bool leads = now < leading_until_;
+  Time due = leads ? now + kBetweenQuestions : kNever;
   std::vector<SeatedLife> overdue;
   for (const Death& death : deaths_) {
     if (duties_.taken(death.who)) continue;
-    if (now >= death.overdue_at) {
+    if (now >= death.overdue_at || leads || (crowd && sweeper_of(member_, death.who.seat) == member_.seat)) {
       overdue.push_back(death.who);
     } else {
       due = std::min(due, death.overdue_at);
     }
   }
   if (overdue.empty()) return due;
-  if (!baton_.held()) return std::min(due, baton_.next_look());
-  clearance_.add(duties_.take(std::move(overdue)));
-  return due;
+  if (crowd && now < baton_due_) return std::min(due, baton_due_);
+  if (!baton_.held()) return std::min(due, baton_due_ = baton_.next_look());
+  clearance_.add(duties_.take(crowd ? lead() : std::move(overdue)));
+  return crowd ? now : due;
+}
+
+// News travels slowly in a crowd, so its sweeper asks who else has died, and who has been swept already.
+std::vector<SeatedLife> Sweep::lead() {
+  const ScopedDeadline bounded(member_.fabric, member_.platform.now() + patience::kSweep);
+  member_.read_roster();
+  note_deaths();
+  asked_at_ = member_.platform.now();
+  leading_until_ = asked_at_ + 2 * Tuning(member_.pool.costs()).sweepers_turn();
+  std::vector<SeatedLife> all;
+  all.reserve(deaths_.size());
+  for (const Death& death : deaths_) all.push_back(death.who);
+  return all;
+}
+
+void Sweep::ask_for_news() {
+  const Time now = member_.platform.now();
+  if (now >= leading_until_ || now < asked_at_ + kBetweenQuestions) return;
+  asked_at_ = now;
+  const ScopedDeadline bounded(member_.fabric, now + patience::kSweep);
+  member_.roster.ask_about(0, member_.layout.seats() - 1);
 }
 
 // A releaser that stalled may have granted to the victim after every sweep had passed.

@@ -3,9 +3,11 @@
 #include <algorithm>
 
 #include "fabric/access.hpp"
+#include "lock/tuning.hpp"
 #include "membership/patience.hpp"
 #include "membership/seats.hpp"
 #include "platform/fail.hpp"
+#include "platform/side_by_side.hpp"
 
 namespace fablock::detail {
 namespace {
@@ -110,21 +112,31 @@ Life Sweeper::cleared_everywhere(Seat seat) const {
   return cleared;
 }
 
+// Each mark takes several round trips, so a crowd's go side by side.
 bool Sweeper::record_swept() {
-  const ScopedDeadline bounded(member_.fabric, member_.platform.now() + patience::kSweep);
-  bool recorded = false;
-  bool all = true;
+  std::vector<SeatedLife> cleared;
   for (const Seat seat : member_.roster.present_seats()) {
     const Life life = cleared_everywhere(seat);
-    if (member_.roster.known_swept(seat, life)) continue;
+    if (!member_.roster.known_swept(seat, life)) cleared.push_back({seat, life});
+  }
+  std::atomic<bool> recorded = false, all = true;
+  const auto record = [&](std::size_t number) {
+    const auto [seat, life] = cleared[number];
+    const ScopedDeadline bounded(member_.fabric, member_.platform.now() + patience::kSweep);
     if (!mark_swept(member_, seat, life, settled_)) {
       all = false;
-      continue;
+      return;
     }
     recorded = true;
     member_.roster.update(seat, {life, life, life});
     member_.platform.mark("sweep.finished", seat);
+  };
+  if (member_.pool.costs().network && cleared.size() > Tuning::kFewDead) {
+    side_by_side(member_.platform, cleared.size(), kNever, record);
+  } else {
+    for (std::size_t number = 0; number < cleared.size(); ++number) record(number);
   }
+  const ScopedDeadline bounded(member_.fabric, member_.platform.now() + patience::kSweep);
   if (recorded) {
     ring_roster_bell(member_.platform, member_.fabric, News::routine);
     member_.roster.changed.raise();

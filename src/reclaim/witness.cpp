@@ -13,6 +13,7 @@ constexpr Duration kLongestPause = std::chrono::seconds(2);
 }  // namespace
 
 std::vector<UnrecordedHold> Witness::holds() const {
+  if (member_.holds_ended == member_.holds_begun) return {};
   std::vector<UnrecordedHold> holds = locks_.unrecorded_holds();
   std::erase_if(holds, [&](const UnrecordedHold& hold) { return !part_.has(hold.index); });
   return holds;

@@ -286,9 +286,9 @@ TEST_F(ManyDeaths, LargeClusterStallsAfterDeaths) {
   EXPECT_LT(time_deaths(8, 21, 4ms, 3 * kByteOfAGigabit), kLimit);
 }
 
-// The slots of these domains alone take 250 ms of the link.
+// All the slots of these domains would take 250 ms of the link.
 TEST_F(ManyDeaths, LargeClusterStallsAfterDeathsThatHeldThousands) {
-  expect_late(time_deaths(8, 320, 4ms, 3 * kByteOfAGigabit));
+  EXPECT_LT(time_deaths(8, 320, 4ms, 3 * kByteOfAGigabit), kLimit);
 }
 
 // The peer holds a sample of the largest table, which must be freed in its share of the time.

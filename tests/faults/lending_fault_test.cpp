@@ -172,6 +172,15 @@ TEST(OfficeFaults, ASweepGetsPastTheSlotOfAnOfficeThatNobodyHolds) {
   EXPECT_TRUE(trio.eve.lock().dirty());
 }
 
+TEST(OfficeFaults, ARepairWhoseReadOfTheOfficesSlotTimesOutLowersItsFlag) {
+  Trio trio;
+  trio.spoil(trio.lines().door());
+  trio.ann.process.at_mark("repair.began", [&] { trio.world.time_out_late_calls(1); });
+  EXPECT_FALSE(trio.ann.domain.try_lock());
+  trio.world.time_out_late_calls(0);
+  EXPECT_TRUE(trio.bob.domain.try_lock());
+}
+
 TEST(OfficeFaults, ReadersTakeARedoOverATearForNoDamage) {
   for (std::uint64_t seed = 1; seed <= 8; ++seed) {
     Trio trio({.world = {.seed = seed}});

@@ -74,7 +74,7 @@ TEST_F(NeededStep, LandsASweptMark) {
 TEST_F(NeededStep, TellsOthersThatARepairLifeWasGivenUp) {
   const Line before = in_memory(Layout::roster_bell());
   member.repair_lives.give_up(member.repair_lives.present()->life);
-  member.repair_lives.revoke_given_up();
+  while (member.repair_lives.in_doubt()) member.repair_lives.revoke_given_up();
   EXPECT_NE(in_memory(Layout::roster_bell()), before);
 }
 

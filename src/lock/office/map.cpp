@@ -43,7 +43,7 @@ void OfficeMap::size_for(std::uint32_t ring_bytes) {
 
 void OfficeMap::move_to(std::uint32_t shard) {
   id_.shard = shard;
-  base_ = slot(layout_.geometry().domains) + kLineBytes;
+  base_ = footprint(seats());
   size_for(space_.ring_bytes);
   if (shard == 0) return;
   base_ = ring(seats());

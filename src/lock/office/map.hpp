@@ -58,6 +58,10 @@ class OfficeMap {
   Address slot(DomainIndex index) const { return space_.start + Address{place_of(index)} * kLineBytes; }
   // What a clear one holds, from the creation of its domain on. Anything else, zeros too, may be a set one.
   Line clear_slot(DomainIndex index) const;
+  // One line for each seat, which belongs to no office. See lock/footprint.hpp.
+  Address footprint(Seat seat) const {
+    return slot(layout_.geometry().domains) + (1 + Address{seat}) * kLineBytes;
+  }
 
   // One line each. The holder writes the first three, and anyone the others.
   Address term() const { return base_; }
