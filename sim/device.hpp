@@ -44,6 +44,7 @@ class Device {
   // Returns the time at which the revocation will be complete.
   Time revoke(Seat seat, const detail::Revocation& revocation);
   void complete_revocation(Seat seat, const detail::Revocation& revocation);
+  std::vector<detail::Revocation>& revocations() { return revocations_; }
   const detail::Revocation& revocation(Seat seat) const { return revocations_.at(seat); }
   // Settles the unflushed stores of a process that has just died.
   void crash(std::uint32_t process, Fate fate);

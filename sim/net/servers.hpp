@@ -86,6 +86,9 @@ class Servers {
 
   // As an operator would, who keeps trying until shut_down().
   void revoke(Seat seat, const detail::Revocation& revocation);
+  // For a test that takes most disks back to a snapshot, after which lives are used again. The result takes
+  // the World's own revocations back to the present too.
+  std::function<void()> snapshot_revocations();
   void shut_down();
   // For good.
   void stop();

@@ -66,9 +66,11 @@ TEST_P(ClockFloor, KeepsEpochsFromRepeatingAfterARollback) {
   if (GetParam() == 3) world_.servers().server(0, 2).kill();
   std::map<sim::Server*, MemoryDisk> snapshot;
   for (sim::Server* server : majority()) snapshot.emplace(server, server->disk());
+  const auto undo_revocations = world_.servers().snapshot_revocations();
   for (int rollback = 0; rollback < (GetParam() == 3 ? 1 : 3); ++rollback) {
     const Epoch highest = grant(50);
     restart([&](sim::Server& server) { server.disk() = snapshot.at(&server); });
+    undo_revocations();
     EXPECT_GT(grant(), highest);
   }
 }
