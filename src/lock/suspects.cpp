@@ -100,9 +100,8 @@ std::vector<Suspect> find_suspects(Member& member, std::span<const DomainIndex> 
     return seats;
   };
   survey.count([&](const Census& census) {
-    // [every-dead]
     if (!abandoned(roster, census))
-      return census.record.owned ? Seats() : census.worth_reading(dead_in(census));
+      return census.record.owned ? Seats() : census.worth_reading(dead_in(census));  // [every-dead]
     const bool in_doubt =
         look == Look::thorough && !attended(roster, census) && !left_to_another(roster, census, dead);
     return in_doubt ? census.worth_reading(roster.present_seats()) : Seats();
