@@ -27,6 +27,8 @@ class SubmitContext {
 
   // It starts once the lock is let go. `failed` runs instead if there is no thread or memory for a task.
   void start_task(Lock& lock, std::function<void()> body, std::function<void(Lock&, const Error&)> failed);
+  // On memory, the columns that a task hands back wait for this. It comes by itself when the task ends.
+  void leave_work_to_tasks() const { after_task_(); }
 
   // The table is closing: no new work starts, and each task should soon return.
   void stop();

@@ -47,6 +47,7 @@ void OfficeLink::run() {
     if (context_.stopping()) return;
     const Result<Time> due = attempt_in_memory([&] {
       const Time next = step();
+      context_.leave_work_to_tasks();
       if (next != kNever) sleep(ticket, next);
       return next;
     });
