@@ -47,3 +47,13 @@ The design had every unlock wait for the undecided parcels. That would add milli
 that of a guard under which an append ended in doubt, and that of a guard which the library has given up in a life that goes on.
 
 A repair after a mass death skips the slots of most dead seats, once it knows that the domain is dirty. The real holder of a free record may be among them, so such a repair asks about all the dead, once for each change of the roster.
+
+## What the fault search found
+
+The scripted tests, which stop the steward, the sender and the sweeper at every access, all passed at once. About 300 seeds of the search, with leaders and their helpers sending every row to an office, found no row that was late, lost or doubled. They did find three mistakes.
+
+| Finding | Cause | Fix |
+|---|---|---|
+| A reclaim took 381 ms | Only a steward that had written its term line was timed. One that stopped during its redo was left to its lease | Whichever life has the office's seat is timed |
+| That one, and another of 347 ms | A sweep tried again only every 64 ms at worst, and a steward's silence counts only while it is watched closely | A sweep that waits for a steward tries every 16 ms at least, and a farewell gets 50 ms where it had 80 |
+| A live sender's token gave `truncated` | Its run had been bounced, and waited for a later run's verdict before it went back to the queue. The caller left then, with a token whose verdict nobody had kept | A bounced run is marked at once, so that caller hears "not committed" |

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "lock/office/drain.hpp"
+
 namespace fablock::detail {
 namespace {
 
@@ -123,7 +125,8 @@ void Clearance::keep_only(const Suspects& found) {
 
 // The random part keeps two sweepers from giving way to each other for ever.
 Time Clearance::back_off() {
-  const Duration longest = fencer_.waiting() ? kLongestRetry / 4 : kLongestRetry;
+  const bool awaits_steward = member_.office_drain->has_put_off_since(member_.platform.now() - kLongestRetry);
+  const Duration longest = awaits_steward || fencer_.waiting() ? kLongestRetry / 4 : kLongestRetry;
   retry_after_ = std::clamp<Duration>(2 * retry_after_, kFirstRetry, longest);
   const Duration half = retry_after_ / 2;
   return member_.platform.now() + half + Duration(member_.platform.random() % half.count());

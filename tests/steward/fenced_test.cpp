@@ -91,6 +91,21 @@ TEST(FencedRow, IsNotHeldUpByAStewardThatBeatsButIsStuck) {
   reign.expect_fenced_and_prompt();
 }
 
+// It is not the term's holder yet, and it goes on beating. Only a sweep wants the domain.
+TEST(FencedRow, IsNotHeldUpByASuccessorThatIsStuckInItsRedo) {
+  Reign reign;
+  reign.send_and_pause_steward_before(reign.map.cursor(0), /*fenced=*/true);
+  reign.crash(reign.steward, sim::Fate::landed);
+  sim::Process& next = reign.add_steward().process;
+  next.at_mark("term.cut_short", [&] { next.platform().sleep_until(reign.world.now() + 1s); });
+  reign.world.run_for(5ms);
+  reign.sender.die();
+  const detail::DomainEntry leader =
+      find_domain(reign.world.memory(), reign.world.layout(), "leader").value();
+  EXPECT_TRUE(reign.world.run_until([&] { return reign.record(leader).dirty; }, 250ms));
+  EXPECT_TRUE(reign.shows("row"));
+}
+
 // The pass is committed and does not show yet, so the repairer must redo it.
 TEST(FencedRow, StaysAheadOfTheSuccessorWhereverASweeperStops) {
   for (const bool dies : {true, false}) {

@@ -123,6 +123,19 @@ TEST_P(GuardedSender, HasALostGuardReleasedOnlyAfterItsRows) {
   EXPECT_TRUE(late.is(Errc::revoked) || late->wait()->is(Errc::revoked));
 }
 
+TEST_P(GuardedSender, KnowsThatABouncedAppendIsNotCommittedWhileALaterRunIsUndecided) {
+  Leading scene(options());
+  const Guard held = scene.owner.column("x").domain().lock().value();
+  sim::Process& steward = scene.steward.process;
+  steward.before_write(scene.map.seal(scene.leader.table.identity().seat, 1),
+                       [&] { steward.platform().sleep_until(scene.world.now() + 15ms); });
+  auto appended = scene.process.async([&] { return scene.bound.append(bytes("row"), 45ms); });
+  scene.world.run_for(8ms);
+  scene.delay_the_steward();
+  scene.bound.submit(bytes("later")).value();
+  EXPECT_EQ(appended.get().outcome, Outcome::not_committed);
+}
+
 TEST_P(GuardedSender, KeepsTheVerdictOfAnAppendThatEndedInDoubt) {
   Leading scene(options());
   scene.delay_the_steward();

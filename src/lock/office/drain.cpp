@@ -9,10 +9,13 @@ namespace {
 
 using namespace std::chrono_literals;
 
-// A steward may beat and yet be stuck. A fenced guard must be reclaimed in 250 ms, and a sweep can wait.
-Duration patience_for_a_farewell(Parcels parcels, const Costs& costs) {
-  return (parcels == Parcels::fenced ? 80ms : 1s) + 4 * costs.access;
+// A steward may beat and yet be stuck. A fenced guard must be reclaimed in 250 ms, and a sweep can wait. One
+// that is still taking the office needs more round trips.
+Duration patience_for_a_farewell(Parcels parcels, const Costs& costs, bool has_its_term) {
+  return (parcels == Parcels::fenced ? 50ms : 1s) + (has_its_term ? 4 : 24) * costs.access;
 }
+// It doubles from the third steward of one wait on, so that on a slow network some steward gets there.
+constexpr int kMostDoublings = 6;
 
 }  // namespace
 
@@ -49,8 +52,10 @@ class OfficeDrain::Office {
  private:
   struct Wait {
     Life life = 0;
-    std::uint64_t term = 0;
+    Life steward = 0;
     Time since{};
+    int stewards = 0;
+    bool had_its_term = false;
   };
 
   // It stands in as a life of that seat, so that if it is paused there, the next waiter can revoke it.
@@ -58,15 +63,21 @@ class OfficeDrain::Office {
                          Parcels parcels) {
     if (!candidacy_) candidacy_.emplace(drain.platform_, drain.pool_, drain.fabric_, map, Rank::passer_by);
     const OfficeState office = candidacy_->watch().look();
-    if (office.held) {
+    const OfficeSeat seat(drain.platform_, drain.pool_, map.salt(), map.own_seat(), {map.seat_claim()});
+    if (office.held && office.term.holder.seat != seat.seat()) return;
+    const auto [steward, taken] =
+        office.held ? OfficeSeat::State{office.term.holder.life, true} : seat.look(drain.fabric_);
+    if (taken) {
       const Time now = drain.platform_.now();
       Wait& wait = waits_[lives.seat];
-      if (wait.life < lives.revoked || wait.term != office.term.id)
-        wait = {lives.revoked, office.term.id, now};
-      const SeatedLife holder = office.term.holder;
-      if (holder.seat != map.own_seat()) return;
-      if (now - wait.since < patience_for_a_farewell(parcels, drain.pool_.costs())) return;
-      drain.pool_.revoke(holder.seat, {holder.life, kNoSeat, Cause::silent});  // [no-farewell]
+      if (wait.life < lives.revoked) wait = {lives.revoked};
+      if (wait.steward != steward) wait = {wait.life, steward, now, wait.stewards + 1, office.held};
+      const Duration patience = patience_for_a_farewell(parcels, drain.pool_.costs(), wait.had_its_term);
+      if (now - wait.since >= patience * (1 << std::clamp(wait.stewards - 2, 0, kMostDoublings))) {
+        seat.end(steward, Cause::silent, drain.fabric_.deadline());  // [no-farewell]
+      } else if (office.held) {
+        return;
+      }
     }
     if (const std::unique_ptr<Stewardship> stand_in = candidacy_->try_take()) {
       // That life's revocation is no news of the caller's.
@@ -135,7 +146,7 @@ bool OfficeDrain::recall_or_ask(Seat seat, std::uint64_t through, const std::fun
   const Time again = platform_.now() + kInterval;
   lock.lock();
   if (all_final) answer.final_through = std::max(answer.final_through, through);
-  if (!all_final) answer.ask_again_at = again;
+  if (!all_final) put_off_at_ = answer.ask_again_at = again;
   return all_final;
 }
 

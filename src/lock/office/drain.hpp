@@ -55,6 +55,8 @@ class OfficeDrain {
   bool are_fenced_rows_final(DomainIndex index, const EndedLives& lives, const LateLine& early);
   // The same for every ended life on the roster.
   bool are_fenced_rows_final(DomainIndex index, const Roster& roster);
+  // Whether either has put a repair off since about that time.
+  bool has_put_off_since(Time time) const { return put_off_at_.load() >= time; }
   // For whoever would mark them as swept, along with the later lives up to `leaving`, which must have closed
   // their mailboxes. If it says yes, it has wiped their rows out of the rings.
   bool finish(const EndedLives& lives, Life leaving);
@@ -81,6 +83,7 @@ class OfficeDrain {
   Fabric& fabric_;
   OfficeSpaces& spaces_;
   Candidate* const candidate_;
+  std::atomic<Time> put_off_at_{Time::min()};
   std::mutex mutex_;  // For the two maps.
   std::map<OfficeId, std::unique_ptr<Office>> offices_;
   std::map<Seat, Answer> fenced_;  // That of kNoSeat is for all, and counts as Roster::lives_revoked().

@@ -97,6 +97,9 @@ RunAnswer OfficeSender::answer_for(UndecidedRun& run, const RunVerdict& verdict,
     run.jobs.leave_unplaced(/*dirty=*/false);
     return RunAnswer::in_doubt(run.jobs.front().offer_token);
   }
+  // The queue may get them back much later, and a caller who left meanwhile would have a token with no
+  // verdict.
+  for (Job& job : run.jobs) job.seal(Job::Fate::left_out);  // [bounce-is-no]
   Tries& tries = column.tries;
   tries.bounced_since = std::min(tries.bounced_since, now);
   if (verdict.kind != RunVerdict::send_again) tries.off_office = true;
