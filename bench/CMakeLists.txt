@@ -5,6 +5,7 @@ find_package(nlohmann_json REQUIRED)
 add_subdirectory(alternatives/columns)
 add_subdirectory(alternatives/datasets)
 add_subdirectory(rivals)
+add_subdirectory(queue)
 add_subdirectory(shim)
 
 file(GLOB sources CONFIGURE_DEPENDS load/*.cpp check/*.cpp report/*.cpp run/*.cpp)

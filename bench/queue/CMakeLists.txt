@@ -1,0 +1,2 @@
+add_executable(fablock-queue-costs main.cpp)
+target_link_libraries(fablock-queue-costs PRIVATE fablock_internal)
