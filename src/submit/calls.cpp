@@ -32,11 +32,13 @@ void require_size(Bytes row) {
     fail(Errc::invalid_argument, "a row has at most ", kMaxRowBytes, " bytes, not ", row.size());
 }
 
-std::shared_ptr<Job> job_for(Submitter& submitter, const Column& column, const TiedCall& tied) {
-  auto job = std::make_shared<Job>();
-  job->part = part_for(submitter, column);
-  job->fence = tied.fence();
-  return job;
+NewJob job_for(Submitter& submitter, const Column& column, const TiedCall& tied) {
+  const Job::Part part = part_for(submitter, column);
+  NewJob made = submitter.queue.backlog.new_job();
+  Job& job = *made.job;
+  job.part = part;
+  job.fence = tied.fence();
+  return made;
 }
 
 void add_rows(Job& job, std::span<const Bytes> rows) {
@@ -58,19 +60,20 @@ auto with_job(const Submission& submission, Body&& body) {
 
 enum class Room : bool { await, leave_to_caller };
 
-Submission queue_job(Submitter& submitter, const std::shared_ptr<Job>& job, const SubmitOptions& options,
+Submission queue_job(Submitter& submitter, NewJob& made, const SubmitOptions& options,
                      const TiedCall& tied, Room room) {
-  job->submitter = submitter.shared_from_this();
+  const std::shared_ptr<Job>& job = made.job;
+  if (!job->submitter) job->submitter = submitter.shared_from_this();
   if (options.receipts != nullptr) {
     job->receipts = submitter.own_receipts(*options.receipts);
     job->tag = options.tag;
   }
   tied.wait([&] {
-    submitter.queue.submit(job, options.room);
+    submitter.queue.submit(made, options.room);
     if (room == Room::await) submitter.queue.wait_for_room(job, options.room);
   });
   hand_to_guard(tied, submitter, job);
-  return Submitter::submission_of(job);
+  return Submitter::submission_of(std::move(made.job));
 }
 
 Result<Submission> queue_for(const Column& column, const SubmitOptions& options, const FillJob& fill,
@@ -78,9 +81,9 @@ Result<Submission> queue_for(const Column& column, const SubmitOptions& options,
   return peer_of(column).call([&] {
     Submitter& submitter = Submitter::of(peer_of(column));
     const TiedCall tied({&column, 1});
-    const std::shared_ptr<Job> job = job_for(submitter, column, tied);
-    fill(*job);
-    return queue_job(submitter, job, options, tied, room);
+    NewJob made = job_for(submitter, column, tied);
+    fill(*made.job);
+    return queue_job(submitter, made, options, tied, room);
   });
 }
 
@@ -97,11 +100,12 @@ Receipt detail::append_job(const Column& column, Deadline deadline, const FillJo
     Submitter& submitter = Submitter::of(peer_of(column));
     require_not_pinned(peer_of(column), Access::open(column.domain())->entry());
     const TiedCall tied({&column, 1});
-    const std::shared_ptr<Job> job = job_for(submitter, column, tied);
+    NewJob made = job_for(submitter, column, tied);
+    const std::shared_ptr<Job>& job = made.job;
     fill(*job);
     const Time until = submitter.context.resolve(deadline);
     Receipt ended = tied.wait([&] {
-      std::optional<Receipt> queued = submitter.queue.append(job, until);
+      std::optional<Receipt> queued = submitter.queue.append(made, until);
       if (queued) return *std::move(queued);
       job->for_each_row([&](Bytes row) { queued = append_all({&column, 1}, row, until); });
       return *std::move(queued);
@@ -198,7 +202,8 @@ Result<Submission> submit_all(std::span<const Column> columns, std::span<const B
     std::ranges::for_each(columns, require_column);
     Submitter& submitter = Submitter::of(peer);
     const TiedCall tied(columns);
-    const std::shared_ptr<Job> job = job_for(submitter, columns.front(), tied);
+    NewJob made = job_for(submitter, columns.front(), tied);
+    const std::shared_ptr<Job>& job = made.job;
     std::set<const ColumnQueue*> named{job->part.column};
     for (const Column& column : columns.subspan(1)) {
       if (&peer_of(column) != &peer)
@@ -210,7 +215,7 @@ Result<Submission> submit_all(std::span<const Column> columns, std::span<const B
     }
     if (job->joint()) job->may_offer = false;
     add_rows(*job, rows);
-    return queue_job(submitter, job, options, tied, Room::await);
+    return queue_job(submitter, made, options, tied, Room::await);
   });
 }
 

@@ -14,12 +14,12 @@ Error queue_full(const Job& job) {
 
 }  // namespace
 
-void RowQueue::submit(const std::shared_ptr<Job>& job, Deadline room) {
+void RowQueue::submit(NewJob& made, Deadline room) {
   const Time now = context_.platform.now();
-  if (!take_place(job, now, room.from(now))) {
+  if (!take_place(made, now, room.from(now))) {
     paths_.drive();
     paths_.leave_work_to_tasks();
-    throw queue_full(*job);
+    throw queue_full(*made.job);
   }
   if (context_.over_network) return;
   // The first visit may be another column's, which was due.
@@ -28,16 +28,17 @@ void RowQueue::submit(const std::shared_ptr<Job>& job, Deadline room) {
   burst_.end(context_.platform.now());
 }
 
-bool RowQueue::take_place(const std::shared_ptr<Job>& job, Time now, Time deadline) {
+bool RowQueue::take_place(NewJob& made, Time now, Time deadline) {
+  Job& job = *made.job;
   Caller& sender = LossListener::current(context_.platform);
-  job->sender = sender.serial;
-  job->caller = Caller::current(context_.platform)->serial;
+  job.sender = sender.serial;
+  job.caller = Caller::current(context_.platform)->serial;
   call_at_exit_again();  // The row may come from a later handler of exit().
   Lock lock(context_.mutex);
-  if (deadline <= now && !backlog.has_room(lock, *job)) return false;
+  if (deadline <= now && !backlog.has_room(lock, job)) return false;
   backlog.losses(lock).meet(sender);
   close_by_ = kNever;
-  enqueue(lock, job, now);
+  enqueue(lock, made, now);
   return true;
 }
 

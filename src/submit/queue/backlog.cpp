@@ -28,14 +28,17 @@ bool Backlog::fits(const Job& job, std::size_t in_all) {
   return within(in_all, kMaxQueuedBytes) && within(job.part.column->charged, kMaxQueuedBytesPerColumn);
 }
 
-void Backlog::add(Lock& lock, const std::shared_ptr<Job>& job) {
+void Backlog::add(Lock& lock, NewJob& made) {
+  const std::shared_ptr<Job>& job = made.job;
+  if (job->joint()) made.node.resize(1 + job->other_parts.size(), job);
   job->serial = ++serial_;
   admit(lock, *job);
   if (!job->blocking) ++pending_;
   job->for_each_part([&](const Job::Part& part) {
-    part.column->waiting.push_back(job);
+    part.column->waiting.splice(part.column->waiting.end(), made.node, made.node.begin());
     if (!job->blocking) ++part.column->pending;
   });
+  spares_.restock(lock);
 }
 
 bool Backlog::admit(const Lock& lock, Job& job) {
@@ -117,7 +120,7 @@ void Backlog::finish(Lock& lock, Jobs& jobs) {
     if (job->sleeping != 0) lock.wake(job->state);
     lock.note_progress();
   }
-  lock.free_later(jobs);
+  spares_.keep(lock, jobs, pending_);
 }
 
 void Backlog::account_for(const std::shared_ptr<Job>& job) {

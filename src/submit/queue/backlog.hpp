@@ -4,6 +4,7 @@
 #include "platform/beacon.hpp"
 #include "submit/losses.hpp"
 #include "submit/queue/column_queue.hpp"
+#include "submit/queue/spare_jobs.hpp"
 
 namespace fablock::detail {
 
@@ -40,8 +41,10 @@ class Backlog {
   bool has_room(const Lock& /*lock*/, const Job& job) const { return fits(job, charged_); }
   // The same, if the whole peer had only so much queued.
   static bool fits(const Job& job, std::size_t in_all);
+  // It needs no lock.
+  NewJob new_job() { return spares_.take(); }
   // The job takes its place whether or not there is room.
-  void add(Lock& lock, const std::shared_ptr<Job>& job);
+  void add(Lock& lock, NewJob& made);
   // Counts the job in the queue's limits, if there is room. False while its caller must wait.
   bool admit(const Lock& lock, Job& job);
   // The same, even if there is none.
@@ -59,6 +62,8 @@ class Backlog {
   void begin(const Lock& lock, Flush& flush);
   void end(const Lock& /*lock*/, Flush& flush) { std::erase(flushes_, &flush); }
   LossLog& losses(const Lock& /*lock*/) { return losses_; }
+  // Once the last job has ended.
+  void close(Lock& lock) { spares_.close(lock); }
 
  private:
   void finish(Lock& lock, Jobs& jobs);
@@ -71,6 +76,7 @@ class Backlog {
   std::size_t charged_ = 0;
   std::vector<Flush*> flushes_;
   LossLog losses_;
+  SpareJobs spares_;
 };
 
 }  // namespace fablock::detail

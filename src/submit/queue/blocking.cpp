@@ -7,7 +7,8 @@
 
 namespace fablock::detail {
 
-std::optional<Receipt> RowQueue::append(const std::shared_ptr<Job>& job, Time deadline) {
+std::optional<Receipt> RowQueue::append(NewJob& made, Time deadline) {
+  const std::shared_ptr<Job>& job = made.job;
   Fence& fence = job->fence;
   const std::shared_ptr<Tenure> tenure =
       fence.is_tied() ? tenure_within(fence, context_.peer) : context_.peer.tenure(deadline);
@@ -26,7 +27,7 @@ std::optional<Receipt> RowQueue::append(const std::shared_ptr<Job>& job, Time de
     if (caller != 0 && std::ranges::any_of(job->part.column->waiting, &Job::joint) &&
         works_under_a_guard(context_.peer, fence, caller))
       return std::nullopt;
-    enqueue(lock, job, now);
+    enqueue(lock, made, now);
   }
   if (!lead_or_wait(*job, *tenure->member, deadline)) {
     if (std::optional<Receipt> left = give_up(*job, *tenure->member)) {

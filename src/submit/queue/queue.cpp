@@ -27,10 +27,10 @@ ColumnQueue& RowQueue::column_of(const Domain& domain) {
   return *columns_.emplace(open.entry().index, std::move(fresh))->second;
 }
 
-void RowQueue::enqueue(Lock& lock, const std::shared_ptr<Job>& job, Time now) {
-  job->queued_at = now;
-  backlog.add(lock, job);
-  job->for_each_part([&](const Job::Part& part) {
+void RowQueue::enqueue(Lock& lock, NewJob& made, Time now) {
+  made.job->queued_at = now;
+  backlog.add(lock, made);
+  made.job->for_each_part([&](const Job::Part& part) {
     ColumnQueue& column = *part.column;
     if (column.stage == Stage::idle) return move_on(lock, column, now);
     if (column.path != nullptr) column.path->more_jobs(lock, column);
@@ -120,6 +120,7 @@ Losses RowQueue::close(const Error& error) {
   }
   for (const auto& [index, column] : columns_) backlog.refuse(lock, column->waiting, error);
   columns.swap(columns_);
+  backlog.close(lock);
   return backlog.losses(lock).take_unseen();
 }
 

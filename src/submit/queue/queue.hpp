@@ -34,14 +34,14 @@ class RowQueue final : public RowSource {
 
   // admission.cpp. The job takes its place at once, unless there is no room and no time to wait for any. Its
   // caller must then call wait_for_room(), which takes it back at the deadline, and fails.
-  void submit(const std::shared_ptr<Job>& job, Deadline room);
+  void submit(NewJob& made, Deadline room);
   bool has_room(Job& job);
   void wait_for_room(const std::shared_ptr<Job>& job, Deadline deadline);
 
   // blocking.cpp. The first is empty, and has done nothing, if its caller has a guard and the job would stand
   // behind a joint one, which may need that guard. The second takes a submission back for a caller that has
   // been stopped, as an append's deadline does.
-  std::optional<Receipt> append(const std::shared_ptr<Job>& job, Time deadline);
+  std::optional<Receipt> append(NewJob& made, Time deadline);
   std::optional<Receipt> abandon(Job& job, bool at_any_cost);
 
   // waits.cpp. These outlive the peer. The last gives the number of those submissions that are left at the
@@ -82,7 +82,7 @@ class RowQueue final : public RowSource {
 
   // Every column that a path is given is one.
   static ColumnQueue& own(ColumnState& column) { return static_cast<ColumnQueue&>(column); }
-  void enqueue(Lock& lock, const std::shared_ptr<Job>& job, Time now);
+  void enqueue(Lock& lock, NewJob& made, Time now);
   // For a column that has nothing undecided.
   void move_on(Lock& lock, ColumnQueue& column, Time now);
   // Ends a job that is queued.
@@ -92,7 +92,7 @@ class RowQueue final : public RowSource {
   bool wait_until(Time deadline, Job* job, Ready&& ready);
 
   // admission.cpp
-  bool take_place(const std::shared_ptr<Job>& job, Time now, Time deadline);
+  bool take_place(NewJob& made, Time now, Time deadline);
   void stop_waiting_for_room(const std::shared_ptr<Job>& job);
 
   // blocking.cpp. The first is false at the deadline, and the second empty if the job has ended after all.
