@@ -57,6 +57,7 @@ int main(int count, char** words) try {
   const std::size_t rows = std::stoul(words[5]);
   FormatOptions shape{.peers = 4, .domains = domains, .size = 8UL << 30, .dead_after = std::chrono::minutes(1)};
   shape.profile = Profile::free;
+  shape.backend = stores ? Backend::shim : Backend::direct;  // Valgrind cannot run the shim.
   Table::format(words[1], shape).value();
   {
     const Table table = Table::open(words[1]).value();

@@ -65,13 +65,14 @@ Submission queue_job(Submitter& submitter, NewJob& made, const SubmitOptions& op
   const std::shared_ptr<Job>& job = made.job;
   if (!job->submitter) job->submitter = submitter.shared_from_this();
   if (options.receipts != nullptr) {
-    job->receipts = submitter.own_receipts(*options.receipts);
+    job->receipts = submitter.own_receipts(*options.receipts).get();
     job->tag = options.tag;
   }
-  tied.wait([&] {
+  const auto enter = [&] {
     submitter.queue.submit(made, options.room);
     if (room == Room::await) submitter.queue.wait_for_room(job, options.room);
-  });
+  };
+  tied.tie() != nullptr ? tied.wait(enter) : enter();
   hand_to_guard(tied, submitter, job);
   return Submitter::submission_of(std::move(made.job));
 }

@@ -4,9 +4,9 @@ namespace fablock::detail {
 
 void Job::add_row(Bytes row) {
   const auto size = static_cast<RowSize>(row.size());
-  const Bytes prefix = std::as_bytes(std::span(&size, 1));
-  rows.insert(rows.end(), prefix.begin(), prefix.end());
-  rows.insert(rows.end(), row.begin(), row.end());
+  const std::size_t before = rows.size();
+  rows.resize(before + sizeof size + size, boost::container::default_init);
+  std::ranges::copy(row, std::ranges::copy(std::as_bytes(std::span(&size, 1)), rows.data() + before).out);
   lines += frame_lines(row.size());
   ++row_count;
 }

@@ -69,7 +69,7 @@ struct Job {
   Time queued_at{};
   Time deadline = kNever;  // Of a caller that waits.
   std::shared_ptr<Submitter> submitter;
-  std::shared_ptr<ReceiptQueue> receipts;
+  ReceiptQueue* receipts = nullptr;  // Until the job ends.
   std::uint64_t tag = 0;
   std::uint64_t caller = 0;  // The serial of a submission's Caller.
   std::uint64_t sender = 0;  // That of its LossListener.

@@ -48,10 +48,12 @@ const LossLog::Cursor& LossLog::first_not_dealt_with() const {
   return earlier ? first_untold_.begin()->second : unheard_;
 }
 
-void LossLog::meet(Caller& caller) const {
+void LossLog::meet(Caller& caller) {
+  if (caller.serial == last_met_) return;
   auto& cursors = caller.get<Cursors>();
   const std::lock_guard lock(cursors.mutex);
   cursor_in(cursors);
+  last_met_ = caller.serial;
 }
 
 Losses LossLog::take(Caller& caller) {

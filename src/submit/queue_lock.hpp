@@ -34,15 +34,18 @@ class QueueLock {
   // For the threads that wait for any job's end.
   void note_progress() { progressed_ = true; }
   void later(std::function<void()> action) { actions_.push_back(std::move(action)); }
+  // The time of its first use, for counts that need no better.
+  Time now() { return now_ != kNever ? now_ : now_ = mutex_.platform_.now(); }
   // Takes the jobs, to free them once it has let go.
   void free_later(Jobs& jobs) { finished_.splice(finished_.end(), jobs); }
 
  private:
   QueueMutex& mutex_;
   std::unique_lock<std::mutex> lock_;
-  std::vector<const std::atomic<std::uint32_t>*> words_;
+  boost::container::small_vector<const std::atomic<std::uint32_t>*, 2> words_;
   std::vector<std::function<void()>> actions_;
   Jobs finished_;
+  Time now_ = kNever;
   bool progressed_ = false;
 };
 

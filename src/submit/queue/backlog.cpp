@@ -5,6 +5,13 @@ namespace {
 
 constexpr std::size_t kChargeForEachJob = 512;
 
+// For a count that only the mutex's holder changes, which so needs no locked instruction.
+std::uint64_t change(std::atomic<std::uint64_t>& count, std::int64_t by) {
+  const std::uint64_t changed = count + by;
+  count.store(changed, std::memory_order_release);
+  return changed;
+}
+
 // A caller that waits brings its own bound.
 std::size_t charge_for(const Job& job) { return job.blocking ? 0 : job.bytes() + kChargeForEachJob; }
 
@@ -31,12 +38,13 @@ bool Backlog::fits(const Job& job, std::size_t in_all) {
 void Backlog::add(Lock& lock, NewJob& made) {
   const std::shared_ptr<Job>& job = made.job;
   if (job->joint()) made.node.resize(1 + job->other_parts.size(), job);
-  job->serial = ++serial_;
+  job->serial = change(serial_, 1);
+  if (job->receipts != nullptr) job->receipts->expect_job();
   admit(lock, *job);
   if (!job->blocking) ++pending_;
   job->for_each_part([&](const Job::Part& part) {
     part.column->waiting.splice(part.column->waiting.end(), made.node, made.node.begin());
-    if (!job->blocking) ++part.column->pending;
+    if (!job->blocking) change(part.column->pending, 1);
   });
   spares_.restock(lock);
 }
@@ -50,7 +58,7 @@ void Backlog::charge(const Lock& /*lock*/, Job& job) {
   job.charge = charge_for(job);
   charged_ += job.charge;
   job.part.column->charged += job.charge;
-  job.admitted = true;
+  job.admitted.store(true, std::memory_order_release);
 }
 
 void Backlog::give_back(Lock& lock, ColumnQueue& column, Jobs jobs) {
@@ -67,7 +75,7 @@ void Backlog::give_back(Lock& lock, ColumnQueue& column, Jobs jobs) {
 
 void Backlog::commit(Lock& lock, Jobs& jobs) {
   if (jobs.empty()) return;
-  const Time now = context_.platform.now();
+  const Time now = lock.now();
   for (const auto& job : jobs) {
     if (job->receipt.error) continue;
     job->receipt.outcome = Outcome::committed;
@@ -113,10 +121,10 @@ void Backlog::finish(Lock& lock, Jobs& jobs) {
     job->rows.shrink_to_fit();
     job->bulk.reset();
     if (!job->blocking) account_for(job);
-    if (job->loss && job->receipts) job->receipts->lost.push_back(job);
+    if (job->loss && job->receipts != nullptr) job->receipts->lost.push_back(job);
     report(*job);
-    job->admitted = !job->withdrawn;
-    job->state = Job::kDone;
+    job->admitted.store(!job->withdrawn, std::memory_order_release);
+    job->state.store(Job::kDone, std::memory_order_release);
     if (job->sleeping != 0) lock.wake(job->state);
     lock.note_progress();
   }
@@ -125,7 +133,7 @@ void Backlog::finish(Lock& lock, Jobs& jobs) {
 
 void Backlog::account_for(const std::shared_ptr<Job>& job) {
   --pending_;
-  job->for_each_part([](const Job::Part& part) { --part.column->pending; });
+  job->for_each_part([](const Job::Part& part) { change(part.column->pending, -1); });
   for (Flush* flush : flushes_) {
     if (job->serial <= flush->last_serial && (flush->column == nullptr || job->goes_to(*flush->column)))
       --flush->remaining;
@@ -135,8 +143,10 @@ void Backlog::account_for(const std::shared_ptr<Job>& job) {
 
 // It lets go of the queues, so that a Submission which is kept keeps no descriptor open.
 void Backlog::report(Job& job) {
-  const std::shared_ptr<ReceiptQueue> own = std::move(job.receipts);
-  if (own && !job.withdrawn) own->add(job.tag, job.receipt);
+  if (ReceiptQueue* const own = std::exchange(job.receipts, nullptr)) {
+    if (!job.withdrawn) own->add(job.tag, job.receipt);
+    own->forget_job();
+  }
   for (const auto& [queue, tag] : std::exchange(job.later_receipts, {})) queue->add(tag, job.receipt);
 }
 

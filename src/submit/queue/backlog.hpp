@@ -9,17 +9,29 @@
 namespace fablock::detail {
 
 // What stands behind Receipts. The queue's mutex guards it.
-class ReceiptQueue {
+class ReceiptQueue : public std::enable_shared_from_this<ReceiptQueue> {
  public:
   void add(std::uint64_t tag, const Receipt& receipt) {
     if (ready.empty() && beacon) beacon->light();
-    ready.push_back({tag, receipt});
+    ready.emplace_back(tag, receipt);
+  }
+  // It keeps itself while jobs that name it are on their way, so that they need not each own it. The second
+  // may destroy it.
+  void expect_job() {
+    if (expected_++ == 0) self_ = shared_from_this();
+  }
+  void forget_job() {
+    if (--expected_ == 0) self_.reset();
   }
 
   std::shared_ptr<Submitter> submitter;
   std::vector<TaggedReceipt> ready;
   std::vector<std::shared_ptr<Job>> lost;  // Those of them that were submitted with it, and are losses.
   std::unique_ptr<Beacon> beacon;          // Lit while some are ready.
+
+ private:
+  std::size_t expected_ = 0;
+  std::shared_ptr<ReceiptQueue> self_;
 };
 
 class Backlog {
