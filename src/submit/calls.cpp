@@ -34,6 +34,7 @@ void require_size(Bytes row) {
 
 NewJob job_for(Submitter& submitter, const Column& column, const TiedCall& tied) {
   const Job::Part part = part_for(submitter, column);
+  prefetch(*part.column);
   NewJob made = submitter.queue.backlog.new_job();
   Job& job = *made.job;
   job.part = part;
@@ -79,6 +80,9 @@ Submission queue_job(Submitter& submitter, NewJob& made, const SubmitOptions& op
 
 Result<Submission> queue_for(const Column& column, const SubmitOptions& options, const FillJob& fill,
                              Room room) {
+  const OpenDomain& open = *Access::open(column.domain());
+  __builtin_prefetch(&open.attachment);
+  __builtin_prefetch(&open.entry().dataset);
   return peer_of(column).call([&] {
     Submitter& submitter = Submitter::of(peer_of(column));
     const TiedCall tied({&column, 1});

@@ -93,10 +93,12 @@ struct Job {
 
 using Jobs = std::list<std::shared_ptr<Job>>;
 
-// Behind a backlog a job has long left the processor's cache. Its lines are then best fetched side by side.
-inline void prefetch(const Job& job) {
-  for (std::size_t at = 0; at < sizeof job; at += kLineBytes)
-    __builtin_prefetch(reinterpret_cast<const std::byte*>(&job) + at, /*for writing*/ 1);
+// A job behind a backlog, or a column that seldom has rows, has long left the processor's cache. Its lines are
+// then best fetched side by side.
+template <class Object>
+void prefetch(const Object& object) {
+  for (std::size_t at = 0; at < sizeof object; at += kLineBytes)
+    __builtin_prefetch(reinterpret_cast<const std::byte*>(&object) + at, /*for writing*/ 1);
 }
 
 // Whether work that has met this error should go on, if need be in the next life.
