@@ -39,8 +39,11 @@ std::vector<const Column*> draw_zipf(const std::vector<Column>& columns, std::si
   std::vector<TaggedReceipt> taken;
   std::size_t sent = 0;
   for (std::size_t done = 0; done < load.targets.size(); taken.clear()) {
-    for (const std::size_t end = std::min(sent + load.rows_for_a_tick, load.targets.size()); sent < end; ++sent)
-      load.targets[sent]->submit(row, {.room = kCloseTimeout, .receipts = &load.receipts, .tag = sent}).value();
+    for (const std::size_t end = std::min(sent + load.rows_for_a_tick, load.targets.size()); sent < end;
+         ++sent)
+      load.targets[sent]
+          ->submit(row, {.room = kCloseTimeout, .receipts = &load.receipts, .tag = sent})
+          .value();
     if (load.path != nullptr) load.path->tick();
     done += load.receipts.take(taken).value();
     for (const TaggedReceipt& each : taken) each.receipt.value();
@@ -55,7 +58,8 @@ int main(int count, char** words) try {
   const bool stores = std::string_view(words[2]) == "visits";
   const auto domains = static_cast<std::uint32_t>(std::stoul(words[3]));
   const std::size_t rows = std::stoul(words[5]);
-  FormatOptions shape{.peers = 4, .domains = domains, .size = 8UL << 30, .dead_after = std::chrono::minutes(1)};
+  FormatOptions shape{
+      .peers = 4, .domains = domains, .size = 8UL << 30, .dead_after = std::chrono::minutes(1)};
   shape.profile = Profile::free;
   shape.backend = stores ? Backend::shim : Backend::direct;  // Valgrind cannot run the shim.
   Table::format(words[1], shape).value();
@@ -63,7 +67,8 @@ int main(int count, char** words) try {
     const Table table = Table::open(words[1]).value();
     std::vector<Column> columns;
     for (std::uint32_t rank = 1; rank <= domains; ++rank)
-      columns.emplace_back(table.domain(std::to_string(rank), 4096 + (stores ? rows / rank * 192 : 0)).value());
+      columns.emplace_back(
+          table.domain(std::to_string(rank), 4096 + (stores ? rows / rank * 192 : 0)).value());
     const Load load{Receipts(table), draw_zipf(columns, rows), std::stoul(words[4]),
                     stores ? nullptr : &bench::FreePath::of(table)};
     std::clock_t best = std::numeric_limits<std::clock_t>::max();

@@ -61,8 +61,8 @@ auto with_job(const Submission& submission, Body&& body) {
 
 enum class Room : bool { await, leave_to_caller };
 
-Submission queue_job(Submitter& submitter, NewJob& made, const SubmitOptions& options,
-                     const TiedCall& tied, Room room) {
+Submission queue_job(Submitter& submitter, NewJob& made, const SubmitOptions& options, const TiedCall& tied,
+                     Room room) {
   const std::shared_ptr<Job>& job = made.job;
   if (!job->submitter) job->submitter = submitter.shared_from_this();
   if (options.receipts != nullptr) {

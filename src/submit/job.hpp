@@ -83,6 +83,7 @@ struct Job {
   Place place = Place::queued;
   Token offer_token{};         // The best that is known, while it is offered.
   bool abandoned = false;      // Its caller has left with that token, so it is never tried again.
+  bool left_offered = false;   // That caller was in append(), and the job could still land.
   std::uint32_t sleeping = 0;  // Threads that wait for `state` to change.
 
   Receipt receipt;  // Whoever has taken the job fills it in. It is final once `state` is kDone.
@@ -93,8 +94,8 @@ struct Job {
 
 using Jobs = std::list<std::shared_ptr<Job>>;
 
-// A job behind a backlog, or a column that seldom has rows, has long left the processor's cache. Its lines are
-// then best fetched side by side.
+// A job behind a backlog, or a column that seldom has rows, has long left the processor's cache. Its lines
+// are then best fetched side by side.
 template <class Object>
 void prefetch(const Object& object) {
   for (std::size_t at = 0; at < sizeof object; at += kLineBytes)

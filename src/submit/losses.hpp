@@ -93,7 +93,7 @@ class LossLog {
   const Cursor first_ = next_;
   Cursor unheard_ = next_;
   Losses unseen_;
-  std::uint64_t last_met_ = 0;  // The serial of a caller that has a cursor.
+  std::uint64_t last_met_ = 0;                    // The serial of a caller that has a cursor.
   std::uint64_t unseen_from_ = 0;                 // The number of the first loss that it may count.
   std::map<std::uint64_t, Untold> untold_;        // By sender.
   std::map<std::uint64_t, Cursor> first_untold_;  // One for each of those, by number.

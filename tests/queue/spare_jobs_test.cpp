@@ -27,7 +27,8 @@ struct FreePeer {
     return columns[tag % kColumns].submit(row, {.receipts = to, .tag = tag}).value();
   }
   bool belongs_to(const Receipt& receipt, std::uint64_t tag) const {
-    return receipt && receipt.token.domain == detail::Access::open(columns[tag % kColumns].domain())->entry().index;
+    return receipt &&
+           receipt.token.domain == detail::Access::open(columns[tag % kColumns].domain())->entry().index;
   }
   // Submits so many rows, and gives the number of right receipts that the tick has brought.
   std::size_t tick(std::size_t rows) {

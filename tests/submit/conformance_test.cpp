@@ -228,6 +228,24 @@ TEST_P(PathConformance, RowsOutlastTheHoldersRevocation) {
   });
 }
 
+// The steward has not taken this column, so its lock is free while the first row lies in a mailbox.
+TEST(AbandonedAppends, AreNotPassedByALaterCallThatTakesTheLock) {
+  for (const bool network : {false, true}) {
+    Rig rig({"", Kind::others_office, network});
+    const Column cold(rig.table->domain("cold", kPage).value());
+    rig.column->append(bytes("warm")).value();
+    rig.holder.pause();
+    const Receipt first = cold.append(bytes("first"), 20ms);
+    ASSERT_EQ(first.outcome, Outcome::unknown);
+    auto second = rig.sender.async([&] { append_all({&cold, 1}, bytes("second")).value(); });
+    rig.world.run_for(10ms);
+    rig.holder.resume();
+    second.get();
+    rig.world.run_for(100ms);
+    EXPECT_THAT(rows_locked(cold), ElementsAreArray({"first", "second"})) << network;
+  }
+}
+
 TEST_P(PathConformance, RowsOutlastTheHoldersDeath) {
   expect_exactly_once([](Rig& rig) { rig.holder.kill(); });
 }

@@ -61,6 +61,20 @@ void Backlog::charge(const Lock& /*lock*/, Job& job) {
   job.admitted.store(true, std::memory_order_release);
 }
 
+void Backlog::leave_offered(const Lock& /*lock*/, Job& job) {
+  job.left_offered = true;
+  ++job.part.column->left_offered;
+  change(job.part.column->pending, 1);
+  for (Flush* flush : flushes_) {
+    if (waits_for(*flush, job)) ++flush->remaining;
+  }
+}
+
+bool Backlog::waits_for(const Flush& flush, const Job& job) {
+  return job.serial <= flush.last_serial &&
+         (flush.column != nullptr ? job.goes_to(*flush.column) : !job.blocking);
+}
+
 void Backlog::give_back(Lock& lock, ColumnQueue& column, Jobs jobs) {
   for (const auto& job : jobs) {
     job->place = Job::Place::queued;
@@ -120,7 +134,7 @@ void Backlog::finish(Lock& lock, Jobs& jobs) {
     job->rows.clear();
     job->rows.shrink_to_fit();
     job->bulk.reset();
-    if (!job->blocking) account_for(job);
+    if (!job->blocking || job->left_offered) account_for(job);
     if (job->loss && job->receipts != nullptr) job->receipts->lost.push_back(job);
     report(*job);
     job->admitted.store(!job->withdrawn, std::memory_order_release);
@@ -132,13 +146,13 @@ void Backlog::finish(Lock& lock, Jobs& jobs) {
 }
 
 void Backlog::account_for(const std::shared_ptr<Job>& job) {
-  --pending_;
+  --(job->blocking ? job->part.column->left_offered : pending_);
   job->for_each_part([](const Job::Part& part) { change(part.column->pending, -1); });
   for (Flush* flush : flushes_) {
-    if (job->serial <= flush->last_serial && (flush->column == nullptr || job->goes_to(*flush->column)))
-      --flush->remaining;
+    if (waits_for(*flush, *job)) --flush->remaining;
   }
-  if (job->receipt.error && !job->withdrawn) job->loss = losses_.add(*job->receipt.error, job->sender);
+  if (!job->blocking && job->receipt.error && !job->withdrawn)
+    job->loss = losses_.add(*job->receipt.error, job->sender);
 }
 
 // It lets go of the queues, so that a Submission which is kept keeps no descriptor open.

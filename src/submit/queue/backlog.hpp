@@ -61,6 +61,9 @@ class Backlog {
   bool admit(const Lock& lock, Job& job);
   // The same, even if there is none.
   void charge(const Lock& lock, Job& job);
+  // For an append whose caller leaves while it is offered. A steward may commit it even after a later call
+  // has had the lock, so from now on its column's flushes wait for it, as for a submission.
+  void leave_offered(const Lock& lock, Job& job);
   // Puts jobs that were not committed back at the front of their column.
   void give_back(Lock& lock, ColumnQueue& column, Jobs jobs);
 
@@ -80,6 +83,7 @@ class Backlog {
  private:
   void finish(Lock& lock, Jobs& jobs);
   void account_for(const std::shared_ptr<Job>& job);
+  static bool waits_for(const Flush& flush, const Job& job);
   static void report(Job& job);
 
   SubmitContext& context_;

@@ -122,6 +122,7 @@ std::optional<Receipt> RowQueue::withdraw(Job& job, const std::string& trouble, 
     return receipt;
   }
   if (job.place == Job::Place::offered) {
+    if (job.blocking) backlog.leave_offered(lock, job);
     return Receipt{.outcome = Outcome::unknown,
                    .error = timeout("the holder of domain '", column.entry().name,
                                     "' has not answered, and may still commit the row"),

@@ -56,7 +56,7 @@ void RowQueue::require_no_flush_for_self(Waiter waiter) {
   if (!has_pins(context_.platform)) return;
   const Lock lock(context_.mutex);
   for (const auto& [index, column] : columns_) {
-    if (column->pending != 0) require_not_pinned(context_.peer, column->entry(), waiter);
+    if (column->pending != column->left_offered) require_not_pinned(context_.peer, column->entry(), waiter);
   }
 }
 

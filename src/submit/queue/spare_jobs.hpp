@@ -1,5 +1,5 @@
-// Jobs that have ended, kept for the next calls, so that a steady stream of rows allocates nothing. Each keeps
-// its list node and its pointer to the submitter. journal/row-queue.md has the reasons.
+// Jobs that have ended, kept for the next calls, so that a steady stream of rows allocates nothing. Each
+// keeps its list node and its pointer to the submitter. journal/row-queue.md has the reasons.
 //
 // J1  A job is used again only once nothing else owns it. So whoever reads one that has ended must own it.
 // J2  Besides a batch that is ready, there are at most kWhenIdle more spares than submissions on their way.
