@@ -197,6 +197,7 @@ class SteppedPool final : public detail::Pool, public std::enable_shared_from_th
     return core_.options.office_seats && pool_->has_office_seats(stripe);
   }
   std::unique_ptr<Fabric> attach(Seat seat, Life life) override {
+    spec().require_seats(seat);
     call([&] { process_.attached({seat, life}); });
     return seat < core_.options.foreign_seats || lacks(seat) ? nullptr : stepped(pool_->attach(seat, life));
   }
