@@ -47,8 +47,7 @@ inline die() {
     note_death();
 #ifdef OFFICE
     if :: HOLDS_OFFICE -> leave_office() :: else -> forget_source() fi;
-    lock_user_died = lock_user_died || slot[me].waiting || slot[me].claiming || slot[me].dashing ||
-      slot[me].repairing || slot[me].torn;
+    lock_user_died = lock_user_died || slot[me].request > 0 || slot[me].repairing || slot[me].torn;
 #endif
     forget_call(); forget_repair(); forget_bias(); clear_slot(mine)
   }

@@ -9,6 +9,7 @@
  *   J3  An owner finds every committed row under the record's tail.
  *   J4  The record shows a row before it is sealed, so a reader needs only the record.
  *   J5  A steward's death dirties no column.
+ *   J6  With BYPASS: a waiter that has been passed is not passed by the office, or through a door that it opens.
  *   S1  A source's offsets land with no hole and none twice, and none of an opening that has been shut out.
  *   F1  No fenced row is committed, or appears, once its guard's domain has another owner.
  *   F2  With PROGRESS: that owner gets in, though the steward never takes another step.

@@ -78,7 +78,12 @@ let_go:
     }
     office_slot = (KEEP(PASSING_BEFORE_DOOR) -> PASSING : office_slot);
 #if KEEP(OFFICES_RECORD_BEFORE_DOOR)
-    door = (look_rung && KEEP(LEAVING_THE_DOOR_SHUT) -> door : SIGN(free_epoch, 0));
+    atomic {
+      if
+      :: look_rung && KEEP(LEAVING_THE_DOOR_SHUT)
+      :: else -> assert(NOBODY_WAS_PASSED); door = SIGN(free_epoch, 0)  /* J6 */
+      fi
+    }
 #endif
 withdraw_office:
     atomic { office_slot = CLEAR; free_epoch = 0; goto moved }

@@ -6,7 +6,7 @@
 #define LEAVING 3
 
 byte office = NOBODY;
-bit term_open;
+bit term_open, term_fenced;  /* The term line. The second stays until the redo of a term that took fenced rows. */
 #ifdef DELEGATED
 byte office_slot = HOLDING;
 #else
@@ -48,6 +48,7 @@ hidden byte position;
 #define HAS_ROOM (rows < ROWS && (tail - head < RING || !KEEP(HEAD_BEFORE_REUSE)))
 #define HOLDS_OFFICE (office == me)
 #define OFFICE_IN_THE_WAY (IS_DELEGATED(record) || office_slot != CLEAR && (!record.owned || torn))
+#define NOBODY_WAS_PASSED (passed[0] <= 1 && passed[1] <= 1 && passed[PEERS - 1] <= 1)
 #define JOURNAL_COUNTS (journal_whole || !KEEP(REDOING_ONLY_A_WHOLE_JOURNAL))
 #define JOURNAL_IS_AHEAD (JOURNAL_COUNTS && IS_DELEGATED(record) && journal_tail > tail && journal_epoch >= record.epoch)
 
@@ -122,7 +123,7 @@ inline forget_move() { look_torn = 0; look_rung = 0; door_open = 0; claim = (cla
 
 inline leave_office() { forget_column(); forget_source(); forget_move(); office = NOBODY; serving = 0; takes_fenced_rows = 0 }
 
-inline close_term() { leave_office(); term_open = 0 }
+inline close_term() { leave_office(); term_open = 0; term_fenced = 0 }
 
 /* A tear is left to the office's next holder, and not to the sweep. */
 #define OFFICE_WRITES(basis, next) \

@@ -30,7 +30,8 @@ and_pass:
     atomic {  /* The commit. */
       CLOSE_JOURNAL;
       assert(holder == THE_OFFICE);
-      if :: !entered -> holder = NOBODY; note_entry(); holder = THE_OFFICE; entered = 1 :: else fi;
+      if :: !entered -> assert(NOBODY_WAS_PASSED);  /* J6 */
+         holder = NOBODY; note_entry(); holder = THE_OFFICE; entered = 1 :: else fi;
       note_commit();
       assert(!guard_passed_on);  /* F1 */
       if :: seen.dirty -> seen.dirty = 0 :: skip fi;  /* The row may ask to mark the column clean. */
