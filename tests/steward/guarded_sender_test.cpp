@@ -20,7 +20,7 @@ class Leading : public StewardScene {
   }
   Submission submit_to_a_slow_steward(const Column& through) {
     delay_the_steward();
-    const Submission submission = through.submit(bytes("row")).value();
+    Submission submission = through.submit(bytes("row")).value();
     EXPECT_TRUE(submission.wait(20ms).is(Errc::timeout));
     return submission;
   }

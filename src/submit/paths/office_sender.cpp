@@ -33,7 +33,7 @@ void OfficeSender::pack(Lock& lock, Time now) {
 
 bool OfficeSender::pack_run(Lock& lock, ColumnState& column) {
   if (outbox.room() == 0) return false;
-  JobRun& jobs = runs_.emplace_back(&column).jobs;
+  JobRun& jobs = runs_.emplace_back(UndecidedRun{&column, {}}).jobs;
   jobs = rows_.take(lock, column, Job::Place::offered, outbox.room(),
                     [&](const Job& job) { return carries(job); });
   if (jobs.empty()) return runs_.pop_back(), false;
