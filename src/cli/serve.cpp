@@ -165,7 +165,7 @@ Action declare_serve(CLI::App& command) {
   command.add_option("--threads", options.threads, "A stripe's threads for sockets (default: up to 8)")
       ->transform(whole_number())
       ->check(CLI::Range(1, 1024));
-  command.add_option("--max-connections", options.max_connections, "A peer uses up to 5")
+  command.add_option("--max-connections", options.max_connections, "A peer uses up to 6")
       ->transform(whole_number())
       ->check(CLI::PositiveNumber.description(""))
       ->capture_default_str();
