@@ -103,6 +103,24 @@ TEST(StewardPause, AtAnyStepEndsInARevocationAndATakeover) {
   });
 }
 
+// The senders have resent by the time of the pass, and look for lost seals while it is stalled.
+TEST_P(StewardCrash, AStallAtAnyStepLeavesNothingInDoubt) {
+  at_every_step([](std::uint64_t step) {
+    BusyOffice office(hostile(GetParam()));
+    sim::Process& first = office.first.process;
+    first.pause_for(60ms);
+    const TestRun& run = office.bob.send(office.x, {"row"});
+    bool struck = false;
+    first.before_write(office.map.journal(), [&] {
+      first.at_step(
+          step, [&] { struck = !run.done() && step < 40, first.pause_for(120ms); }, "task");
+    });
+    office.expect_all_committed();
+    office.world.shut_down();
+    return struck;
+  });
+}
+
 // The first dies at its first write to the journal, a cursor, a record or a seal, or a few steps later.
 TEST_P(StewardCrash, AKillOfTheSuccessorAtAnyStepIsMadeGoodToo) {
   at_every_step([](std::uint64_t step) {

@@ -28,12 +28,13 @@ class OfficeDamage : public testing::TestWithParam<int> {
 INSTANTIATE_TEST_SUITE_P(, OfficeDamage, testing::Values(0, 0x5a));
 
 TEST_P(OfficeDamage, ToAHeadOrAParcelOnlyDelaysIt) {
+  PlainSender& bob = scene.add_sender();  // It shares no cache with the steward.
   for (const detail::Address address :
-       {scene.map.head(ann.seat()), scene.map.ring(ann.seat()), scene.map.ring(ann.seat()) + 64}) {
+       {scene.map.head(bob.seat()), scene.map.ring(bob.seat()), scene.map.ring(bob.seat()) + 64}) {
     first.process.pause();
-    ann.runs_in_a_parcel = 1;
-    const TestRun& run = ann.send(x, {pattern(100, address)});
-    ann.send(y, {"behind"});
+    bob.runs_in_a_parcel = 1;
+    const TestRun& run = bob.send(x, {pattern(100, address)});
+    bob.send(y, {"behind"});
     scene.world.run_for(1ms);
     damage(address);
     first.process.resume();

@@ -151,6 +151,43 @@ TEST_P(MailboxFormat, AParcelOfGarbageUnderAGoodChecksumIsRefusedOrCanBeWalked) 
   EXPECT_GT(std::min(accepted, refused), 1000);
 }
 
+// A late copy of an old write can put any whole parcel where the head says that another is.
+TEST_P(MailboxFormat, AParcelOutOfItsTurnIsLeftUntilThoseBeforeItHaveCome) {
+  Buffer cursors;
+  for (Seat sender = 0; sender < map.seats(); ++sender) {
+    write_cursor(batch, map, sender, {});
+    std::ranges::copy(written(), std::back_inserter(cursors));
+  }
+  OfficeInbox inbox(map, cursors);
+  OfficeOutbox outbox(map, kSender, kLife, 0, costs);
+  std::array<Buffer, 2> parcels;
+  for (Buffer& parcel : parcels) {
+    outbox.begin_run({});
+    outbox.cut({});
+    outbox.add_writes(batch);
+    parcel = written();
+  }
+  const auto show = [&](Buffer ring, const Buffer& second, std::uint8_t resends) {
+    std::ranges::copy(second, std::back_inserter(ring));
+    Buffer heads(map.head(map.seats()) - map.head(0));
+    RingHead{kLife, 0, static_cast<std::uint32_t>(ring.size()), resends}.store(
+        map, kSender, std::span(heads).subspan(map.head_stride()));
+    inbox.see_heads(heads);
+    std::vector<RingFetch> fetches;
+    inbox.add_fetches(batch, fetches);
+    inbox.see_fetch(fetches.at(0), ring, [](const SoundParcel&) {});
+  };
+  show(parcels[1], parcels[1], 0);
+  EXPECT_FALSE(inbox.next(kSender, 0));
+  show(parcels[0], parcels[1], 1);
+  for (ParcelNumber number = 0; number < parcels.size(); ++number) {
+    ASSERT_EQ(inbox.next(kSender, 0).value().cover().number, number);
+    inbox.pass(kSender);
+  }
+  show(parcels[0], parcels[1], 2);
+  EXPECT_FALSE(inbox.has_parcels());
+}
+
 TEST_P(MailboxFormat, AnOutboxRefusesMoreThanItHasRoomFor) {
   OfficeOutbox outbox(map, kSender, kLife, 0, costs);
   while (outbox.room() > 0) {

@@ -217,6 +217,10 @@ TEST(StewardingOnAFullDisk, SendsRowsToTheLockAndKeepsItsLife) {
   while (scene.senders.size() < 10) scene.add_sender();
   scene.start_steward();
   scene.verdict_of(scene.senders.front().send(x, {"before"}));
+  // A real disk does not store a page of zeros, though the simulated one does.
+  for (const detail::ParcelNumber place : {0U, detail::OfficeMap::kWindow - 1})
+    EXPECT_NE(read_line(scene.world.memory(), scene.map.seal(scene.senders.back().seat(), place)),
+              detail::Line{});
   const detail::Life revoked = scene.world.revoked_through(scene.map.own_seat());
   detail::server::MemoryDisk& disk = scene.world.servers().server(0).disk();
   disk.set_capacity(disk.stored_bytes() + (2 << 20));  // Only its log may use that.

@@ -70,6 +70,7 @@ class Judge:
 
 
 OFFERS = Judge(SEARCHER, "swarm --runs 100 --mix offers", 90)
+STEWARDS = Judge("steward_tests", "*", 400)
 SUBMISSIONS = Judge("submit_tests", "*")
 COLUMNS = Judge("column_tests", "-CatalogueCrash*:RandomTraffic*:SeveralColumns*:Mapped*", 90)
 DISCIPLINE = Judge("discipline_tests", "Discipline*")
@@ -87,6 +88,7 @@ NEAREST = {
     "offer": (DISCIPLINE, SUBMISSIONS, OFFERS),
     "raw": (DISCIPLINE, RAW, TRANSACTIONS),
     "reclaim": (SWEEPS,),
+    "steward": (STEWARDS,),
     "submit": (DISCIPLINE, SUBMISSIONS, OFFERS),
     "table": (DISCIPLINE, CALLS, COLUMNS),
 }
