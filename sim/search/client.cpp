@@ -100,8 +100,11 @@ void Client::join() {
 void Client::leave() {
   ever_left_ = true;
   excuses_.cut_off(world_.now());
-  const auto session = std::exchange(session_, nullptr);
-  const auto kept = std::exchange(kept_, {});
+  {
+    const auto session = std::exchange(session_, nullptr);
+    const auto kept = std::exchange(kept_, {});
+  }
+  excuses_.cut_off(world_.now());  // The close may have needed another life, which it has given up too.
 }
 
 void Client::die() {
