@@ -28,6 +28,7 @@ SEARCHES = [
     "steps --seed 27",
     "swarm --runs 600",
     "swarm --runs 400 --mix offers",
+    "swarm --runs 150 --mix stewards",
     "swarm --runs 150 --mix leaders",
     "swarm --runs 150 --mix helpers",
     "swarm --runs 100 --mix capacity",
@@ -49,6 +50,7 @@ elif SANITIZED:
         "steps --scenario join",
         "swarm --runs 30",
         "swarm --runs 10 --mix raw",
+        "swarm --runs 10 --mix stewards",
     ]
 
 
