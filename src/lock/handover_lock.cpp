@@ -211,6 +211,7 @@ bool HandoverLock::outwait_office(const Call& call) {
     poll();
     if (!ask_office(call)) return true;
   }
+  attempt_.visit.kept_by_office = true;
   return false;
 }
 

@@ -57,6 +57,7 @@ struct Visit {
   bool contended = false;          // The first try failed.
   Epoch passed = 0;                // How far the epoch was seen to move.
   Time since{};                    // When the first try failed.
+  bool kept_by_office = false;     // It gave up waiting for the office to let go.
 };
 
 // One life's side of one domain's lock. One thread uses it at a time, and it holds at most one grant.

@@ -80,11 +80,11 @@ class Tuning {
            (network() ? std::min<Duration>(500 * costs_.access, milliseconds(100)) : Duration{});
   }
 
-  // How long it waits for an office to let go. That is enough to revoke a silent steward, and stand in for
-  // it.
+  // How long it waits for an office to let go, from its first request.
   Duration longest_lending() const {
-    return std::max<Duration>(std::chrono::milliseconds(250),
-                              std::min<Duration>(64 * costs_.access, std::chrono::seconds(1)));
+    using std::chrono::milliseconds;
+    return network() ? std::clamp<Duration>(32 * costs_.access, milliseconds(100), milliseconds(200))
+                     : milliseconds(10);
   }
 
   // Whether a wait behind so many grants shows a queue that should be left to empty, if each was held that

@@ -29,6 +29,7 @@ Visit Holding::visit(const Call& call) {
   Visit visit = visit_unless_deleted(call);
   if (visit.grant || visit.record)
     seen_served.store(visit.record && visit.record->serving(), std::memory_order_relaxed);
+  kept_by_office.store(visit.kept_by_office, std::memory_order_relaxed);
   if (visit.grant && !keep(Hold(local_, *visit.grant), call.deadline)) visit.grant.reset();
   return visit;
 }
@@ -270,6 +271,8 @@ Duration OpenDomain::time_to_make_way() {
   using namespace std::chrono_literals;
   const std::shared_ptr<Holding> holding = bound();
   const Costs costs = peer_->pool().costs();
+  // That is enough to revoke a steward that has died, and to stand in for it.
+  if (holding && holding->kept_by_office) return std::clamp<Duration>(64 * costs.access, 250ms, 1s);
   if (!holding || !holding->seen_served || !costs.network) return {};
   return std::clamp<Duration>(32 * costs.access, 50ms, 1s);
 }

@@ -76,9 +76,10 @@ class Holding : public std::enable_shared_from_this<Holding> {
   void do_later(Chore rest);
 
   Attachment attachment;
-  Epoch writing_in = 0;                  // The last grant whose own record has said that it writes.
-  Epoch repaired_in = 0;                 // The last grant in which its column was repaired.
-  std::atomic<bool> seen_served{false};  // The last hold that this peer saw, or its own, was only serving.
+  Epoch writing_in = 0;                     // The last grant whose own record has said that it writes.
+  Epoch repaired_in = 0;                    // The last grant in which its column was repaired.
+  std::atomic<bool> seen_served{false};     // The last hold that this peer saw, or its own, was only serving.
+  std::atomic<bool> kept_by_office{false};  // As the last visit found it.
 
  private:
   Visit visit_unless_deleted(Call call);

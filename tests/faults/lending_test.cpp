@@ -45,6 +45,17 @@ TEST_P(Lending, ATryLockGetsAColumnFromItsSteward) {
   EXPECT_TRUE(bob.domain.try_lock());
 }
 
+TEST_P(Lending, ATryLockOutwaitsAStewardsLease) {
+  OfficeHolder steward(ann);
+  steward.open();
+  ASSERT_TRUE(steward.take());
+  const auto answering = ann.process.async([&] {
+    ann.process.sleep_for(200ms);
+    steward.keep_answering();
+  });
+  EXPECT_TRUE(bob.domain.try_lock());
+}
+
 TEST_P(Lending, WithNoStewardACallerStandsInAndLeavesTheOfficeFree) {
   delegate(ann);
   EXPECT_FALSE(bob.lock().dirty());
@@ -68,7 +79,9 @@ TEST_P(Lending, CallsTimeOutBehindAPausedStewardAndSayWhy) {
   steward.open();
   ASSERT_TRUE(steward.take());
   EXPECT_THAT(bob.domain.try_lock(), FailsWith(Errc::busy));
-  const Result<Guard> guard = bob.domain.lock(300ms);
+  const detail::Time asked = world.now();
+  const Result<Guard> guard = bob.domain.lock(1ms);
+  EXPECT_LT(world.now() - asked, GetParam().world.servers ? 120ms : 20ms);
   ASSERT_THAT(guard, FailsWith(Errc::timeout));
   EXPECT_THAT(guard.error().what(), testing::HasSubstr("steward"));
   EXPECT_TRUE(record().delegated());
