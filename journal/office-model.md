@@ -1,11 +1,11 @@
 # The office, modelled on the real lock
 
-The next append path gives a whole shard's columns to one peer, the *steward*, by one ordinary lock, the *office*. It commits everybody's rows in passes that span columns.
-Nothing of it is in the library yet. This entry is about its model, `spec/office.pml`, which comes first.
+Stewards give a whole shard's columns to one peer at a time, the holder of an *office*. It commits everybody's rows in passes that span columns.
+This entry is about the model, `spec/office.pml`, which came first and has been written twice. [lending.md](lending.md) has the design of the office's part in the lock.
 
 ## The problem
 
-Across machines a row takes 4.5 replicated round trips and is written twice. At the target a peer has one or two rows for a column in 10 ms, so batches within a column cannot help.
+Across machines a row took 4.5 replicated round trips and was written twice. At the target a peer has one or two rows for a column in 10 ms, so batches within a column cannot help.
 A prototype with no elections and no lock words showed what batches across columns give, on 44 machines:
 
 | Load | The release, p99 | The prototype, p99 | NATS, synced, a stream for each host |
@@ -21,60 +21,53 @@ where two features met, so we joined them before building.
 | Option | Verdict |
 |---|---|
 | A copy of the lock's model with the office added, as the design had | It drifts from the lock at the lock's first change |
-| The office under `#ifdef` in the lock's own files | **Chosen.** `lock.pml` without it has exactly the states that it had (321,632 with two peers, one call, a kill and two repairs) |
+| The office under `#ifdef` in the lock's own files | **Chosen** |
 | A sender with a real mailbox and real rows | Not tried. A parcel's contents are chosen when it is judged instead: any row that the owner would accept is taken to be on its way. That covers every sender, resend and delay with no state of theirs |
 
-## The rules, as checked
+## The first model, and what replaced it
 
-```text
-take       count a death if the office is cut short;  redo a whole journal's tail and epoch, but not the record's count;  redo its seal
-delegate   as the column's holder, with the cursor at rest and the bell clear: write the record, and then clear the slot
-pass       first of a term: the record must be delegated and whole, and the bell clear;  the epoch rises;  dirty if the counts differ
-           frame;  journal (the commit);  then the record and the seal, in either order
-lend       the ordinary repair, by the office's holder alone;  it forgets what it knew of the column's sources
-mend       a torn record is left to the office's live holder, if there is one
-upkeep     between passes, on a whole delegated record, with no new epoch: the source's offset, then the head, then the erasing
-read       the record;  if it is delegated: the journal if there is a frame at the tail, and IN EITHER CASE the record again
-fenced     the sender declares before it sends, and its unlock waits for its seals
-           a steward sets the serving bit, then reads the revocations;  any other holder bounces
-           the guard's repairer waits for a farewell between passes or for the term's end, or revokes the steward
-```
+| First | Now | Why |
+|---|---|---|
+| A peer locked the column, and then delegated it. Lending was a repair | The office contends by itself, with a slot of its own | A steward has no seat among the peers, and so no slot or roster |
+| The office counted its holders' deaths, and each dirtied every column | No count | The successor's redo is the whole recovery |
+| A reader asked the journal | A reader goes by the record, which lands before the seal | One fence, in place of a change to every reader |
+| A fenced guard's repairer could go on once the steward was revoked | It waits for the redo | The record may show the row only then |
 
-## What joining them found
+The first model found that a reader could miss a committed row. It took the old tail while the row was only in the journal. The steward then covered the row, truncated and erased it, and the reader found no frame and answered
+"nothing new". The separate model of a pass had no truncation. The rule that mended it went with the journal's readers.
 
-**A reader can miss a committed row.** The design read the record again only if it had found a frame at the tail. But a steward truncates with no lending. So the reader takes the old tail while the row is only in the journal,
-the steward then covers the row, truncates and erases it, and the reader finds no frame and answers with the old tail. It says "nothing new" of a row that had been committed before it asked, where it should say `truncated`.
-The separate model of a pass had no truncation. The reader now always reads the record again (`READING_THE_TAIL_AFTER_NO_FRAME`). The reads can go in one ordered batch, so a server needs no further round trip.
+It also showed that "delegated" must match no other special request, and that the checkpoint of a source's offset needs no position of its own, since rolling forward from the head is idempotent.
 
-Three things that the library must not get wrong showed as mistakes of ours in the model:
+The second model refuted none of the new rules. Its two violations were our own mistakes: a leftover branch of the old delegation, and a check on false dirty notices that forbade one which the lock has always given.
+It did not find the one real flaw of the first code, because there each access is one step: a batch's read of the door could see the same batch's write.
 
-- "Delegated" as "the request is at least N" also matched the model's mark for a withdrawn request, and gave a false dirty notice. No other special request may lie in the delegation's range.
-- A steward that finds the record torn before its first row must bounce the parcel. With no way on it kept the office, and the waiter hung.
-- The checkpoint of a source's offset needs no position of its own. Rolling forward from the head is idempotent, so one word, written before the head moves, is enough.
+## Bounds hide steps
 
-Two removals went unnoticed at first, the bell's and the forgetting at a lending. Both need three or four rows in the column, and the ring had two. So a bound can hide a step as well as a bug, and each step is tested with its own bounds.
+In the first model two removals went unnoticed, because both need three or four rows and the ring had two. In the second, three removals of steps that keep the bypass bound were not caught within 100 s each.
+Passing a waiter N + 1 times takes many calls. So we assert the lemma instead (J6): the office never passes a waiter that has been passed already. Each is now caught within 8 s.
 
 ## The searches
 
-All but the last have two peers. The suite runs those under 10 million states, and 33 of the 34 removals, each of which gives a violation.
+None found a violation. The suite runs those at the top, and all the removals.
 
-| Bounds | States | Result |
-|---|---:|---|
-| One call, a kill, a repair, two terms, delegated, with progress | 2.2 M | No violation |
-| The same with damage in place of progress | 2.8 M | No violation |
-| One call, a kill, a repair, two terms, with progress and torn slots | 10 M | No violation |
-| No call, a kill, two terms, three rows, two chores and a reader | 8.5 M | No violation |
-| One call, no kill, a repair, two terms, a fenced row, with progress | 15 M | No violation |
-| Two calls, no kill, a repair, three rows and a chore | 25 M | No violation |
-| Two calls, a kill, a repair, two terms and two rows | 192 M | No violation |
-| One call, a kill, a repair, two terms, two rows, a chore and a reader | 499 M | No violation |
-| The same with fenced rows in place of the reader | | Not finished in 40 minutes, with no violation until then |
-| Three peers, three calls and four terms, delegating while the cursor is not at rest | 213 M | The bypass bound is broken, as it should be. The search without that mistake was not made |
+| Bounds | States |
+|---|---:|
+| Two peers, one call, a kill, a repair and a term, with progress | 2.1 M |
+| The same with two moves, and damage in place of progress | 6.1 M |
+| Two calls, no kill, a repair and a term | 0.9 M |
+| Three peers, one call, a repair and two moves | 1.6 M |
+| One call, a kill, two terms and a row, with progress | 3.7 M |
+| No call, a kill, two terms, three rows and a truncation | 0.6 M |
+| No call, two terms and a fenced row, with progress | 0.8 M |
+| **Not in the suite** | |
+| One call, a kill, a repair and two terms, with damage | 19 M |
+| One call, a kill, two terms and four moves, counting bypasses | 8.0 M |
+| Three peers, two calls and two moves, counting bypasses | 20 M |
 
 ## Left out
 
-- **Several columns.** Each column's reads are linearizable at the journal's last word, so rows of one pass appear together. But the rule that a steward never blocks on a column, and a backup's order of locks, rest on the design's own small model.
+- **Several columns.** The rule that a steward never blocks on a column, and a backup's order of locks, rest on the design's own small model.
 - **The order of single stores.** A journal is whole or torn, and a seal stands for its verdicts. The simulator's hostile cache must check the fences and the checksums.
 - **Volatile mailboxes and a change of leader.** The design's model found that they only delay a parcel.
-- **Damage to a tail or a journal, restores, migration, shared holds and the clock's floor.**
-- **The office's own lock,** which is an ordinary one, and the 250 ms.
+- **Damage to a tail, a journal or the office's slot, restores, migration, shared holds and the clock's floor.**
+- **The office's own lock,** and the 250 ms.

@@ -41,6 +41,9 @@ enum DeliveryWord : std::size_t {
   kFingerprint
 };
 
+// In the first cut's tail.
+constexpr std::uint64_t kNeverPromised = std::uint64_t{1} << kTailBits;
+
 constexpr unsigned kBlankBits = 40;
 constexpr std::uint64_t kUnknownBlank = low_bits(kBlankBits);
 // Format 1 counted the blank lines. With this bit the count is of those before them, and outlasts a growth.
@@ -67,7 +70,9 @@ Line encode_head_line(const Layout& layout, const DomainEntry& entry, const Head
   words.at(kHead, kPositionBits).put(line, contents.head);
   words.at(kHorizon, kEpochBits + 1).put(line, contents.horizon << 1 | (contents.erasing ? 1 : 0));
   std::size_t word = kFirstCut;
-  for (const Cut& cut : contents.cuts) {
+  std::array cuts = contents.cuts;
+  cuts.front().tail |= contents.never_promised ? kNeverPromised : 0;
+  for (const Cut& cut : cuts) {
     words.at(word++, kEpochBits).put(line, cut.epoch);
     words.at(word++, kPositionBits).put(line, cut.tail);
   }
@@ -92,6 +97,8 @@ HeadLine decode_head_line(const Layout& layout, const DomainEntry& entry, const 
     cut.epoch = words.get(line, word++, kEpochBits);
     cut.tail = words.get(line, word++, kPositionBits);
   }
+  contents.never_promised = (contents.cuts.front().tail & kNeverPromised) != 0;
+  contents.cuts.front().tail &= ~kNeverPromised;
   return contents;
 }
 
@@ -155,7 +162,8 @@ std::optional<DomainEntry> decode_extent_copy(const Layout& layout, DomainIndex 
 }
 
 void post_empty_column(Fabric& fabric, const Layout& layout, const DomainEntry& entry) {
-  post_line(fabric, head_line(layout, entry.index), encode_head_line(layout, entry, {.head = entry.origin}));
+  post_line(fabric, head_line(layout, entry.index),
+            encode_head_line(layout, entry, {.head = entry.origin, .never_promised = true}));
   Line line{};
   put_deliveries(layout, entry, {}, line);
   put_blank_start(layout, entry, 0, line);

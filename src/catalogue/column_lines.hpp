@@ -20,6 +20,7 @@ struct HeadLine {
   bool erasing = false;    // Dropped rows may still be in the ring.
   Epoch horizon = 0;       // Every hold from this epoch on that was cut short is among the cuts.
   std::array<Cut, 3> cuts{};
+  bool never_promised = false;  // No row of it has ever named a decider. Older formats do not say.
 };
 
 Line encode_head_line(const Layout& layout, const DomainEntry& entry, const HeadLine& contents);

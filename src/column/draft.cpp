@@ -59,6 +59,10 @@ void write_together(std::span<Guard> guards, RowFor&& row_for) {
     const std::uint64_t link_lines = frame_lines(size + kLinkBytes) - frame_lines(size);
     owner.require_room(owner.tail(), size, link_lines + (i == lead ? list_lines : 0));
   }
+  for (std::size_t i = 0; i < guards.size(); ++i) {
+    if (i != lead) Owner(holding_of(guards[i])).request_for_promise();
+  }
+  holding_of(guards[lead]).fabric().fence();
   const auto store_linked = [&](Owner& owner, std::size_t i, DomainIndex decider) {
     const std::size_t next = (i + 1) % guards.size();
     const Owner partner(holding_of(guards[next]));
@@ -76,6 +80,7 @@ void write_together(std::span<Guard> guards, RowFor&& row_for) {
   for (std::size_t i = 0; i < guards.size(); ++i) {
     if (i == lead) continue;
     Owner owner(holding_of(guards[i]));
+    owner.expect_promise();
     const Position end = store_linked(owner, i, decider.ring.entry.index);
     owner.ring.flush(owner.tail(), end);
     if (stripe_of(guards[i]) != stripe_of(guards[lead])) {

@@ -138,6 +138,7 @@ Position Owner::first_position() const {
 
 // Damage here is reported by whatever needs these lines, and does not stop an append.
 void Owner::note_cut() {
+  holding_.head_is_current_in = 0;
   const Result<> noted = attempt([&] {
     const HeadLine line = ring.read_head_line();
     log_cut(ring, line, {grant().epoch, tail()});
@@ -148,6 +149,23 @@ void Owner::note_cut() {
     if (erasure && !erase_briefly(*erasure) && head > line.head) holding_.do_later(*erasure);
   });
   if (!noted.is(Errc::corrupt)) noted.value();
+}
+
+void Owner::request_for_promise() const {
+  if (!memory.expects_promises && holding_.head_is_current_in != grant().epoch)
+    request_line(ring.fabric, head_line(ring.layout, ring.entry.index));
+}
+
+// A damaged line counts as one that says so.
+void Owner::expect_promise() {
+  if (memory.expects_promises) return;
+  const Address address = head_line(ring.layout, ring.entry.index);
+  const Line stored =
+      holding_.head_is_current_in == grant().epoch ? holding_.head_at_open : load_line(ring.fabric, address);
+  Result<HeadLine> line = attempt([&] { return decode_head_line(ring.layout, ring.entry, stored); });
+  if (line && std::exchange(line->never_promised, false))
+    post_line(ring.fabric, address, encode_head_line(ring.layout, ring.entry, *line));
+  memory.expects_promises = true;
 }
 
 void Owner::require_no_plain_data() {

@@ -23,6 +23,7 @@ struct ColumnMemory {
   AddressRange
       written{};  // Covers the plain bytes that this grant has written since it last counted a rewrite.
   std::uint64_t rewrites = 0;
+  bool expects_promises = false;  // The head line is known to say so.
   std::uint64_t lives_ended = 0;  // In the whole table, when it last looked for an erasure that was left.
 };
 
@@ -56,6 +57,9 @@ class Owner {
   Position first_position() const;
   // The part of a repair that other columns depend on.
   void keep_promises(Time deadline);
+  // With a fence between them, these come before a row that names a decider. See promise.hpp.
+  void request_for_promise() const;
+  void expect_promise();
   // Fails if Guard::write() has used the domain.
   void require_no_plain_data();
   // Fails also unless a row of `size` bytes fits at `at`, with `spare_lines` after it.

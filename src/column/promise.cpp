@@ -47,6 +47,8 @@ void deliver_redo(const Ring& ring, Epoch epoch) {
 
 // Where the decider of a column with that cargo may be. One with no rows does not keep its Phase.
 Stripes stripes_of_deciders(const Ring& ring, const Cargo& cargo) {
+  const Result<HeadLine> line = attempt([&] { return ring.read_head_line(); });
+  if (!line.is(Errc::corrupt) && line->never_promised) return 0;
   const bool anywhere = phase_of(cargo) != Phase::none || tail_of(cargo) == ring.entry.origin;
   return anywhere || ring.layout.geometry().stripes == 1
              ? kEveryStripe
@@ -55,6 +57,7 @@ Stripes stripes_of_deciders(const Ring& ring, const Cargo& cargo) {
 
 // Every domain of those stripes whose record says that it may be promising something.
 std::vector<DomainIndex> all_deciders(const Ring& ring, Stripes stripes) {
+  if (stripes == 0) return {};
   std::vector<std::pair<DomainIndex, Cell>> records;
   for (DomainIndex index = 1, highest = highest_index(ring.fabric, ring.layout); index <= highest; ++index) {
     if ((stripes >> ring.layout.stripe_of(index) & 1) == 0) continue;
@@ -73,6 +76,7 @@ std::vector<DomainIndex> all_deciders(const Ring& ring, Stripes stripes) {
 
 // A dead life makes no more promises, so one search serves all columns until the next revocation.
 std::vector<DomainIndex> deciders_of_the_dead(Tenure& tenure, const Ring& ring, Stripes stripes) {
+  if (stripes == 0) return {};
   std::vector<Revocation> revocations(ring.layout.seats());
   if (!attempt([&] { tenure.member->pool.read_revocations(0, revocations); }))
     return all_deciders(ring, stripes);

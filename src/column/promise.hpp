@@ -13,7 +13,7 @@
 // Damage may hide the row that names the decider, so a repair also asks every domain that could be one. Those
 // are the domains of its own stripe, unless the column's record has a Phase: the writer gives it
 // Phase::writing before a decider on another stripe commits. So a stripe that is out stops no repair that
-// cannot concern it.
+// cannot concern it. Most columns never have such a row. Their head lines say so, and they ask nobody.
 //
 // A transaction's decider keeps its promises in its redo area instead. See redo.hpp.
 #pragma once

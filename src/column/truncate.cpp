@@ -44,6 +44,7 @@ Owner::Eraser Owner::drop(Position head) {
 }
 
 std::optional<Erasure> Owner::move_head(Position head) {
+  holding_.head_is_current_in = 0;
   const Result<HeadLine> found = attempt([&] { return ring.read_head_line(); });
   // Dropping everything depends on nothing that was there, so it also cures a damaged head.
   const bool cure = found.is(Errc::corrupt) && head == tail();

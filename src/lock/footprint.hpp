@@ -51,7 +51,7 @@ class FootprintWriter {
   void enter(std::span<const DomainIndex> domains);
   // Comes after the write that has put the slot to rest. The domain stays for at least so long.
   void leave(DomainIndex index, Duration stay);
-  // On memory a write would slow the call, so a life enters a domain as it opens it, and never leaves.
+  // On memory a write would slow the call, so a life enters a domain once, and never leaves.
   bool follows_calls() const { return follows_calls_; }
 
  private:

@@ -122,9 +122,12 @@ std::vector<LocalLock*> LockTable::open(std::span<const DomainIndex> domains) {
   for (const DomainIndex index : domains) {
     if (!locks_.contains(index)) missing.push_back(index);
   }
+  // A few domains enter the footprint now, so that a first lock costs no more than a later one.
+  constexpr std::size_t kEnteredEarly = 16;
+  const bool early = !footprint_->follows_calls() && locks_.size() + missing.size() <= kEnteredEarly;
   lock.unlock();
   auto opened = protocol_.open(member_, missing);
-  if (!footprint_->follows_calls()) footprint_->enter(missing);  // [footprint-open]
+  if (early) footprint_->enter(missing);
 
   // If another thread has opened one meanwhile, it may have written this life's slot since: its lock stays.
   lock.lock();
@@ -183,7 +186,7 @@ Visit LockTable::visit(LocalLock& local, Call call) {
   Passage passage(local.gate, member_.platform);
   member_.require_alive();
   const Stripes followed = member_.fabric.followed();
-  if (followed != 0 || footprint_->follows_calls()) {
+  if (followed != 0 || !local.stays_in_footprint) {
     const ScopedDeadline bounded(member_.fabric, call.deadline);
     const Result<> ready = attempt([&] {
       catch_up(local);
@@ -191,6 +194,7 @@ Visit LockTable::visit(LocalLock& local, Call call) {
     });
     if (ready.is(Errc::timeout)) return {.contended = true};
     member_.or_end([&] { ready.value(); }, {Errc::corrupt, Errc::no_space});
+    local.stays_in_footprint = !footprint_->follows_calls();
   }
   const Visit visit = member_.or_end([&] { return local.lock->visit(call); },
                                      {Errc::timeout, Errc::corrupt, Errc::exhausted});
@@ -220,9 +224,7 @@ std::optional<Hold> LockTable::acquire(LocalLock& local, Time deadline) {
   return grant ? std::optional(Hold(local, *grant)) : std::nullopt;
 }
 
-void LockTable::enter_footprint(std::span<const DomainIndex> domains) {
-  if (footprint_->follows_calls()) footprint_->enter(domains);
-}
+void LockTable::enter_footprint(std::span<const DomainIndex> domains) { footprint_->enter(domains); }
 
 void LockTable::leave_footprint(const LocalLock& local) {
   if (!footprint_->follows_calls()) return;

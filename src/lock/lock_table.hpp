@@ -35,6 +35,7 @@ struct LocalLock {
   Time granted_at{};
   Duration waited{};
   Epoch passed = 0;
+  bool stays_in_footprint = false;
   bool owed = false;   // Its release has been put off.
   Stripes behind = 0;  // See Hold::release_behind().
 };

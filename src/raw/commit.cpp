@@ -199,6 +199,10 @@ class Commit {
 
   // All that comes before the commit.
   void prepare() {
+    for (const Party* column : columns_) {
+      if (column->redo.decider != 0) column->owner().request_for_promise();
+    }
+    decider().holding->fabric().fence();
     for (std::size_t i = 0; i < columns_.size(); ++i)
       write_rows(*columns_[i], *columns_[(i + 1) % columns_.size()]);
     for (Party& party : parties_) {
@@ -249,6 +253,7 @@ class Commit {
   static void write_rows(const Party& column, const Party& partner) {
     column.catch_up();
     Owner owner = column.owner();
+    if (column.redo.decider != 0) owner.expect_promise();
     const bool linked = &column != &partner;
     const FrameHeader header{.decider = column.redo.decider, .partner = linked ? partner.entry().index : 0};
     Position end = owner.tail();

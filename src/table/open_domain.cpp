@@ -17,9 +17,12 @@ Holding::Holding(std::shared_ptr<Peer> peer, std::shared_ptr<Tenure> tenure,
   const Record record = read_record(fabric(), tenure_->member->layout, entry_.index);
   existed_at_ = record.epoch;
   blank_.request();  // So that a column's first row need not wait for it.
+  request_line(fabric(), head_line(tenure_->member->layout, entry_.index));
   request_clock_floor(tenure_->locks);
   if (!find_extent()) fail_deleted();
   blank_.load(record.holder_epoch());
+  head_at_open = load_line(fabric(), head_line(tenure_->member->layout, entry_.index));
+  head_is_current_in = record.holder_epoch();
   adopt_clock_floor(tenure_->locks);
 }
 

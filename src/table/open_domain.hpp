@@ -76,9 +76,12 @@ class Holding : public std::enable_shared_from_this<Holding> {
   void do_later(Chore rest);
 
   Attachment attachment;
-  Epoch writing_in = 0;                     // The last grant whose own record has said that it writes.
-  Epoch repaired_in = 0;                    // The last grant in which its column was repaired.
-  std::atomic<bool> seen_served{false};     // The last hold that this peer saw, or its own, was only serving.
+  Epoch writing_in = 0;                  // The last grant whose own record has said that it writes.
+  Epoch repaired_in = 0;                 // The last grant in which its column was repaired.
+  std::atomic<bool> seen_served{false};  // The last hold that this peer saw, or its own, was only serving.
+  // The head line as the opening found it, and the grant in which that is current until its owner writes it.
+  Line head_at_open{};
+  Epoch head_is_current_in = 0;
   std::atomic<bool> kept_by_office{false};  // As the last visit found it.
 
  private:

@@ -1,6 +1,7 @@
 // A reclaim costs what the dead held, and not the size of the table or the number of peers.
 #include "lock/footprint.hpp"
 
+#include "fablock/column.hpp"
 #include "tests/faults/crowd.hpp"
 
 namespace fablock::test {
@@ -58,6 +59,15 @@ TEST_P(Footprint, ASweepReadsOnlyTheRecordsThatTheDeadHadAPartIn) {
   EXPECT_TRUE(record(300).dirty);
   EXPECT_THAT(*records, testing::Contains(world.layout().domain(300).record()));
   EXPECT_LT(records->size(), 5U);
+}
+
+TEST_P(Footprint, AnAppendAfterADeathReadsNoOtherDomainsRecord) {
+  const Guard dead = eve.lock();
+  crash(eve);
+  await_mark("sweep.finished");
+  const Meter meter(*this, bob);
+  Column(bob.domain).append({}).value();
+  EXPECT_EQ(meter.reads(world.layout().domain(300).record()), 0);
 }
 
 TEST_P(Footprint, ThatIsDamagedHidesNoDomain) {
