@@ -13,7 +13,7 @@ class ReceiptQueue : public std::enable_shared_from_this<ReceiptQueue> {
  public:
   void add(std::uint64_t tag, const Receipt& receipt) {
     if (ready.empty() && beacon) beacon->light();
-    ready.emplace_back(tag, receipt);
+    ready.push_back({tag, receipt});
   }
   // It keeps itself while jobs that name it are on their way, so that they need not each own it. The second
   // may destroy it.
