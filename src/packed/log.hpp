@@ -19,6 +19,9 @@ inline std::uint64_t most_loose_lines(const DomainEntry& entry) {
   return entry.ring_bytes() / kLineBytes / 4 - kManifestLines;
 }
 
+// A log is packed once more of its lines are in use.
+inline std::uint64_t lines_before_packing(std::uint64_t capacity) { return capacity / 4 * 3; }
+
 // Builds the frame of one row, a value at a time. Each is given as ArrayView::at() does.
 class RowWriter {
  public:

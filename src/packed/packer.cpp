@@ -214,7 +214,7 @@ void Packer::create(Holding& holding) {
 std::uint64_t Packer::make_room(Holding& holding) {
   Owner owner(holding);
   const std::uint64_t capacity = owner.ring.capacity();
-  const std::uint64_t limit = capacity / 4 * 3;
+  const std::uint64_t limit = lines_before_packing(capacity);
   std::uint64_t used = capacity;
   std::uint64_t progress = 0;
   const Result<> packed = attempt_as_owner(owner, [&] {

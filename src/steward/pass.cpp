@@ -5,6 +5,8 @@ namespace {
 
 // A pass takes no further parcel once its frames have so many lines. Its first row waits for its last.
 constexpr std::uint64_t kLinesOfAFullPass = 8192;
+// If the sender that was to pack a dataset has not asked for it by then, another is told to.
+constexpr std::chrono::milliseconds kTimeForAPacker{50};
 
 }  // namespace
 
@@ -24,7 +26,7 @@ void StewardPass::judge(Seat sender, const SoundParcel& parcel, Time now) {
     RunVerdict verdict{RunVerdict::deleted};
     if (ServedColumn* const column = columns_.find(run.index)) {
       verdict.kind = obstacle(*column, sender, run, parcel.cover().floor, now);
-      if (verdict.kind == RunVerdict::committed) verdict = place(*column, run, rows, names[number]);
+      if (verdict.kind == RunVerdict::committed) verdict = place(*column, run, rows, names[number], now);
       column->set_follows_on(sender, verdict.kind == RunVerdict::committed);
     }
     verdicts_.push_back(verdict);
@@ -43,13 +45,21 @@ RunVerdict::Kind StewardPass::obstacle(ServedColumn& column, Seat sender, const 
   return RunVerdict::committed;
 }
 
-RunVerdict StewardPass::place(ServedColumn& column, const RunHeader& run, PackedRows rows, OfferName name) {
+RunVerdict StewardPass::place(ServedColumn& column, const RunHeader& run, PackedRows rows, OfferName name,
+                              Time now) {
   std::uint64_t count = 0, lines = 0;
   for_each_row(rows, [&](Bytes row) { ++count, lines += frame_lines(row.size()); });
   const HeldColumn& held = *column.held;
   const bool has_grown =
       column.place_in_pass < grown_.size() && grown_[column.place_in_pass].column == &column;
   const Position at = has_grown ? journal_.tails[column.place_in_pass].tail : held.tail();
+  if (column.pack_at && (at > *column.pack_at || at + lines > column.limit)) {
+    if (now >= column.awaits_packer_until) {
+      column.awaits_packer_until = now + kTimeForAPacker;
+      return {RunVerdict::full};
+    }
+    if (at + lines > column.limit) return {RunVerdict::send_again};
+  }
   if (at + lines > column.limit) return {RunVerdict::full};  // [run-room]
 
   const auto placed = static_cast<std::uint32_t>(runs_.size());

@@ -48,7 +48,7 @@ class StewardPass {
   };
 
   RunVerdict::Kind obstacle(ServedColumn& column, Seat sender, const RunHeader& run, Epoch floor, Time now);
-  RunVerdict place(ServedColumn& column, const RunHeader& run, PackedRows rows, OfferName name);
+  RunVerdict place(ServedColumn& column, const RunHeader& run, PackedRows rows, OfferName name, Time now);
   void write_frames(AccessBatch& batch, const GrownColumn& grown, Position end);
   void follow_journal(AccessBatch& batch);
   void finish(StewardCounts& counts);

@@ -2,6 +2,7 @@
 
 #include "column/gaps.hpp"
 #include "column/promise.hpp"
+#include "packed/log.hpp"
 
 namespace fablock::detail {
 namespace {
@@ -97,6 +98,13 @@ void ServedColumns::move_in(ServedColumn& column, Time now) {
   column.capacity = entry.ring_bytes() / kLineBytes;
   column.limit = std::min(
       held.tail() + column.capacity - most_lines_used({*head, held.tail()}, column.capacity), kMaxPosition);
+  column.pack_at.reset();
+  column.awaits_packer_until = Time::min();
+  if (entry.dataset) {
+    column.pack_at =
+        column.limit - std::min(column.limit, column.capacity - lines_before_packing(column.capacity));
+    column.limit -= std::min<Position>(column.limit, kManifestLines);
+  }
   column.state = held.dirty() ? State::checking : State::ready;  // [dirty-tail]
   if (column.state == State::checking) to_check_.push_back(&column);
 }

@@ -40,6 +40,10 @@ struct ServedColumn {
   Address ring = 0;
   std::uint64_t capacity = 0;  // In lines.
   Position limit = 0;          // No row may end past it.
+  // For a dataset. Once its log ends past the first, one sender at a time is told to take the lock and pack
+  // it.
+  std::optional<Position> pack_at{};
+  Time awaits_packer_until = Time::min();
 
   std::uint32_t place_in_pass = 0;
   boost::container::small_vector<std::uint64_t, 4> senders;

@@ -1,11 +1,6 @@
 #include "submit/paths/office_path.hpp"
 
 namespace fablock::detail {
-namespace {
-
-const bool kOn = std::getenv("FABLOCK_STEWARDS") != nullptr;
-
-}  // namespace
 
 OfficePath::OfficePath(SubmitContext& context, RowSource& rows) : context_(context), rows_(rows) {
   for (std::uint32_t stripe = 0; stripe < context.layout.geometry().stripes; ++stripe)
@@ -31,7 +26,7 @@ void OfficePath::take_column(Lock& lock, ColumnState& column, Way /*way*/, Time 
 }
 
 void OfficePath::note_meeting(Lock& lock, const ColumnState& column, Time now) {
-  if (!context_.over_network || !kOn) return;
+  if (!context_.over_network) return;
   Stripe& stripe = stripes_[context_.stripe_of(column.entry())];
   if (now - stripe.first_meeting > pacing::kCloseAfter) stripe.meetings = 0;
   if (stripe.meetings++ == 0) stripe.first_meeting = now;
@@ -39,7 +34,7 @@ void OfficePath::note_meeting(Lock& lock, const ColumnState& column, Time now) {
 }
 
 bool OfficePath::use_for(Lock& lock, const ColumnState& column, Time now) {
-  return (kOn || for_every_row_) && link_of(column).use(lock, now);
+  return link_of(column).use(lock, now);
 }
 
 void OfficePath::stop() {
