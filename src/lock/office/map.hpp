@@ -75,6 +75,9 @@ class OfficeMap {
   // Who has that life, for people.
   Address occupant() const { return base_ + 7 * kLineBytes; }
 
+  // A volatile line, which any sender writes.
+  Address nominee() const { return base_ + 15 * kLineBytes; }
+
   // One line for each seat, in order, which that seat's life writes. The office's own seat has the last flag.
   Address flag(Seat seat) const { return base_ + (kFixedLines + seat) * kLineBytes; }
   Address steward_flag() const { return flag(seats()); }

@@ -36,14 +36,16 @@ bool Volunteer::is_asked() {
 void Volunteer::run(Member& member, const std::stop_token& stop) {
   Platform& platform = context_.platform;
   Candidacy candidacy(platform, member.pool, member.fabric, map_, Rank::sender);
+  Nomination nomination(member, map_);
   vacant_since_ = kNever;
   while (!stop.stop_requested() && !member.over && is_asked()) {
-    if (!attempt_in_memory([&] { watch(candidacy, member, stop); })) vacant_since_ = kNever;
+    if (!attempt_in_memory([&] { watch(candidacy, nomination, member, stop); })) vacant_since_ = kNever;
     if (!stop.stop_requested()) platform.sleep_until(platform.now() + OfficeWatch::kInterval);
   }
 }
 
-void Volunteer::watch(Candidacy& candidacy, Member& member, const std::stop_token& stop) {
+void Volunteer::watch(Candidacy& candidacy, Nomination& nomination, Member& member,
+                      const std::stop_token& stop) {
   std::unique_ptr<Stewardship> held;
   {
     const ScopedDeadline bounded(member.fabric, kFarOff);
@@ -53,7 +55,7 @@ void Volunteer::watch(Candidacy& candidacy, Member& member, const std::stop_toke
     if (const Lock lock(context_.mutex); office.served()) seen_served_ = now;
     vacant_since_ = office.held ? kNever : std::min(vacant_since_, now);
     if (office.held || (office.term.rank > Rank::sender && now - vacant_since_ < pacing::kHeadStart)) return;
-    held = candidacy.try_take();
+    if (nomination.try_win(office.term.id)) held = candidacy.try_take();
   }
   if (held) serve(held->term(), stop);
 }

@@ -5,6 +5,7 @@
 #include "lock/office/candidacy.hpp"
 #include "steward/steward.hpp"
 #include "submit/context.hpp"
+#include "submit/paths/nomination.hpp"
 
 namespace fablock::detail {
 
@@ -27,7 +28,7 @@ class Volunteer {
  private:
   void run(Member& member, const std::stop_token& stop);
   bool is_asked();
-  void watch(Candidacy& candidacy, Member& member, const std::stop_token& stop);
+  void watch(Candidacy& candidacy, Nomination& nomination, Member& member, const std::stop_token& stop);
   void serve(Term& term, const std::stop_token& stop);
 
   SubmitContext& context_;
