@@ -57,6 +57,9 @@ class ProbedFabric final : public detail::Fabric {
   bool heartbeat_unanswered() const override { return fabric_->heartbeat_unanswered(); }
   bool write_unanswered(std::uint32_t stripe) const override { return fabric_->write_unanswered(stripe); }
   void expedite() override { fabric_->expedite(); }
+  std::shared_ptr<detail::BatchStream> own_stream(std::uint32_t stripe, detail::StreamKind kind) override {
+    return fabric_->own_stream(stripe, kind);
+  }
 
  private:
   std::unique_ptr<Fabric> fabric_;

@@ -70,7 +70,7 @@ Time OfficeLink::next_packet(const Lock& /*lock*/) const {
   for (auto rest = resting_.begin(); rest != resting_.end() && rows_at != Time{}; ++rest)
     rows_at = std::min(rows_at, rest->first);
   if (oldest == kNever) return rows_at;
-  const Time send = std::max(rows_at, tick_.next_send());
+  const Time send = std::max(rows_at, tick_.next_send(oldest));
   return rows_at == Time{} ? send : std::min(send, tick_.next_poll(oldest));
 }
 

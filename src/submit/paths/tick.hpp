@@ -25,19 +25,20 @@ class Tick {
   Duration usual_wait() const { return until_heard_; }
   Duration length() const { return std::clamp(until_heard_ / 2, kShortest, kLongest); }
 
-  // These two are for a link with undecided parcels. One that has none sends at once.
-  Time next_send() const { return std::max(last_rows_ + length(), last_packet_ + length() / 2); }
-  // If no rows wait. The oldest parcel left at `sent`.
-  Time next_poll(Time sent) const {
-    const Duration overdue = last_packet_ - sent - until_sealed_;
-    const Duration pause = std::max(length() / 2, std::min(overdue / 4, kLongestInAStall));
-    return std::max(sent + until_sealed_ * 7 / 8, last_packet_ + pause);
-  }
+  // These two are for a link with undecided parcels. The oldest left at `sent`. With none, it sends at once.
+  Time next_send(Time sent) const { return std::max(last_rows_ + length(), next_packet(sent)); }
+  // If no rows wait.
+  Time next_poll(Time sent) const { return std::max(sent + until_sealed_ * 7 / 8, next_packet(sent)); }
 
  private:
   static constexpr Duration kShortest = std::chrono::microseconds(20);
   static constexpr Duration kLongest = std::chrono::milliseconds(50);
   static constexpr Duration kLongestInAStall = std::chrono::milliseconds(8);
+
+  Time next_packet(Time sent) const {
+    const Duration overdue = last_packet_ - sent - until_sealed_;
+    return last_packet_ + std::max(length() / 2, std::min(overdue / 4, kLongestInAStall));
+  }
 
   // One stall counts for little.
   static void average(Duration& usual, Duration sample) {
