@@ -8,7 +8,7 @@ Found by a model that tested the release as a user.
 
 **Cause.** The sweep was only the smaller part. The column's repair read every record of the table, in case damage had hidden a row that another column had promised it.
 
-**Fix.** A column's head line says that none of its rows has ever named a decider, until the first does. Such a column asks nobody. That alone gave 235 and 333 ms on a busy machine. And the sweep goes by [footprints](../footprints.md).
+**Fix.** A column's head line says that none of its rows has ever named a decider, until the first does. Such a column asks nobody. That alone gave 235 and 333 ms on a busy machine. With the sweep going by [footprints](../footprints.md) as well, two appends took 37 and 45 ms.
 
 What is left: a column that has shared a row with others, or comes from an older format, still reads every record, once for each peer and death.
 Marking each such row in the record would end that, but costs a write for each column and row, and an empty column does not keep the mark.

@@ -46,19 +46,26 @@ Survey::Survey(Fabric& fabric, const Layout& layout, std::span<const DomainIndex
   for (Census& census : censuses_) load_record_and_sign(census);
 }
 
+// A word client keeps only so much of what it has read, and would fetch the rest again a line at a time.
 void Survey::count(const std::function<Seats(const Census&)>& choose) {
-  std::vector<Seats> wanted;
-  for (Census& census : censuses_) {
-    Seats& seats = wanted.emplace_back();
-    for (const Seat seat : choose(census)) {
-      if (!census.counted[seat]) seats.push_back(seat);
-      census.counted[seat] = true;
+  constexpr std::size_t kSlotsAtOnce = 1 << 16;
+  for (std::span<Census> rest = censuses_; !rest.empty();) {
+    std::vector<Seats> wanted;
+    for (std::size_t slots = 0; slots < kSlotsAtOnce && wanted.size() < rest.size();) {
+      Census& census = rest[wanted.size()];
+      Seats& seats = wanted.emplace_back();
+      for (const Seat seat : choose(census)) {
+        if (!census.counted[seat]) seats.push_back(seat);
+        census.counted[seat] = true;
+      }
+      request_slots(fabric_, layout_.domain(census.index), seats);
+      slots += seats.size();
     }
-    request_slots(fabric_, layout_.domain(census.index), seats);
-  }
-  fabric_.fence();
-  for (std::size_t i = 0; i < censuses_.size(); ++i) {
-    for (const Seat seat : wanted[i]) load_slot_of(seat, censuses_[i]);
+    fabric_.fence();
+    for (std::size_t i = 0; i < wanted.size(); ++i) {
+      for (const Seat seat : wanted[i]) load_slot_of(seat, rest[i]);
+    }
+    rest = rest.subspan(wanted.size());
   }
 }
 

@@ -43,7 +43,8 @@ struct Census {
 // The newest life of a seat that is known to be swept.
 using Swept = std::function<Life(Seat)>;
 
-// Takes several censuses together. Making it is one batch of reads, and so is each count().
+// Takes several censuses together. Making it is one batch of reads, and so is a count() of up to 65,536
+// slots.
 class Survey {
  public:
   Survey(Fabric& fabric, const Layout& layout, std::span<const DomainIndex> domains, Swept swept);

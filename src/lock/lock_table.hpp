@@ -176,8 +176,8 @@ class LockTable {
   const Protocol& protocol_;
   Candidate candidate_{member_.platform, member_.pool, member_.fabric, member_.seat, member_.life};
   const std::unique_ptr<OfficeAsker> office_asker_;
-  const std::unique_ptr<OfficeDrain> office_drain_;
   const std::unique_ptr<FootprintWriter> footprint_;
+  const std::unique_ptr<OfficeDrain> office_drain_;
   std::atomic<Epoch> floor_{0};
   std::atomic<bool> has_floor_{false};
   std::mutex mutex_;
