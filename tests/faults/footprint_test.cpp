@@ -2,6 +2,7 @@
 #include "lock/footprint.hpp"
 
 #include "fablock/column.hpp"
+#include "table/open_domain.hpp"
 #include "tests/faults/crowd.hpp"
 
 namespace fablock::test {
@@ -68,6 +69,16 @@ TEST_P(Footprint, AnAppendAfterADeathReadsNoOtherDomainsRecord) {
   const Meter meter(*this, bob);
   Column(bob.domain).append({}).value();
   EXPECT_EQ(meter.reads(world.layout().domain(300).record()), 0);
+}
+
+TEST_P(Footprint, IsReadAfresh) {
+  const auto tenure = detail::Access::open(ann.domain)->peer().tenure(detail::kNever);
+  const auto shows_eve = [&] {
+    return detail::Footprints(*tenure->member, 0, every_seat(world.layout())).seats_in(300).test(eve.seat());
+  };
+  EXPECT_FALSE(shows_eve());
+  const Guard guard = lock(eve, 300);
+  EXPECT_TRUE(shows_eve());
 }
 
 TEST_P(Footprint, ThatIsDamagedHidesNoDomain) {

@@ -153,7 +153,62 @@ TEST(OfficeFaults, ARepairerThatCrossesTheOfficesReleaseMakesNoSecondOwner) {
   EXPECT_TRUE(asking.get());
 }
 
-// A loser's slot looks like a holder's, so its sweep needs the record to move.
+TEST(OfficeFaults, AHolderThatLeavesAndComesBackDuringATakeKeepsTheColumn) {
+  Trio trio;
+  OfficeHolder steward(trio.ann);
+  steward.open();
+  Guard guard = trio.bob.lock();
+  const detail::Epoch first = guard.epoch();
+  trio.ann.process.before_read(trio.lines().slot(0), [&] {
+    guard.unlock().value();
+    guard = trio.bob.lock();
+  });
+  EXPECT_FALSE(steward.take(10ms));
+  EXPECT_GT(guard.epoch(), first) << kSceneNotSet;
+}
+
+TEST(OfficeFaults, ASuccessorDoesNotLetGoAgainOnceTheDoorHasOpened) {
+  Trio trio;
+  OfficeHolder steward(trio.ann), successor(trio.eve);
+  steward.open();
+  ASSERT_TRUE(steward.take());
+  trio.ann.process.before_write(trio.lines().door(), [&] {
+    trio.ann.process.before_write(steward.map().slot(kDomainIndex),
+                                  [&] { trio.ann.process.kill(Fate::lost); });
+  });
+  const auto letting_go = trio.ann.process.async([&] { steward.let_go(); });
+  trio.await([&] { return letting_go.done(); });
+  const Guard guard = trio.bob.lock();
+  trio.crash(trio.ann);
+  successor.open();
+  successor.let_go();
+  EXPECT_THAT(trio.eve.domain.try_lock(), FailsWith(Errc::busy));
+}
+
+TEST(OfficeFaults, AMendStopsForAnOfficeThatHasWonTheHiddenRecord) {
+  Trio trio;
+  trio.stall_sweepers();
+  Guard dead = trio.hand_to(trio.eve, trio.bob);
+  trio.eve.process.before_write(trio.slot(trio.eve), [&] { trio.eve.process.kill(Fate::lost); });
+  const auto unlocking = trio.eve.process.async([&] { std::ignore = dead.unlock(); });
+  trio.await([&] { return unlocking.done(); });
+  trio.crash(trio.eve);
+  trio.world.run_for(100ms);
+
+  OfficeHolder steward(trio.ann);
+  steward.open();
+  bool mend_tried = false;
+  trio.ann.process.before_write(trio.lines().record(), [&] {
+    trio.turn_back(trio.lines().record());
+    EXPECT_TRUE(trio.granted_to(trio.eve)) << kSceneNotSet;
+    EXPECT_THAT(trio.bob.domain.lock(1ms), FailsWith(Errc::timeout));
+    mend_tried = trio.marks("repair.found_office") > 0;
+  });
+  EXPECT_TRUE(steward.take());
+  EXPECT_TRUE(mend_tried);
+  EXPECT_EQ(trio.marks("repair.torn_record"), 0U);
+}
+
 TEST(OfficeFaults, ASweepGetsPastTheSlotOfAnOfficeThatNobodyHolds) {
   Trio trio;
   OfficeHolder steward(trio.ann);
