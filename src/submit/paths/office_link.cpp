@@ -219,6 +219,8 @@ void OfficeLink::stop_sending(const Lock& lock) {
   for (Mailbox& mailbox : mailboxes_)
     std::ranges::copy(mailbox.sender.stop_sending(lock), std::back_inserter(arrived_));
   for (const auto& [due, column] : std::exchange(resting_, {})) arrived_.push_back(column);
+  // One that has runs undecided is handed back with the last of them.
+  std::erase_if(arrived_, [](const ColumnState* column) { return !column->listed; });
 }
 
 void OfficeLink::pause(Lock& lock, Time until, Time now) {

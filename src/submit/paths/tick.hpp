@@ -23,7 +23,9 @@ class Tick {
 
   // The usual time from a parcel's departure to its receipts.
   Duration usual_wait() const { return until_heard_; }
-  Duration length() const { return std::clamp(until_heard_ / 2, kShortest, kLongest); }
+  Duration length() const {
+    return std::clamp(std::max(until_heard_ / 4, (until_heard_ - kQuickWait) / 2), kShortest, kLongest);
+  }
 
   // These two are for a link with undecided parcels. The oldest left at `sent`. With none, it sends at once.
   Time next_send(Time sent) const { return std::max(last_rows_ + length(), next_packet(sent)); }
@@ -33,6 +35,8 @@ class Tick {
  private:
   static constexpr Duration kShortest = std::chrono::microseconds(20);
   static constexpr Duration kLongest = std::chrono::milliseconds(50);
+  // Beyond twice this, the wait is likely a queue at the server, and the tick grows faster.
+  static constexpr Duration kQuickWait = std::chrono::milliseconds(6);
   static constexpr Duration kLongestInAStall = std::chrono::milliseconds(8);
 
   Time next_packet(Time sent) const {
