@@ -18,6 +18,8 @@ constexpr Duration kQuiet = 1s;
 constexpr Duration kShortestPauseOnMemory = 50us, kShortestPauseOverNetwork = 1ms, kLongestPause = 16ms;
 // A server that leaves a slow read unanswered must not keep the other domains waiting for long, or often.
 constexpr Duration kSlowPatience = 250ms, kSlowRetry = 1s;
+// A large row gets the time that it takes at a megabyte a second besides.
+constexpr Duration kPatienceForALine = 64us;
 
 }  // namespace
 
@@ -137,8 +139,12 @@ void StripeWatch::judge(Followed& domain, Bytes seen, Time now) {
 // Whatever it leaves undone is not settled, and so is judged again.
 void StripeWatch::try_slow_work(std::vector<Update>& news, Time now) {
   if ((slow_.empty() && unconfirmed_.empty()) || now < slow_work_at_) return;
+  std::uint64_t lines = 0;
+  for (const Followed* const domain : slow_)
+    lines += domain->fetch_to - std::min(domain->fetch_to, domain->next);
   const Result<> done = attempt([&] {
-    const ScopedDeadline bounded(*onlooker_.fabric, now + kSlowPatience);
+    const ScopedDeadline bounded(*onlooker_.fabric,
+                                 now + kSlowPatience + kPatienceForALine * static_cast<Duration::rep>(lines));
     ask_the_catalogue();
     read_slowly(news, now + kSlowPatience);
   });
