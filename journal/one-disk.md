@@ -47,9 +47,23 @@ The leader already sent entries during its own sync, and committed on any two di
 | `O_DIRECT` for the log, or for pages | No better in the probe, and with new blocks it wrote less than half as fast at the higher rate |
 | Dropping written pages from the kernel's cache | 1.14 M/s against 1.38 in overload, and no clear change at the headline |
 | Pieces that double from 64 KiB ([patch](../bench/alternatives/checkpoint-pieces.patch)) | At the headline 29, 38, 35, 27 against 4.8, 5.9, 5.8, 5.4, always running first. In another sitting, running second and third of four, 12 and 9.2 against 16 and 23 |
-| Pieces of at most 512 KiB until the checkpoint is far behind | 27 and 18 against 36 and 24, at 900,000/s. That is within the noise, and it was not tried in overload. It is the next thing to try |
+| Pieces of at most 512 KiB until the checkpoint is far behind | 27 and 18 against 36 and 24, at 900,000/s. That is within the noise, it gained nothing with senders, and it was not tried in overload |
 
 The third row is a warning: what looked like a clear loss may have been the order of the runs. Only the requests' cost and the last two rows were run in both orders.
 
 **The headline is not always under 20 ms.** As shipped, the servers alone gave 4.8, 5.4, 5.5, 5.7, 5.8, 5.9, 16, 23 and 29. In the slow runs every log's syncs took 10 to 44 ms for up to half a second,
 as did checkpoints' pieces. Whether the host or our own writes began those spells was not found.
+
+## With senders
+
+These are the first runs of `fablock-bench --fabric tcp --mirrors 3 --durable --servers 4 --api submit --dead-after-ms 500` with stewards, 10 s each. The machine's host was busy:
+its cores waited about a second for every three that they ran.
+
+| Rows a second | Median | p99 | Longest sync | Processor, µs a row |
+|---|---|---|---|---|
+| 400,000 | 26, 20 | 73, 74 | 41, 24 | 44, 47 |
+| The same, with pieces of at most 512 KiB | 22, 23 | 220, 72 | 30, 18 | 46, 44 |
+| 1 million, of which 967,000 were committed | 131 | 717 | 116 | 19 |
+
+**So the target of 20 ms was missed,** but the p99 no longer follows the longest sync. The runs took 18 to 19 cores at either rate, where the servers alone take 5.5 for the same writes.
+That points to the senders' packets, on 256 links. No profile was taken.
