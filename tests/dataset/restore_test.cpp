@@ -39,8 +39,10 @@ void expect_usable(const Rig& rig, const Ids& ids) {
   EXPECT_THAT(rig.faults(), IsEmpty());
   const Dataset dataset = events(rig);
   const RowNumber end = rig.next_row_number(std::string(dataset.domain().name()));
+  const RowNumber cursor = dataset.bounds()->end;
   append_singly(dataset, 5000, 5020);
   EXPECT_EQ(ids_in(dataset), ids + ids_from(5000, 5020));
+  EXPECT_EQ(ids_in(dataset, {.from = cursor}), ids_from(5000, 5020));
   dataset.drop_before(end + 1).value();
   EXPECT_EQ(ids_in(dataset), ids_from(5001, 5020));
 }

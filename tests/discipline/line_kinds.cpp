@@ -58,6 +58,8 @@ void LineKinds::add_offices(const Layout& layout, const OfficeSpace& space) {
     const OfficeMap map(layout, space, {}, shard);
     add(map.term(), kLineBytes, kTerm, "a term");
     add(map.flag(0), (layout.seats() + 1) * kLineBytes, kOfficeFlag, "an office's flag");
+    add(map.journal(), map.journal_bytes(), kJournal, "a journal");
+    add(map.seal(0, 0), map.journal() - map.seal(0, 0), kSeal, "a seal");
   }
   add(space.start, extent_of(layout, space).size, kOtherOfficeLine, "a line of an office");
 }

@@ -33,7 +33,10 @@ enum LineKind : std::uint32_t {
   kOfficeSlot = 1U << 20,
   kTerm = 1U << 21,
   kOfficeFlag = 1U << 22,
-  kOtherOfficeLine = 1U << 23,
+  kJournal = 1U << 23,
+  kSeal = 1U << 24,
+  kOtherOfficeLine = 1U << 25,
+  kDelegation = 1U << 26,  // A record that is written as the office's.
 };
 
 class LineKinds {

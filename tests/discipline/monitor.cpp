@@ -45,7 +45,12 @@ constexpr auto kOrders = std::to_array<Order>({
     {kVerdicts, kFarewells, "a farewell makes the verdicts final, and a ruling says that none is blank"},
     {kKeptVerdicts, kKeptCount, "the count covers only lines that are there"},
     {kParcels, kSeatLine, "a life is swept only once its parcels have been erased"},
-    {kData | kRecord | kOfficeSlot | kOtherOfficeLine, kTerm, "a closed term has left nothing to redo"},
+    {kOfficeSlot, kDelegation, "a repairer must find the office behind a torn record"},
+    {kData, kJournal, "a journal commits the frames"},
+    {kJournal, kRecord, "a record shows only rows that the journal has committed"},
+    {kData | kJournal | kRecord, kSeal, "a receipt means that the record shows the row"},
+    {kData | kRecord | kOfficeSlot | kJournal | kSeal | kOtherOfficeLine, kTerm,
+     "a closed term has left nothing to redo"},
     {kData | kRecord | kOfficeSlot | kTerm, kOfficeFlag, "a lowered flag lets the next holder in"},
 });
 
@@ -96,6 +101,7 @@ struct Monitor::Ledger {
 
   sim::World& world;
   const LineKinds kinds{world.memory(), world.layout()};
+  bool has_office_seats = false;
   std::uint64_t fabrics = 0;
   std::map<std::pair<std::uint64_t, const sim::Thread*>, Work> work{};
   std::set<std::string> breaches{};
@@ -182,8 +188,9 @@ class WatchedFabric final : public Fabric {
       return part.index <= highest_index(memory(), layout()) && domain_at(memory(), layout(), part.index);
     };
     if (part.kind == kRecord) {
-      const Bits bits = Cell(part.range.begin, layout().salt()).look_at(line).value();
-      if (phase_of(unpack<Record>(bits).cargo) == Phase::writing) return {};  // It commits nothing.
+      const auto record = unpack<Record>(Cell(part.range.begin, layout().salt()).look_at(line).value());
+      if (phase_of(record.cargo) == Phase::writing) return {};  // It commits nothing.
+      if (record.delegated()) return {kRecord | kDelegation};
     }
     if (part.kind == kHeadLine) return {kHeadLine, is_live()};
     if (part.kind == kRoot) return {kRoot, !decode_root(layout(), line).changing()};
@@ -222,6 +229,7 @@ class WatchedPool final : public Pool {
 
   const PoolSpec& spec() const override { return inner_->spec(); }
   Costs costs() const override { return inner_->costs(); }
+  bool has_office_seats(std::uint32_t /*stripe*/) const override { return ledger_->has_office_seats; }
   std::unique_ptr<Fabric> attach(Seat seat, Life life) override { return watch(inner_->attach(seat, life)); }
   std::unique_ptr<Fabric> observe() override { return watch(inner_->observe()); }
   std::unique_ptr<Fabric> administer() override { return watch(inner_->administer()); }
@@ -252,6 +260,8 @@ Monitor::Monitor(sim::World& world) : ledger_(std::make_shared<Ledger>(Ledger{wo
 std::shared_ptr<Pool> Monitor::pool_of(sim::Process& process) const {
   return std::make_shared<WatchedPool>(ledger_, process);
 }
+
+void Monitor::admit_stewards() const { ledger_->has_office_seats = true; }
 
 void Monitor::note_return() const {
   ledger_->for_each_of_this_thread([&](const Work& work) { ledger_->note_unfinished(work); });

@@ -28,6 +28,8 @@ class Monitor {
 
   // The process's pool, whose fabrics are all watched.
   std::shared_ptr<detail::Pool> pool_of(sim::Process& process) const;
+  // Until then those pools have no seats for stewards, so rows go the other ways.
+  void admit_stewards() const;
   // Says that the calling thread is between calls, or that every thread is idle.
   void note_return() const;
   void note_rest() const;
