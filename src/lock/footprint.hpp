@@ -38,6 +38,9 @@ class Footprints {
   std::vector<SeatSet> seats_by_bit_;
 };
 
+// Whether to read those of so many seats first, if that may spare so many lines.
+bool worth_reading_footprints(const Member& member, std::size_t seats, std::size_t lines);
+
 // Those of every seat that so many repairs on that domain's stripe would read, if that is worth a read of its
 // own.
 Footprints footprints_for_repairs(Member& member, DomainIndex index, std::size_t repairs);
@@ -45,7 +48,8 @@ Footprints footprints_for_repairs(Member& member, DomainIndex index, std::size_t
 // One life's own. Thread-safe.
 class FootprintWriter {
  public:
-  explicit FootprintWriter(Member& member) : member_(member), stripes_(member.layout.geometry().stripes) {}
+  explicit FootprintWriter(Member& member)
+      : member_(member), lines_(std::size_t{member.layout.geometry().stripes} * OfficeMap::kFootprintLines) {}
 
   // Comes before a write that may take one of these slots out of rest. It may fail with Errc::timeout.
   void enter(std::span<const DomainIndex> domains);
@@ -55,7 +59,7 @@ class FootprintWriter {
   bool follows_calls() const { return follows_calls_; }
 
  private:
-  struct Stripe {
+  struct OwnLine {
     Gate writing;  // So that the writes travel in the order in which they were worked out.
     std::unordered_map<DomainIndex, Time> at_rest_from;
     std::size_t trim_at = 0;
@@ -64,13 +68,14 @@ class FootprintWriter {
     unsigned writes = 0;
   };
 
-  void write(std::uint32_t stripe);
-  Line next_line(Stripe& mine, const OfficeMap& map);
+  std::size_t number_for(DomainIndex index) const;
+  void write(std::size_t number);
+  Line next_line(OwnLine& mine, Address address);
 
   Member& member_;
   const bool follows_calls_ = member_.pool.costs().network;
   std::mutex mutex_;
-  std::deque<Stripe> stripes_;
+  std::deque<OwnLine> lines_;  // Those of each stripe in turn.
 };
 
 }  // namespace fablock::detail

@@ -90,7 +90,7 @@ std::vector<Suspect> find_suspects(Member& member, std::span<const DomainIndex> 
     return !census.record.owned && !census.idle() && !abandoned(roster, census);
   });
   Footprints footprints;
-  if (hints_first && Tuning(member.pool.costs()).reads_footprints(dead.size(), unnamed * dead.size()))
+  if (hints_first && worth_reading_footprints(member, dead.size(), unnamed * dead.size()))
     footprints = {member, member.layout.stripe_of(domains.front()), dead};
   const auto dead_in = [&](const Census& census) {
     Seats seats;

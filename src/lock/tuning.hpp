@@ -47,10 +47,11 @@ class Tuning {
   bool reads_every_slot(std::uint32_t seats, std::uint32_t peers) const {
     return network() && seats <= std::max(64U, 4 * peers);
   }
-  // Whether to read so many footprints first, if that may spare so many lines. A link of 1 Gbit/s carries one
-  // in about half a microsecond.
-  bool reads_footprints(std::size_t seats, std::size_t lines) const {
-    return lines > seats + (network() ? costs_.access / Duration(500) : 256);
+  // Whether to read so many lines first, if that may spare so many. A link of 1 Gbit/s carries one in about
+  // half a microsecond. A full link lengthens the measured round trip, just when bytes matter most.
+  bool reads_first(std::size_t lines, std::size_t spared) const {
+    const Duration round_trip = std::min<Duration>(costs_.access, std::chrono::milliseconds(5));
+    return spared > lines + (network() ? round_trip / Duration(500) : 256);
   }
   // Among more peers than this, one sweeper takes all deaths.
   static constexpr std::uint32_t kCrowd = 128;

@@ -72,7 +72,7 @@ Domains begin_pass(Member& member, Part part, std::span<const Seat> dead) {
       catalogue.is(Errc::corrupt) ? member.layout.geometry().domains : catalogue->cargo.value;
   Domains domains;
   for (DomainIndex index = part.number; index <= last; index += part.count) domains.push_back(index);
-  if (!Tuning(member.pool.costs()).reads_footprints(dead.size(), 2 * domains.size())) return domains;
+  if (!worth_reading_footprints(member, dead.size(), 2 * domains.size())) return domains;
 
   const Footprints footprints(member, member.layout.stripe_of(domains.front()), dead);
   SeatSet wanted;

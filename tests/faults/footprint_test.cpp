@@ -83,7 +83,8 @@ TEST_P(Footprint, IsReadAfresh) {
 
 TEST_P(Footprint, ThatIsDamagedHidesNoDomain) {
   const Guard dead = eve.lock();
-  detail::write_line(world.memory(), map().footprint(eve.seat()), {});
+  for (std::uint32_t line = 0; line < detail::OfficeMap::kFootprintLines; ++line)
+    detail::write_line(world.memory(), map().footprint(eve.seat(), line), {});
   crash(eve);
   checker.await_reclaim();
   EXPECT_TRUE(record().dirty);
@@ -120,11 +121,12 @@ TEST_P(Footprint, HasADomainThatItsSweeperRepairs) {
 TEST_P(Footprint, OverANetworkShrinksToWhatIsHeldAndOnMemoryNever) {
   const Guard kept = bob.lock();
   for (DomainIndex index = 2; index < 400; ++index) lock(bob, index);
-  EXPECT_EQ(size_of(bob), kDomains) << "a busy life saves itself the writes";
+  EXPECT_EQ(size_of(bob) == kDomains, GetParam().world.servers.has_value())
+      << "a busy life saves itself the writes";
   world.run_for(1100ms);
   for (DomainIndex index = 2; index < 40; ++index, world.run_for(5ms)) lock(bob, index);
   EXPECT_TRUE(has(bob.seat(), kDomainIndex));
-  EXPECT_EQ(size_of(bob) < 10, GetParam().world.servers.has_value());
+  EXPECT_EQ(size_of(bob) < 30, GetParam().world.servers.has_value());
 }
 
 TEST(Footprints, SpareALargeRepairTheSlotsOfBystandersAndNotThoseOfWaiters) {

@@ -58,9 +58,10 @@ class OfficeMap {
   Address slot(DomainIndex index) const { return space_.start + Address{place_of(index)} * kLineBytes; }
   // What a clear one holds, from the creation of its domain on. Anything else, zeros too, may be a set one.
   Line clear_slot(DomainIndex index) const;
-  // One line for each seat, which belongs to no office. See lock/footprint.hpp.
-  Address footprint(Seat seat) const {
-    return slot(layout_.geometry().domains) + (1 + Address{seat}) * kLineBytes;
+  // Some lines for each seat, which belong to no office. See lock/footprint.hpp.
+  static constexpr std::uint32_t kFootprintLines = 4;
+  Address footprint(Seat seat, std::uint32_t line = 0) const {
+    return slot(layout_.geometry().domains) + (1 + Address{seat} * kFootprintLines + line) * kLineBytes;
   }
 
   // One line each. The holder writes the first three, and anyone the others.
