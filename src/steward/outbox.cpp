@@ -7,6 +7,7 @@ namespace {
 constexpr Duration kLeastPatience = std::chrono::milliseconds(50);
 constexpr int kRoundTripsOfPatience = 8;
 constexpr std::uint32_t kMostDoublings = 3;
+constexpr std::size_t kBytesOfATimedResend = 8 << 10;
 
 std::uint32_t next_lap(std::uint32_t offset, std::uint32_t ring) { return (offset + ring - 1) & ~(ring - 1); }
 
@@ -90,7 +91,11 @@ bool OfficeOutbox::resend_if_due(Time now, Time recovered_at, Duration round_tri
   const Duration patience = std::max(kLeastPatience, kRoundTripsOfPatience * round_trip);
   const bool is_overdue = now - waiting_since_ >= patience * (1 << std::min(resends_, kMostDoublings));
   if (!server_is_new && !is_overdue) return false;  // [resend]
-  unsent_ = oldest_;
+  if (server_is_new) {
+    unsent_ = oldest_;
+  } else {
+    repeats_oldest_ = true;
+  }
   waiting_since_ = now;
   ++resends_;
   strict_poll_is_due_ = true;
@@ -99,15 +104,21 @@ bool OfficeOutbox::resend_if_due(Time now, Time recovered_at, Duration round_tri
 
 void OfficeOutbox::add_writes(AccessBatch& batch) {
   if (!has_writes()) return;
-  for (; unsent_ != next_; ++unsent_) {
-    const Kept& parcel = kept(unsent_);
-    for_each_piece(parcel_ring(map_, seat_), parcel.offset, parcel.bytes.size(),
-                   [&](Address address, std::size_t offset, std::size_t size) {
-                     batch.write_volatile(address, std::span(parcel.bytes).subspan(offset, size));
-                   });
+  std::size_t repeated = std::exchange(repeats_oldest_, false) ? 0 : kBytesOfATimedResend;
+  for (ParcelNumber number = oldest_; number != unsent_ && repeated < kBytesOfATimedResend; ++number) {
+    write_parcel(batch, kept(number));
+    repeated += kept(number).bytes.size();
   }
+  for (; unsent_ != next_; ++unsent_) write_parcel(batch, kept(unsent_));
   batch.fence();  // [parcel-before-head]
   write_head(batch);
+}
+
+void OfficeOutbox::write_parcel(AccessBatch& batch, const Kept& parcel) const {
+  for_each_piece(parcel_ring(map_, seat_), parcel.offset, parcel.bytes.size(),
+                 [&](Address address, std::size_t offset, std::size_t size) {
+                   batch.write_volatile(address, std::span(parcel.bytes).subspan(offset, size));
+                 });
 }
 
 void OfficeOutbox::write_head(AccessBatch& batch) {

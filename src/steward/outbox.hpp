@@ -50,10 +50,11 @@ class OfficeOutbox {
   // room.
   bool is_dismissed() const { return dismissed_; }
 
-  // Has every undecided parcel written again if a server has been found anew, or none has been decided for a
-  // while. Call it before add_writes(), with Pool::recovered_at() and Costs::access. True if it did.
+  // Has every undecided parcel written again if a server has been found anew, and the oldest few if none has
+  // been decided for a while. Call it before add_writes(), with Pool::recovered_at() and Costs::access. True
+  // if it did.
   bool resend_if_due(Time now, Time recovered_at, Duration round_trip);
-  bool has_writes() const { return unsent_ != next_; }
+  bool has_writes() const { return unsent_ != next_ || repeats_oldest_; }
   void add_writes(AccessBatch& batch);
 
   bool may_poll() const { return undecided() > 0 && polls_ < kMostPolls; }
@@ -84,6 +85,7 @@ class OfficeOutbox {
 
   Kept& kept(ParcelNumber number) { return parcels_[number % OfficeMap::kWindow]; }
   const Kept& kept(ParcelNumber number) const { return parcels_[number % OfficeMap::kWindow]; }
+  void write_parcel(AccessBatch& batch, const Kept& parcel) const;
   void write_head(AccessBatch& batch);
   void add_reads(AccessBatch& batch, OutboxPoll& poll) const;
   bool find_verdicts(AccessBatch& batch, const OutboxPoll& poll);
@@ -109,6 +111,7 @@ class OfficeOutbox {
   std::uint32_t resends_ = 0;  // Since a parcel was last decided.
   std::uint32_t polls_ = 0;
   bool strict_poll_is_due_ = false, strict_poll_is_out_ = false;
+  bool repeats_oldest_ = false;
   bool dismissed_ = false;
   std::vector<RunVerdict> verdicts_;
 };

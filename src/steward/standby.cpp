@@ -35,6 +35,7 @@ class Watcher {
         if (is_in_use()) standby_.with_pool([&](Pool& pool) { serve(pool); });
       });
       if (!turn.is(Errc::timeout) && !turn.is(Errc::unavailable) && !turn.is(Errc::revoked)) turn.value();
+      if (turn.is(Errc::revoked)) was_revoked_ = true;
       pause(standby_.pool.has_office_seats(map_.stripe()) ? kLookEvery : kLookForUpgradeEvery);
     }
   }
@@ -64,6 +65,7 @@ class Watcher {
   void serve(Pool& pool) {
     const std::unique_ptr<Stewardship> held = take(pool);
     if (!held) return;
+    was_revoked_ = false;
     Steward steward(held->term());
     steward.run(stop_, idle_limit(pool));
     if (standby_.is_entitled()) steward.resign(platform_.now() + kLongestResignation);
@@ -71,6 +73,7 @@ class Watcher {
 
   std::unique_ptr<Stewardship> take(Pool& pool) {
     Candidacy candidacy(platform_, pool, *observer_, map_, standby_.rank);
+    if (was_revoked_) candidacy.ask_for_patience();
     for (; goes_on(); pause(OfficeWatch::kInterval)) {
       const ScopedDeadline bounded(*observer_, platform_.now() + kLongestTake);
       if (std::unique_ptr<Stewardship> held = candidacy.try_take()) return held;
@@ -86,6 +89,7 @@ class Watcher {
   Signal stopped_{platform_};
   const std::unique_ptr<Fabric> observer_;
   const std::shared_ptr<BatchStream> stream_;
+  bool was_revoked_ = false;
 };
 
 }  // namespace

@@ -206,6 +206,27 @@ TEST_P(MailboxFormat, AnOutboxRefusesMoreThanItHasRoomFor) {
   EXPECT_THROW(overfull.cut({}), Error);
 }
 
+TEST_P(MailboxFormat, OnlyANewServerMakesASenderRepeatAFullRing) {
+  const OfficeMap large(layout, {.start = 8 << 20, .ring_bytes = 1 << 20, .offices = 1}, costs);
+  OfficeOutbox outbox(large, kSender, kLife, 0, costs);
+  while (outbox.room() > 0) {
+    outbox.begin_run({});
+    outbox.add_row(Buffer(10'000));
+    outbox.cut({});
+  }
+  const auto parcels_written = [&](Time now, Time recovered_at) {
+    batch.clear();
+    outbox.resend_if_due(now, recovered_at, {});
+    outbox.add_writes(batch);
+    return std::ranges::count_if(batch.items(), [](const auto& item) { return item.size > 10'000; });
+  };
+  const Time later{std::chrono::seconds(1)};
+  EXPECT_EQ(parcels_written({}, Time::min()), OfficeMap::kWindow);
+  EXPECT_EQ(parcels_written(later, Time::min()), 1);
+  EXPECT_EQ(parcels_written(later, Time::min()), 0);
+  EXPECT_EQ(parcels_written(later, later), OfficeMap::kWindow);
+}
+
 TEST(SenderCursor, GoesOnWhenTheNumbersWrap) {
   const SenderCursor cursor{16, 2};
   EXPECT_TRUE(cursor.has_passed(16, ~ParcelNumber{0}));

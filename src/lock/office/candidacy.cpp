@@ -34,10 +34,10 @@ Candidacy::Candidacy(Platform& platform, Pool& pool, Fabric& fabric, const Offic
 
 std::unique_ptr<Stewardship> Candidacy::try_take() {
   if (!make_way()) return nullptr;
-  TermOptions options{.rank = rank_, .takes_fenced_rows = true};
+  TermOptions options{.rank = rank_, .takes_fenced_rows = true, .was_taken_for_dead = needs_patience_};
   if (Revocation last; last_life_ != 0) {
     pool_.read_revocations(seat_.seat(), {&last, 1});
-    options.was_taken_for_dead = last.life >= last_life_ && last.cause == Cause::silent;
+    options.was_taken_for_dead |= last.life >= last_life_ && last.cause == Cause::silent;
   }
   if (std::optional<OfficeLife> life = seat_.try_win(fabric_.deadline())) {
     last_life_ = life->life;

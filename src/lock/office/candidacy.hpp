@@ -36,6 +36,8 @@ class Candidacy {
   // of a lower rank. Only one is beside the leader, so that rank revokes its equal too. Null if somebody else
   // has the office, or is trying for it. It obeys the thread's deadline.
   std::unique_ptr<Stewardship> try_take();
+  // For a steward whose last life, under another candidacy, was revoked while it ran.
+  void ask_for_patience() { needs_patience_ = true; }
 
   OfficeWatch& watch() { return watch_; }
 
@@ -51,6 +53,7 @@ class Candidacy {
   OfficeWatch watch_;
   const OfficeSeat seat_;
   Life last_life_ = 0;
+  bool needs_patience_ = false;
   Life suspect_ = 0;  // It was seen to be taken, with no flag raised.
   Time suspect_since_{};
   unsigned collisions_ = 0;  // Since the office was last seen to be held.

@@ -18,8 +18,7 @@ class StewardHeartbeat final : public Activity {
         batch_({.stripes = map.layout().geometry().stripes, .stripe_bytes = map.layout().stripe_bytes()},
                map.stripe()),
         beat_{.life = life, .lease = steward_lease(options.rank)} {
-    // To be taken for dead is to have made a beat very late.
-    if (options.was_taken_for_dead) strain_.note(platform.now() - beat_.lease, {}, beat_.lease, 0);
+    if (options.was_taken_for_dead) patient_until_ = platform.now() + kPatientFor;
     thread_ = platform.start_thread("fablock-beat", [this] { run(); });
   }
   ~StewardHeartbeat() override {
@@ -39,8 +38,11 @@ class StewardHeartbeat final : public Activity {
   // Beats do not wait for each other, so distance does not thin them. But a steward that hears no answers
   // cannot serve, and must not seem alive.
   void beat(Time now) {
-    beat_.grace = strain_.note(now, beat_interval(beat_.lease), beat_.lease, 0);
     const bool answered = awaited_.poll();
+    // This thread needs little, and so may be on time while the one that has the sockets is not.
+    if (!answered && now - awaited_since_ > beat_.lease / 2) patient_until_ = now + kPatientFor;
+    beat_.grace = strain_.note(now, beat_interval(beat_.lease), beat_.lease, 0);
+    if (now < patient_until_) beat_.grace = kGrace;
     if (!answered && now - awaited_since_ > kLongestUnanswered) return;
     ++beat_.count;
     const Line line = encode_heartbeat(map_, beat_);
@@ -56,6 +58,9 @@ class StewardHeartbeat final : public Activity {
   }
 
   static constexpr std::chrono::milliseconds kLongestUnanswered{100};
+  // What it asks for on a host that is short of processors, where each takeover would bring on the next.
+  static constexpr std::chrono::milliseconds kGrace{400};
+  static constexpr std::chrono::seconds kPatientFor{10};
 
   Platform& platform_;
   Fabric& fabric_;
@@ -66,6 +71,7 @@ class StewardHeartbeat final : public Activity {
   Strain strain_;
   BatchTicket awaited_;
   Time awaited_since_{};
+  Time patient_until_ = Time::min();
   std::atomic<bool> stopping_{false};
   Signal wake_{platform_};
   std::unique_ptr<Activity> thread_;
