@@ -11,10 +11,13 @@ Nothing may be set up, or know the load beforehand.
 |---|---|---|
 | When to start | Eight columns wait at once, eight meetings with other writers in a second, or the sight of a delegated record | The first catches a stream before it has started hundreds of visits. The second catches one hot column. The third brings in the quiet peers, which would otherwise take columns away from the steward |
 | Who waits for the start | After meetings, nobody: rows keep their old way until a steward serves | The old way copes with a few columns |
-| A column that somebody holds | Send again for 100 ms, then queue for the lock | Senders that queued at once would keep the queue full, and the office never queues. Senders that never queued would have no bound on bypasses |
+| A column that somebody holds | Send again for 100 ms or 128 round trips, then queue for the lock | Senders that queued at once would keep the queue full, and the office never queues. Senders that never queued would have no bound on bypasses |
 | Emptying that queue | The first to get the lock serves the others for 12 passes, and leaves | One hand-over for each sender takes longer than their patience, so they would come back for ever |
 | A full or deleted column | The rows take the lock | A visit knows which rows of a run still fit, and words the error |
 | Packing a dataset | The steward tells one sender, at three quarters of the log, and goes on committing the others | Packing inside the steward would stall its other columns for about ten round trips. Telling every sender would put them all in the lock's queue |
+
+The patience was first 100 ms alone. Through mirrors 2 ms apart, a truncation and the two hand-overs take just that long. In the simulator all 16 senders then queued, and each served nobody for 12 passes in its turn: the longest wait was 1,196 ms.
+With 128 round trips, and no serving by a sender that had to stay in the queue, it was 145 to 151 ms in three seeds. The two changes were not measured apart.
 
 ## Electing a sender
 

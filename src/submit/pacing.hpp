@@ -76,6 +76,9 @@ inline constexpr Duration kTrustCoreFor = 1s;
 // once so many of the peer's columns wait at a time.
 inline constexpr std::uint32_t kMeetingsForAnOffice = 8;
 inline constexpr std::size_t kColumnsForAnOffice = 8;
+// Rows go again for this long while somebody else has their column. It is enough for a truncation, behind
+// which all senders would otherwise queue.
+inline Duration send_again_for(const Costs& costs) { return std::max<Duration>(100ms, 128 * costs.access); }
 // A sender that has heard nothing for this long looks whether the office has a steward.
 inline Duration wait_for_steward(Duration usual_wait) { return std::max<Duration>(10ms, 2 * usual_wait); }
 // It goes on looking for this long after it last needed to.

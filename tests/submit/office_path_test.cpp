@@ -155,13 +155,17 @@ TEST_F(SendersOffice, NobodyWaitsOutTheLeaseOfAStewardThatHasClosed) {
 TEST_F(SendersOffice, AStreamKeepsItsOrderThroughItsSendersRevocations) {
   warm_up(2);
   Sender& sender = senders[steward == &senders[0].process ? 1 : 0];
-  for (int revocation = 0; revocation < 40; ++revocation) {
-    for (int turn = 0; turn < 40; ++turn, world.run_for(world.random(400) * 1us)) {
+  for (int moment = 0; moment < 24; ++moment) {
+    for (int turn = 0; turn < 40; ++turn) round();
+    const Identity life = sender.table->identity();
+    world.at(world.now() + 6 * kRoundTrip, [this, life] { world.revoke(life.seat, life.life); });
+    world.run_for(moment * kRoundTrip * 2 / 3);
+    world.servers().wires().cut(world.servers().server(0).machine(), sender.process.number(), 20ms);
+    submit_to_all_columns(sender);
+    sender.sent.push_back(sender.sent.back() + " joint");
+    submit_all(sender.columns, std::vector(kColumns, bytes(sender.sent.back()))).value();
+    for (int turn = 0; turn < 150; ++turn, world.run_for(kRoundTrip / 5)) {
       submit_to_all_columns(sender);
-      if (const Identity life = sender.table->identity(); turn == 20) world.revoke(life.seat, life.life);
-      if (turn < 20 || world.random(8) != 0) continue;
-      sender.sent.push_back(sender.sent.back() + " joint");
-      submit_all(sender.columns, std::vector(kColumns, bytes(sender.sent.back()))).value();
     }
     flush(*sender.table, 10s).value();
   }

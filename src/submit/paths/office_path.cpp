@@ -18,9 +18,9 @@ void OfficePath::take_column(Lock& lock, ColumnState& column, Way /*way*/, Time 
   Tries& tries = column.tries;
   if (tries.bounced_since == kNever) return link_of(column).add(lock, column);
   const Duration age = now - tries.bounced_since;
-  const Duration patience = pacing::look_for(context_.peer.pool().costs());
-  if (age < patience && column.first()->deadline - now > patience / 2)
-    return link_of(column).add(lock, column, now + age / 4);
+  const Costs costs = context_.peer.pool().costs();
+  if (age < pacing::send_again_for(costs) && column.first()->deadline - now > pacing::look_for(costs) / 2)
+    return link_of(column).add(lock, column, now + std::min(age / 4, pacing::kLazyTick));
   tries.off_office = true;
   rows_.hand_back(lock, column, now);
 }

@@ -207,6 +207,8 @@ bool VisitPath::worth_serving(ColumnState& column, Holding& holding, const Visit
   if (context_.over_network) {
     Lock lock(context_.mutex);
     mailboxes_.offices.note_meeting(lock, column, now);
+    // Those behind it will not leave the queue either, and would each serve nobody in their turn.
+    if (column.tries.must_wait && mailboxes_.offices.is_in_use(lock, column)) return false;
   }
   if (!hold.can_serve() || hold.wanted_locally()) return false;
   // Its columns would stall for the whole of its lease if it stopped.
