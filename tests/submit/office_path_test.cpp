@@ -85,7 +85,7 @@ class SendersOffice : public testing::Test {
 
   std::map<std::string, int> marks;
   sim::Process* steward = nullptr;
-  sim::World world{{.servers = {{.round_trip = kRoundTrip, .memory = true}}}};
+  sim::World world{{.servers = {{.round_trip = kRoundTrip, .sync_time = 20us}}}};
   std::deque<Sender> senders;
 };
 
@@ -189,6 +189,21 @@ TEST_F(SendersOffice, OneSenderPacksADatasetForAll) {
   round();
   EXPECT_LE(marks["submit.granted"], 2 * marks["dataset.pack"]);
   EXPECT_EQ(datasets[0].snapshot()->count().value(), next);
+}
+
+TEST_F(SendersOffice, AFullDiskLeavesNoRowInDoubt) {
+  warm_up(2);
+  Sender& sender = senders[0];
+  sim::Server& server = world.servers().server(0);
+  const Identity life = sender.table->identity();
+  world.servers().wires().cut(server.machine(), sender.process.number(), 50ms);
+  const Submission row = sender.columns[0].submit(bytes("row")).value();
+  world.revoke(life.seat, life.life);
+  ASSERT_TRUE(world.run_until([&] { return world.revoked_through(life.seat) >= life.life; }));
+  server.disk().fail_after(0, Errc::no_space);
+  world.run_for(1s);
+  server.start();
+  EXPECT_NE(row.wait(10s)->outcome, Outcome::unknown);
 }
 
 TEST_F(SendersOffice, AnIdleRegionIsLeftAsItWas) {

@@ -148,6 +148,7 @@ bool OfficeLink::find_life() {
     ready.value();
     return tenure_ != nullptr;
   }
+  if (found.is(Errc::no_space)) throw Error(found.error());
   const Time now = context_.platform.now();
   Lock lock(context_.mutex);
   if (!found.is(Errc::timeout)) return give_up(lock, found.error(), now), false;
@@ -212,7 +213,8 @@ void OfficeLink::recover(const Error& error) {
   Lock lock(context_.mutex);
   stop_sending(lock);
   if (!revoked) pause(lock, now + pacing::kPauseOffersFor, now);
-  if (was_deciding && !passes(error)) give_up(lock, error, now);
+  // The verdicts can be read once the disk has room again.
+  if (was_deciding && !passes(error) && error.code() != Errc::no_space) give_up(lock, error, now);
 }
 
 void OfficeLink::stop_sending(const Lock& lock) {
@@ -247,7 +249,8 @@ void OfficeLink::stop() {
 
 void OfficeLink::close(const Error& error) {
   const Time now = context_.platform.now();
-  if (tenure_ && !tenure_->member->over) {
+  // Behind a silent server, the mailboxes are left to the life's sweep.
+  if (tenure_ && !tenure_->member->over && tenure_->member->fabric.trouble().empty()) {
     const SilenceLimit bounded(context_.platform, tenure_->member->fabric, now);
     if (!attempt([&] { close_mailboxes(); })) tenure_->member->over = true;
   }
