@@ -30,6 +30,9 @@ With a half, a wait of two ticks always asks for a longer tick, until one tick c
 The simulator charges a server nothing for a packet, so it cannot show the other side. When a leader is full, the tick must grow until the packets fit, and a quarter would then make the wait four ticks. So beyond a wait of 12 ms the share rises towards a half.
 That part is reasoned, and has not been measured.
 
+The only timed runs on real processes so far had the tick of a half. With 64 peers, 400,000 rows a second and four durable stripes on one machine, the p99 was 72 to 220 ms in four runs, against a target of 20.
+They used 18 cores, on a host that was short of them, and about as many at 1 M/s. So the cost there follows packets or wake-ups, and the shorter tick may do worse.
+
 In a stall the pause grows with the age of the oldest parcel, up to 8 ms. At first only polls did that. On loopback, four senders with no steward to answer them then kept a server's core busy.
 
 ## Not tried
