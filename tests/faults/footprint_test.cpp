@@ -165,7 +165,7 @@ TEST(ACrowd, OfWhichHalfDieHasFewSweepers) {
     peer->process.revoke();
   }
   cluster.await_mark("sweep.finished", kPeers / 2);
-  cluster.world.run_for(30ms);
+  cluster.world.run_for(30ms);  // For the last peers to hear of it.
   cluster.checker.await_reclaim();
   EXPECT_LE(*passes, 10);
 }
