@@ -38,11 +38,11 @@ A reading of the seats also asks for two words of each and not two lines, 28 byt
 | 1,024, 65,536, 32 | 4 | Memory | 15 | |
 | 1,024, 65,536, 512 | 4 | Memory | 30 | 28 |
 | 1,024, 65,536, 32 | 4 | A server | 63 | |
-| 1,024, 65,536, 512 | 4, and locks 10 others a second | A server | 115, 131 | 227 |
-| 1,024, 16,384, 512 | 15 | A server | **308** | FIFTEEN |
+| 1,024, 65,536, 512 | 4, and locks 10 others a second | A server | 115, 131 | 129, 168 |
+| 1,024, 16,384, 512 | 15 | A server | **308** | **338** |
 | 256, 16,384, 128 | 63 | A server | **1,019** | **402** |
 
-Four lines cost a large crowd time, since all of them are 256 KB, and each slice of a stripe reads them for itself. We kept four, because with one a few dozen held domains already bring back most of the old cost.
+Four lines cost a large crowd time, since all of them are 256 KB, and each slice of a stripe reads them for itself. The fourth row took 227 ms until a batch's size was estimated from 128 seats in place of all. The other rows are from before that. We kept four, because with one a few dozen held domains already bring back most of the old cost.
 The bold figures miss the 250 ms: one link does not free 8,000 domains in that time.
 
 ## What we got wrong

@@ -27,11 +27,17 @@ std::size_t repairs_at_once(Member& member, std::span<const Suspect> suspects) {
   const std::size_t least = batch_size(member, member.roster.live_count());
   if (suspects.size() <= least || !member.pool.costs().network) return least;
   const ScopedDeadline bounded(member.fabric, member.platform.now() + patience::kSweep);
-  const Footprints footprints = footprints_for_repairs(member, suspects.front().index, suspects.size());
-  SeatSet present;
-  for (const Seat seat : member.roster.present_seats()) present[seat] = true;
+  constexpr std::size_t kSampled = 128;
+  const std::vector<Seat> present = member.roster.present_seats();
+  const std::size_t one_in = present.size() / kSampled + 1;
+  if (!worth_reading_footprints(member, present.size(), suspects.size() * present.size())) return least;
+  std::vector<Seat> sample;
+  SeatSet sampled;
+  for (std::size_t i = 0; i < present.size(); i += one_in) sampled[sample.emplace_back(present[i])] = true;
+  const Footprints footprints(member, member.layout.stripe_of(suspects.front().index), sample);
   std::size_t slots = 0;
-  for (const Suspect& suspect : suspects) slots += (footprints.seats_in(suspect.index) & present).count();
+  for (const Suspect& suspect : suspects)
+    slots += one_in * (footprints.seats_in(suspect.index) & sampled).count();
   return std::max(least, batch_size(member, slots / suspects.size() + kSlotsWorthOfOtherLines));
 }
 
