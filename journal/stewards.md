@@ -59,6 +59,7 @@ These are real processes on a 32-core machine with a load average of 60 to 230 f
 | The same, with each column's state prefetched | 0.36 and 0.42 µs |
 
 So one core is enough for 2.5 to 3.3 M rows/s. That is worked out from processor time: no run on that machine held 2 M/s. The prefetches only moved the misses, and are in `bench/alternatives/steward-prefetch.patch`.
+On a sandbox whose host was short of cores the durable headline load was held in four runs, with a p99 of 72 to 220 ms, which misses the target of 20. It took 18 cores, and 19 at 1 M rows/s, so the cost there follows packets and not rows.
 Pipelining and volatile lines were there from the start, so their separate gains are known only from the prototype.
 
 ## What went wrong
@@ -71,5 +72,7 @@ Pipelining and volatile lines were there from the start, so their separate gains
 - **The benchmark committed nothing at first.** We suspected the contest for the office. But it stalled with two peers too: the benchmark's own fabric turned volatile writes into plain stores.
 - **A starved steward was revoked again and again.** Its beats were posted on time, so it asked for no grace, while the thread that has the sockets was late. And a steward's process forgot that it had been taken for dead.
   Either now gives it 400 ms for the next 10 s. A stall also made each sender repeat up to 2 MiB, so a timer now repeats only about 8 KiB.
+  The simulator shows each of these. On real processes the gain is not known: at a load average of 230 the run with the longer grace did not finish, and at a light load neither version revoked anybody.
+- **`settle` said `truncated` of a bounced run** whose cursor had landed and whose seal had not. It relied on the column's lock to wait for the pass, but the office does not hold a column that bounces. It now waits for the seal.
 
 Of 26 removals of the fences and checks here, 24 are caught by a test. The other two only save time.

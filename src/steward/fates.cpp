@@ -54,8 +54,14 @@ MailboxRemains::MailboxRemains(Fabric& fabric, const OfficeMap& map, Seat sender
   fates.push_back({.parcel = {*opening, next}, .kind = KeptFate::never_judged});
 }
 
+// The cursor passes a parcel before its seal lands.
 bool MailboxRemains::is_decided(const ParcelId& parcel) const {
-  return (opening && *opening != parcel.life) || (cursor && cursor->has_passed(parcel.life, parcel.number));
+  if (opening && *opening != parcel.life) return true;
+  if (!cursor || !cursor->has_passed(parcel.life, parcel.number)) return false;
+  return cursor->sealed || std::ranges::any_of(seals, [&](const Seal& seal) {
+           return seal.parcel.life == parcel.life && !comes_before(seal.parcel.number, parcel.number) &&
+                  (seal.parcel.number - parcel.number) % OfficeMap::kWindow == 0;
+         });
 }
 
 KeptFates MailboxRemains::unseen() const {

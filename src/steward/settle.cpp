@@ -57,17 +57,14 @@ std::optional<Position> find_run(const Owner& owner, Position floor, OfferName n
   return std::nullopt;
 }
 
-// The cursor passes a parcel before its seal lands, and the lock waits for that. So the office is asked
-// again.
 std::optional<Position> locate_run(const Domain& column, const Token& token, const SentRun& sent,
                                    Time deadline) {
-  RunVerdict verdict = ask_office(column, token, sent, deadline);
+  const RunVerdict verdict = ask_office(column, token, sent, deadline);
   if (verdict.kind == RunVerdict::in_doubt) {
-    const Result<std::optional<Position>> found = search_as_owner(column, deadline, [&](const Owner& owner) {
+    const auto find = [&](const Owner& owner) {
       return find_run(owner, hold_in(token).position, run_name(sent.parcel, sent.run));
-    });
-    if (found.is(Errc::truncated)) verdict = ask_office(column, token, sent, deadline);
-    if (verdict.kind == RunVerdict::in_doubt) return found.value();
+    };
+    return search_as_owner(column, deadline, find).value();
   }
   return verdict.kind == RunVerdict::committed ? std::optional(verdict.position) : std::nullopt;
 }

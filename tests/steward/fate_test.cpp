@@ -139,6 +139,20 @@ TEST(Fate, ASeatsNextLifeWaitsForThePassThatHasTheLastOnesParcel) {
   EXPECT_EQ(scene.fate_of(scene.token).value(), outcome_if(scene.shows("row")));
 }
 
+// The office does not have the column, so its lock is no wait for the pass.
+TEST(Fate, ABounceWhoseSealIsLateIsWaitedFor) {
+  FateScene scene;
+  const Column column = scene.owner.column("x");
+  column.append(bytes("dropped")).value();
+  scene.drop_rows();
+  Guard guard = column.domain().lock().value();
+  scene.send_and_pause_steward_before(scene.map.seal(scene.sender.life().seat, 1));
+  guard.unlock().value();
+  EXPECT_TRUE(settle(scene.owner.table, scene.token, 10ms).is(Errc::timeout));
+  scene.steward.process.resume();
+  EXPECT_EQ(scene.fate_of(scene.token).value(), Outcome::not_committed);
+}
+
 TEST(Fate, ALifeThatLeavesWithARowUndecidedIsNotSweptUntilThatIsFinal) {
   FateScene scene;
   scene.send_and_pause_steward_before(scene.map.journal());
