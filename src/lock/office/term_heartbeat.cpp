@@ -41,8 +41,8 @@ class StewardHeartbeat final : public Activity {
     const bool answered = awaited_.poll();
     // This thread needs little, and so may be on time while the one that has the sockets is not.
     if (!answered && now - awaited_since_ > beat_.lease / 2) patient_until_ = now + kPatientFor;
-    beat_.grace = strain_.note(now, beat_interval(beat_.lease), beat_.lease, 0);
-    if (now < patient_until_) beat_.grace = kGrace;
+    const auto after_a_stall = strain_.note(now, beat_interval(beat_.lease), beat_.lease, 0);
+    beat_.grace = now < patient_until_ ? kGrace : after_a_stall;
     if (!answered && now - awaited_since_ > kLongestUnanswered) return;
     ++beat_.count;
     const Line line = encode_heartbeat(map_, beat_);
