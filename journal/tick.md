@@ -30,11 +30,25 @@ With a half, a wait of two ticks always asks for a longer tick, until one tick c
 The simulator charges a server nothing for a packet, so it cannot show the other side. When a leader is full, the tick must grow until the packets fit, and a quarter would then make the wait four ticks. So beyond a wait of 12 ms the share rises towards a half.
 That part is reasoned, and has not been measured.
 
-The only timed runs on real processes so far had the tick of a half. With 64 peers, 400,000 rows a second and four durable stripes on one machine, the p99 was 72 to 220 ms in four runs, against a target of 20.
-They used 18 cores, on a host that was short of them, and about as many at 1 M/s. So the cost there follows packets or wake-ups, and the shorter tick may do worse.
-
 In a stall the pause grows with the age of the oldest parcel, up to 8 ms. At first only polls did that. On loopback, four senders with no steward to answer them then kept a server's core busy.
+
+## On real processes
+
+The simulator's choice was wrong for a crowd. These are the headline's 64 peers and four durable stripes, on a 32-core virtual machine that ran nothing else. Each setting had two runs of 4 s, after 2 s of warm-up.
+
+| One change | p50, ms | p99, ms | Processor time for a row in the peers; in all, µs |
+|---|---|---|---|
+| None | 15, 15 | 41, 47 | 35; 60 |
+| The steward looks every 1 ms, not 0.25; every 2 | 13, 14; 13, 14 | 46, 50; 39, 42 | 35; 58 |
+| One pass in flight, not 16; two | 14, 13; 14, 13 | 42, 54; 47, 48 | 35; 59 |
+| A fixed tick of 3 ms | 14, 16 | 51, 60 | 35; 59 |
+| **A fixed tick of 6 ms** | **10, 10** | **19, 18** | 30; 58 |
+| The files in memory (one run) | 8 | 14 | 42; 69 |
+
+So pipelining the passes gains nothing on one machine, and a longer tick shortens the wait. The run keeps about 24 cores busy, much of it in sleeps and wake-ups, so we take the tail for waits for a core. That was not shown.
+
+A busy link's parcels are therefore at least 94 µs apart for each live peer. That counts idle peers too, so it stops at 8 ms. An idle link and a poll do not wait for it.
 
 ## Not tried
 
-A floor from the number of peers would count idle ones too. The round trip of the sender's own packets says nothing of the steward or the disk.
+The round trip of the sender's own packets says nothing of the steward or the disk.

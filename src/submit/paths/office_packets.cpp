@@ -94,6 +94,7 @@ void OfficeLink::send(Time now) {
     outbox.add_writes(packet.batch);
     if (const auto poll = outbox.add_poll(packet.batch)) packet.polls.emplace_back(&mailbox, *poll);
   }
+  if (context_.over_network) tick_.note_crowd(tenure_->member->roster.live_count());
   tick_.note_packet(now, packet.batch.writes());
   post(relaxed_, now);
 

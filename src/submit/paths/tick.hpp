@@ -21,6 +21,9 @@ class Tick {
     if (has_rows) last_rows_ = now;
   }
 
+  // So many peers may be sending to the same server.
+  void note_crowd(std::uint32_t peers) { share_ = std::min(peers * kServerTimeForAPacket, kLongestShare); }
+
   // The usual time from a parcel's departure to its receipts.
   Duration usual_wait() const { return until_heard_; }
   Duration length() const {
@@ -28,7 +31,9 @@ class Tick {
   }
 
   // These two are for a link with undecided parcels. The oldest left at `sent`. With none, it sends at once.
-  Time next_send(Time sent) const { return std::max(last_rows_ + length(), next_packet(sent)); }
+  Time next_send(Time sent) const {
+    return std::max(last_rows_ + std::max(length(), share_), next_packet(sent));
+  }
   // If no rows wait.
   Time next_poll(Time sent) const { return std::max(sent + until_sealed_ * 7 / 8, next_packet(sent)); }
 
@@ -37,6 +42,9 @@ class Tick {
   static constexpr Duration kLongest = std::chrono::milliseconds(50);
   // Beyond twice this, the wait is likely a queue at the server, and the tick grows faster.
   static constexpr Duration kQuickWait = std::chrono::milliseconds(6);
+  static constexpr Duration kServerTimeForAPacket = std::chrono::microseconds(94);
+  // Most of a larger crowd may be idle.
+  static constexpr Duration kLongestShare = std::chrono::milliseconds(8);
   static constexpr Duration kLongestInAStall = std::chrono::milliseconds(8);
 
   Time next_packet(Time sent) const {
@@ -51,6 +59,7 @@ class Tick {
 
   Duration until_sealed_;
   Duration until_heard_;
+  Duration share_{};
   Time last_packet_{}, last_rows_{};
 };
 
