@@ -35,6 +35,8 @@ class Process {
   Result<Table> open(const OpenOptions& options = {});
   // The peer's life that it attached as last.
   Identity identity() const { return identity_; }
+  // The highest life of that seat that it has attached as.
+  Life life_in(Seat seat) const { return lives_.at(seat); }
 
   Thread& spawn(std::string_view name, Action body);
   template <class Body>
@@ -79,6 +81,7 @@ class Process {
   void mark(std::string_view branch, std::uint64_t subject);
   // A lower life of the same seat is only for repairs.
   void attached(Identity identity) {
+    lives_[identity.seat] = std::max(lives_[identity.seat], identity.life);
     if (detail::is_office_seat(identity.seat)) return;
     if (identity.seat != identity_.seat || identity.life > identity_.life) identity_ = identity;
   }
@@ -125,6 +128,7 @@ class Process {
   std::uint64_t steps_ = 0;
   Duration background_time_{};
   Identity identity_;
+  std::map<Seat, Life> lives_;
   Waiters held_;  // By a pause.
   std::multimap<const void*, Waiter> waiting_;
   std::uint64_t waits_ = 0;

@@ -35,7 +35,11 @@ void Extremes::merge(const Extremes& other) {
 Checker::Checker(World& world, const FormatOptions& options, const detail::Protocol& lock)
     : world_(world), reporting_lock_(make_reporting_lock(world, *this, lock)) {
   world.format(options, *reporting_lock_);
-  world.on_mark([this](Process&, std::string_view branch, std::uint64_t subject) {
+  world.on_mark([this](Process& process, std::string_view branch, std::uint64_t subject) {
+    if (branch == "join.won_seat") {
+      const auto seat = static_cast<Seat>(subject);
+      lives_[&process].push_back({&process, seat, process.life_in(seat)});
+    }
     if (branch == "lock.announced") announced(static_cast<DomainIndex>(subject));
     if (branch == "lock.left_queue") withdrew(static_cast<DomainIndex>(subject));
     if (branch == "office.took_column") {
@@ -64,8 +68,6 @@ void Checker::seated(const Party& party) {
     fail(fmt::format("{} and {} won the same life", occupant, party));
   }
   if (party.life > occupant.life) occupant = party;
-  std::vector<Party>& lives = lives_[party.process];
-  if (lives.empty() || !same_life(lives.back(), party)) lives.push_back(party);
 }
 
 void Checker::visited(const Party& party, DomainIndex index, detail::Manner manner,

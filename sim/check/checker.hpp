@@ -64,13 +64,15 @@ class Checker {
   std::uint64_t dirty_grants() const { return dirty_grants_; }
   const Extremes& extremes() const { return extremes_; }
 
-  // The rest is for the lock that reports to it.
   struct Party {
     const Process* process;
     Seat seat;
     Life life;
   };
+  // Every life that it has won. One that sends its rows to a steward may never open a lock.
   const std::vector<Party>& lives_of(const Process& process) { return lives_[&process]; }
+
+  // The rest is for the lock that reports to it.
   void seated(const Party& party);
   void visited(const Party& party, DomainIndex index, detail::Manner manner, const detail::Visit& visit);
   void created(DomainIndex index, const detail::Record& record);
