@@ -43,6 +43,8 @@ class Owner {
   Position end_of_draft() const {
     return memory.drafted_in == grant().epoch ? std::max(memory.draft_end, tail()) : tail();
   }
+  // Once it is true, require_room() does not read the head again.
+  bool has_found_full() const { return found_full_; }
   Bounds bounds() const { return {ring.read_head(), tail()}; }
   Cargo cargo_with(std::uint64_t value) const { return {value, grant().cargo.stamp}; }
   // Names the commit of rows that start at the tail.

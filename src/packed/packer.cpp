@@ -249,8 +249,8 @@ void Packer::pack(Holding& holding, const Store& store, const Log& log) {
 }
 
 void Packer::require_room(Owner& owner, Position at, std::uint64_t lines) const {
-  const Result<> room =
-      attempt_as_owner(owner, [&] { owner.require_room(at, 0, lines + kManifestLines - frame_lines(0)); });
+  const auto check = [&] { owner.require_room(at, 0, lines + kManifestLines - frame_lines(0)); };
+  const Result<> room = owner.has_found_full() ? attempt(check) : attempt_as_owner(owner, check);
   if (room.is(Errc::column_full) && obstacle_) throw Error(obstacle_->error);
   room.value();
 }

@@ -7,7 +7,8 @@
 namespace fablock::detail {
 
 // Says which of a column's first jobs one commit has room for. A dataset's log is small, so making this may
-// pack it, and jobs that do not fit then wait for the next commit. Bulk goes first, since it packs the rows
+// pack it, and jobs that do not fit then wait for the next commit. If even the first does not, the dataset is
+// full and waiting gains nothing, so this commit answers them all. Bulk goes first, since it packs the rows
 // before it.
 class CommitRoom {
  public:
@@ -16,6 +17,7 @@ class CommitRoom {
 
   bool takes(const Job& job) {
     const bool first = std::exchange(used_, used_ + job.lines) == 0;
+    if (first && !job.bulk && used_ > free_) free_ = kMaxPosition;
     return first || (!job.bulk && used_ <= free_);
   }
 
