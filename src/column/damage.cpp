@@ -15,9 +15,11 @@ Bytes line_of(const std::vector<std::byte>& lines, std::uint64_t line) {
 
 }  // namespace
 
-std::optional<Position> end_of_row_before(const Ring& ring, Position head, Position at) {
-  const Position lowest = at - std::min({at - head, ring.capacity(), frame_lines(kMaxRowBytes + kLinkBytes)});
-  for (Position end = at; end > lowest;) {
+std::optional<Position> end_of_row_before(const Ring& ring, const Bounds& bounds, Position at) {
+  const auto [head, highest] = rows_short_of(ring, bounds, at).value_or(Bounds{bounds.head, at});
+  const Position lowest =
+      highest - std::min({highest - head, ring.capacity(), frame_lines(kMaxRowBytes + kLinkBytes)});
+  for (Position end = highest; end > lowest;) {
     const Position start = end - std::min(end - lowest, kLinesPerRead);
     std::vector<std::byte> lines((end - start) * kLineBytes);
     ring.read(start, lines);
@@ -45,13 +47,13 @@ Position next_header(const Ring& ring, const Bounds& bounds, Position from) {
 
 Position skip_damage(const Ring& ring, const Bounds& bounds, Position at) {
   if (const auto header = read_header(ring, at)) return std::min(at + frame_lines(header->size), bounds.tail);
-  const std::optional<Position> end = end_of_row_before(ring, bounds.head, at);
+  const std::optional<Position> end = end_of_row_before(ring, bounds, at);
   if (end > at) {
     fail(Errc::invalid_argument, "position ", at, " is inside a row of the column '", ring.entry.name,
          "'; the next row starts at ", *end);
   }
   // What lies in its place may be intact rows from after a restore.
-  const Position next = next_header(ring, bounds, at + 1);
+  const Position next = rows_short_of(ring, bounds, at) ? bounds.tail : next_header(ring, bounds, at + 1);
   const bool follows_a_row = at == bounds.head || end == at || !may_have_gaps(at, bounds.tail);
   if (!follows_a_row && next - at > ring.capacity()) {
     const Position last = end.value_or(bounds.head);

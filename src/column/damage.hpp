@@ -10,7 +10,7 @@ namespace fablock::detail {
 Position skip_damage(const Ring& ring, const Bounds& bounds, Position at);
 
 // The end of the nearest row that starts before `at`, with no gap in between.
-std::optional<Position> end_of_row_before(const Ring& ring, Position head, Position at);
+std::optional<Position> end_of_row_before(const Ring& ring, const Bounds& bounds, Position at);
 // The first row with an intact header whose place is that of `from` or later, or else the tail.
 Position next_header(const Ring& ring, const Bounds& bounds, Position from);
 

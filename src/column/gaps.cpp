@@ -77,6 +77,13 @@ Position start_of_gap(const Ring& ring, const Bounds& bounds, Position at) {
   return start_of_gaps_to(ring, bounds, at).value_or(at);
 }
 
+std::optional<Bounds> rows_short_of(const Ring& ring, const Bounds& bounds, Position at) {
+  if (!may_have_gaps(at, bounds.tail) || ring.capacity() == 0) return {};
+  const Position head = at - (at - bounds.head) % stride(ring);
+  const Position tail = head + (bounds.tail - bounds.head) % stride(ring);
+  return tail < at ? std::optional(Bounds{head, tail}) : std::nullopt;
+}
+
 std::uint64_t lines_used(const Ring& ring, const Bounds& bounds) {
   const std::uint64_t distance = bounds.tail - bounds.head;
   if (distance <= ring.capacity() || !may_have_gaps(bounds.head, bounds.tail)) return distance;

@@ -33,6 +33,10 @@ std::optional<Position> row_before(const Ring& ring, const Bounds& bounds, Posit
 // The start of any gap that ends at `at`, which is a row's position or the tail. Otherwise `at` itself.
 Position start_of_gap(const Ring& ring, const Bounds& bounds, Position at);
 
+// For a position so far into a gap that no row has its place: the bounds of the rows, shifted by whole
+// strides to lie just before it. It reads nothing.
+std::optional<Bounds> rows_short_of(const Ring& ring, const Bounds& bounds, Position at);
+
 // How many lines of the ring those rows take.
 std::uint64_t lines_used(const Ring& ring, const Bounds& bounds);
 

@@ -101,7 +101,7 @@ std::uint64_t Followed::where_to_go_on(Time deadline) const {
   const auto in_column = [&](const Ring& ring) {
     const Bounds bounds = column_bounds(ring);
     if (next < bounds.head || next > bounds.tail) return std::clamp(next, bounds.head, bounds.tail);
-    return end_of_row_before(ring, bounds.head, next).value_or(bounds.head);
+    return end_of_row_before(ring, bounds, next).value_or(bounds.head);
   };
   return domain_->call(in_column).value();
 }

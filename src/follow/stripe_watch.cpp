@@ -20,6 +20,7 @@ constexpr Duration kShortestPauseOnMemory = 50us, kShortestPauseOverNetwork = 1m
 constexpr Duration kSlowPatience = 250ms, kSlowRetry = 1s;
 // A large row gets the time that it takes at a megabyte a second besides.
 constexpr Duration kPatienceForALine = 64us;
+constexpr int kMostPatience = 1 << 14;
 
 }  // namespace
 
@@ -143,11 +144,14 @@ void StripeWatch::try_slow_work(std::vector<Update>& news, Time now) {
   for (const Followed* const domain : slow_)
     lines += domain->fetch_to - std::min(domain->fetch_to, domain->next);
   const Result<> done = attempt([&] {
-    const ScopedDeadline bounded(*onlooker_.fabric,
-                                 now + kSlowPatience + kPatienceForALine * static_cast<Duration::rep>(lines));
+    const Duration usual = kSlowPatience + kPatienceForALine * static_cast<Duration::rep>(lines);
+    const ScopedDeadline bounded(*onlooker_.fabric, now + usual * slow_patience_);
     ask_the_catalogue();
     read_slowly(news, now + kSlowPatience);
   });
+  // Work that a server answered all along would only run out of the same time again.
+  const bool was_too_long = done.is(Errc::timeout) && onlooker_.fabric->trouble().empty();
+  slow_patience_ = was_too_long ? std::min(2 * slow_patience_, kMostPatience) : 1;
   if (!done.is(Errc::timeout) && !done.is(Errc::unavailable)) return done.value();
   slow_work_at_ = onlooker_.platform.now() + kSlowRetry;
 }

@@ -66,6 +66,7 @@ class StripeWatch {
   bool look_again_ = false;
 
   Time due_at_{}, changed_at_{}, slow_work_at_{};
+  int slow_patience_ = 1;  // As a multiple of the usual.
   Time up_to_ = Time::min();
 };
 

@@ -186,6 +186,21 @@ TEST(FollowFaults, GivesExactlyTheColumnsRowsWhereverTheirWriterIsKilled) {
   }
 }
 
+TEST(FollowCosts, MayBeSecondsForOneSearch) {
+  sim::World world({.servers = {{.round_trip = 50ms, .memory = true}}});
+  world.format({.peers = 2, .domains = 4, .size = 64 << 20, .dead_after = 10s});
+  const Table table = world.start_process().open().value();
+  const Column column(table.domain("x", 16 << 20).value());
+  column.append(std::vector<std::byte>(8 << 20)).value();
+  const std::vector<Cursor> inside_the_row{{"x", column.bounds()->tail - 1}};
+  sim::Process& process = world.start_process();
+  Follower follower =
+      detail::Following::open(process.platform(), process.pool(), inside_the_row, Deadline::never());
+  const std::vector<Update> news = follower.read(15s).value();
+  ASSERT_EQ(news.size(), 1U);
+  EXPECT_EQ(news[0].error.value().code(), Errc::invalid_argument);
+}
+
 TEST(FollowCosts, LeaveABusyColumnTheRoomThatQuietOnesDoNotNeed) {
   FollowScene scene(false, 1, 200);
   std::vector<Cursor> cursors{{"busy"}};

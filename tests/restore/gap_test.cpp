@@ -1,5 +1,6 @@
 // A reader waits where a column or a dataset ended before a restore, and rows are then dropped.
 #include "fablock/raw.hpp"
+#include "sim/world.hpp"
 #include "tests/dataset/ids.hpp"
 #include "tests/restore/rig.hpp"
 
@@ -101,6 +102,25 @@ TEST_P(CaughtUpReader, IsStillToldIfItReadARowThatWasLost) {
 INSTANTIATE_TEST_SUITE_P(, CaughtUpReader,
                          testing::Values(Way::everything, Way::by_position, Way::with_another,
                                          Way::in_a_transaction));
+
+TEST(ReaderOfLostRows, IsToldWithNoSearchOfTheEmptyRing) {
+  sim::World world({.seed = 1});
+  world.format({.peers = 2, .domains = 4, .size = 64 << 20});
+  sim::Process& writer = world.start_process();
+  Column(writer.open()->domain("x", 16 << 20).value()).append(bytes("kept")).value();
+  NotesInMemory notes;
+  restore_table(writer.platform(), *writer.pool(), notes, {.ordered_writes = true});
+
+  const Column column(world.start_process().open()->find("x").value());
+  const Position end = column.read()->rows.at(0).position + 1;
+  for (const Position lost : {end + 1, end + 200'000}) {
+    const detail::Time began = world.now();
+    const Result<Rows> rows = column.read({.from = lost, .max_bytes = 64});
+    EXPECT_LT((world.now() - began) / 1us, 200);
+    ASSERT_TRUE(rows.is(Errc::truncated));
+    EXPECT_THAT(rows.error().what(), testing::EndsWith(detail::text("read again from ", end)));
+  }
+}
 
 // The rows before the restore are loose, or in blocks.
 class CaughtUpDatasetReader : public testing::TestWithParam<sim::SampleId> {
