@@ -2,6 +2,7 @@
 
 #include "catalogue/clock_floor.hpp"
 #include "fabric/access.hpp"
+#include "lock/office/term_heartbeat.hpp"
 #include "table/holder.hpp"
 #include "table/late_release.hpp"
 
@@ -275,7 +276,8 @@ Duration OpenDomain::time_to_make_way() {
   const std::shared_ptr<Holding> holding = bound();
   const Costs costs = peer_->pool().costs();
   // That is enough to revoke a steward that has died, and to stand in for it.
-  if (holding && holding->kept_by_office) return std::clamp<Duration>(64 * costs.access, 250ms, 1s);
+  if (holding && holding->kept_by_office)
+    return kLongestStewardGrace + std::clamp<Duration>(64 * costs.access, 100ms, 1s);
   if (!holding || !holding->seen_served || !costs.network) return {};
   return std::clamp<Duration>(32 * costs.access, 50ms, 1s);
 }

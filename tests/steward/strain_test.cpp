@@ -53,5 +53,16 @@ TEST_F(StrainedSteward, IsGivenMoreTimeOnceItsBeatsHaveBeenAnsweredLate) {
   EXPECT_FALSE(is_revoked_in_a_pause_of(200ms));
 }
 
+TEST_F(StrainedSteward, ThatDiesKeepsNoColumnFromAFirstTry) {
+  const detail::DomainEntry x = scene.column("x");
+  scene.world.servers().server(0).pause_for(60ms);
+  scene.world.run_for(3s);
+  scene.add_sender();
+  ASSERT_EQ(scene.verdict_of(scene.senders.back().send(x, {"row"})).kind, detail::RunVerdict::committed);
+  const Domain domain = scene.world.start_process().open()->find("x").value();
+  process.kill();
+  EXPECT_TRUE(domain.try_lock());
+}
+
 }  // namespace
 }  // namespace fablock::test

@@ -42,7 +42,7 @@ class StewardHeartbeat final : public Activity {
     // This thread needs little, and so may be on time while the one that has the sockets is not.
     if (!answered && now - awaited_since_ > beat_.lease / 2) patient_until_ = now + kPatientFor;
     const auto after_a_stall = strain_.note(now, beat_interval(beat_.lease), beat_.lease, 0);
-    beat_.grace = now < patient_until_ ? kGrace : after_a_stall;
+    beat_.grace = now < patient_until_ ? kLongestStewardGrace : after_a_stall;
     if (!answered && now - awaited_since_ > kLongestUnanswered) return;
     ++beat_.count;
     const Line line = encode_heartbeat(map_, beat_);
@@ -58,8 +58,6 @@ class StewardHeartbeat final : public Activity {
   }
 
   static constexpr std::chrono::milliseconds kLongestUnanswered{100};
-  // What it asks for on a host that is short of processors, where each takeover would bring on the next.
-  static constexpr std::chrono::milliseconds kGrace{400};
   static constexpr std::chrono::seconds kPatientFor{10};
 
   Platform& platform_;

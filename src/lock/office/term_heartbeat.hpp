@@ -10,6 +10,9 @@ inline std::chrono::milliseconds steward_lease(Rank rank) {
   return std::chrono::milliseconds(rank == Rank::beside_leader ? 50 : 100);
 }
 
+// What it asks for on a host that is short of processors, where each takeover would bring on the next.
+inline constexpr std::chrono::milliseconds kLongestStewardGrace{400};
+
 // It beats on a thread of its own, by volatile writes, so neither a long pass nor a stalled disk silences it.
 std::unique_ptr<Activity> start_heartbeat(Platform& platform, Fabric& fabric, const OfficeMap& map,
                                           SeatedLife steward, const TermOptions& options);
