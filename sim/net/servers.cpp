@@ -282,11 +282,11 @@ void Servers::fill_disks() {
   }
 }
 
-// Only stripe 0's revocations of peers are complete.
 std::function<void()> Servers::snapshot_revocations() {
   return [this, before = core_.device->revocations()] { core_.device->revocations() = before; };
 }
 
+// Only stripe 0's revocations of peers are complete.
 void Servers::note_applied(const Server& server, const server::Entry& entry) {
   Stripe& stripe = stripes_[server.stripe_];
   if (history_) history_->note_entry(server.stripe_, entry);

@@ -15,6 +15,8 @@ T one_of(Chance& chance, std::initializer_list<T> choices) {
   return std::data(choices)[chance.below(choices.size())];
 }
 
+bool is_of_offers(std::string_view mix) { return mix == "offers" || mix == "mailboxes"; }
+
 Setting draw_setting(Chance& chance, const Trial& trial, std::uint32_t peers) {
   Setting setting{
       .world = {.seed = trial.seed, .timeline_events = trial.timeline_events}, .format = {}, .peers = peers};
@@ -27,7 +29,7 @@ Setting draw_setting(Chance& chance, const Trial& trial, std::uint32_t peers) {
   // A beat may have to read every seat, and must still be on time.
   setting.format.dead_after = std::max(one_of(chance, {2ms, 2ms, 8ms, 50ms}), std::min(peers / 2, 50U) * 1ms);
   setting.format.profile = one_of(chance, {Profile::serial, Profile::serial, Profile::overlapped});
-  if (chance.one_in(trial.scenario == "network" ? 1 : 3)) {
+  if (chance.one_in(trial.scenario == "network" || trial.scenario == "mailboxes" ? 1 : 3)) {
     setting.remote = one_of(chance, {Remote::all, Remote::all, Remote::odd, Remote::even});
     if (chance.one_in(2)) {
       setting.remote = Remote::all;
@@ -42,10 +44,11 @@ Setting draw_setting(Chance& chance, const Trial& trial, std::uint32_t peers) {
   setting.world.idle_revoke_one_in = one_of(chance, {0U, 0U, 2U});
   setting.peers_per_host = one_of(chance, {1U, 2U, 2U, 4U});
   setting.plain_domains = one_of(chance, {1U, 2U, 4U, std::min(2 * peers, 64U)});
-  if (trial.scenario == "offers" || trial.scenario == "leaders" || trial.scenario == "helpers") {
+  setting.world.office_seats = trial.scenario != "mailboxes";
+  if (is_of_offers(trial.scenario) || trial.scenario == "leaders" || trial.scenario == "helpers") {
     setting.plain_domains = 1;
     setting.columns = one_of(chance, {1U, 1U, 2U, 4U});
-    setting.patient = trial.scenario == "offers" && chance.one_in(3);  // A cancelled row gives up too.
+    setting.patient = is_of_offers(trial.scenario) && chance.one_in(3);  // A cancelled row gives up too.
   }
   if (trial.scenario == "servers" || (trial.scenario == "stewards" && chance.one_in(8))) {
     setting.remote = Remote::all;
@@ -133,7 +136,7 @@ Script draw_acts(Chance& chance, const Setting& setting, unsigned threads, const
   if (mix == "stewards")
     return draw_acts(chance, setting, threads,
                      one_of<std::string>(chance, {"offers", "offers", "leaders", "helpers"}));
-  if (mix != "leaders" && mix != "helpers") return draw_acts(chance, setting, threads, mix == "offers");
+  if (mix != "leaders" && mix != "helpers") return draw_acts(chance, setting, threads, is_of_offers(mix));
   Script acts = draw_acts(chance, setting, threads + 1, true);
   acts.insert(acts.end(), one_of<std::size_t>(chance, {20, 200}),
               mix == "leaders" ? &Client::lead : &Client::lead_helpers);

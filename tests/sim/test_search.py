@@ -28,6 +28,7 @@ SEARCHES = [
     "steps --seed 27",
     "swarm --runs 600",
     "swarm --runs 400 --mix offers",
+    "swarm --runs 130 --mix mailboxes",
     "swarm --runs 150 --mix stewards",
     "swarm --runs 150 --mix leaders",
     "swarm --runs 150 --mix helpers",

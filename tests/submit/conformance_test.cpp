@@ -64,7 +64,7 @@ class Rig {
 
  private:
   static sim::WorldOptions options_for(const Setting& setting) {
-    sim::WorldOptions options;
+    sim::WorldOptions options{.office_seats = setting.kind != Kind::mailboxes};
     if (setting.network) options.servers.emplace();
     return options;
   }
