@@ -166,21 +166,27 @@ def test_damaged_name_halves_transaction_in_backup(scene, damaged):
         promised(first == second, "the backup has half of a transaction")
 
 
-def test_paused_appender_blocks_backup(scene):
-    """It is paused as it serves the others' offers, and its lease is long."""
-    url = Server(scene, scene.region(), "--memory").start().url
+@pytest.mark.parametrize("state", ["held", "delegated"])
+def test_paused_appender_blocks_backup(scene, state):
+    """It is paused as it commits the others' rows, under the lock or as a steward, and its lease is long."""
+    too_small_for_an_office = "512K"
+    region = scene.region(peers=4, domains=1, size=too_small_for_an_office if state == "held" else "16M")
+    url = Server(scene, region, "--memory", "--no-steward").start().url
     writers = [Peer(scene, url) for _ in range(3)]
     for writer in writers:
         writer.run("events = table.column('events')")
-        writer.begin("while True: events.submit(b'row').wait()")
+        writer.begin("while True:\n try: events.submit(b'row').wait()\n"
+                     " except fablock.errors.ColumnFull: pass")
 
     def pause_while_one_serves():
         for writer in writers:
             writer.process.resume()
+        if state == "held":  # That column is small.
+            scene.fablock("truncate", url, "events")
         time.sleep(0.3)
         for writer in writers:
             writer.process.pause()
-        return scene.domain(url, "events")["state"] == "held"
+        return scene.domain(url, "events")["state"] == state
 
     eventually(pause_while_one_serves)
     backs_up(scene, url)
