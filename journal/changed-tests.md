@@ -53,3 +53,34 @@ for those appends alone, and only while such a submission has no known outcome.
 
 No search under random faults has a second `Table` or a bound dataset. `SecondTable.*` pauses a row at every step, and the fence's model has a second table but only revocations.
 Other tests that ask only for a higher epoch after a restore, the audit's among them, can also be satisfied by the clock.
+
+## The changes that came with stewards
+
+A model that wrote none of them read each modification and deletion since 5903779f in `tests/`, `sim/`, `audit/` and `spec/`. The largest loss was in tests that **nobody had edited**. Once stewards were the default, rows that had been
+meant for a pair mailbox went to an office, and `offered` counts both. A run of `submit_tests` and `leader_tests` that printed which path each test took found those tests.
+
+| Test | What it had lost | Now |
+|---|---|---|
+| `PathConformance.*/MailboxesThroughAServer` | It went over to an office after a few rows, and still passed | Its world has no seats for stewards |
+| The search's mix `offers` | The same, in each run that takes a network's paths | It is unchanged, since it now tests the change of path. The new mix `mailboxes` has no stewards. Its 130 runs sent 22,427 parcels, and pass |
+| `test_paused_appender_blocks_backup` | It waited for a serving peer, which never came | It has a region too small for an office, and a second scene with a paused steward |
+| `Tries.*` | The paused holder was a steward, which the try rightly revokes | Both holders are tried. The peer's assertion is the old one |
+| The monitor of discipline | An office's lines had been "data", which must land before a record. They got kinds of their own with no such order, and no test there ran a steward | Slots, journals and seals have orders, and `DisciplineOfOffices.*` runs them. It found no breach |
+| `DatasetRestore.*` | It took the next row's number from the log, and so stopped looking at `bounds()` | A reader that starts at that end must get exactly the new rows |
+| The office model's searches | Their list was lost in a rebase, and named steps that the model no longer has | Restored. All 53 pass |
+
+| Weaker, for a reason | Reason |
+|---|---|
+| The office model has no reader, and no count of deaths | The design has neither. A seal now asserts that the record shows the row, and an owner that no steward's death dirtied the column |
+| Its searches have smaller bounds: none in the suite has a call, a death, a repair and two terms together. Progress may take one more repair | Taking a column is now several steps. Separate searches have a death with a repair, and a death with two terms. The office lets go, and then a waiter repairs |
+| The checker takes a look at a delegated record for progress, as it does a serving one | The row then goes to the office. A peer that only ever looked would fail the search's check of progress, but not this bound |
+| A relaxed run may be answered from an earlier entry | That is its definition. It must still show the stripe as it was at that entry |
+| The search excuses the revocation of any life that begins during a close | Such a life leaves too, and its own request may be lost |
+| Two tests of a dead address give `join_timeout = 3s` | An open now tries for its whole timeout |
+
+These are still not checked.
+
+- The search does not ask whether a steward's revocation was needed, as it does for a peer's. Only a real run found healthy stewards being revoked.
+- Every run of the mirrors' search now has relaxed traffic. This review did not repeat `remove_rules.py`, which would show whether that hides a rule.
+- Tests on real processes that submit through a server were not traced, and most will now use an office. On real sockets the pair mailboxes have few tests left.
+- `PausedSweeperReclaimsLateThoughItNeverBegan` passes by its seed. Of 100 seeds, 15 missed its 250 ms at 5903779f (up to 274 ms), and 7 do now (up to 263 ms). So a round trip of 14 ms is already too long for that promise.
