@@ -206,6 +206,15 @@ TEST_F(SendersOffice, AFullDiskLeavesNoRowInDoubt) {
   EXPECT_NE(row.wait(10s)->outcome, Outcome::unknown);
 }
 
+TEST_F(SendersOffice, AnAppendWithNoTimeCommitsOnceTheStewardHasLetGo) {
+  warm_up(2);
+  join(3);
+  for (const Column& column : senders[2].columns) {
+    ASSERT_TRUE(is_delegated(column));
+    EXPECT_TRUE(column.append(bytes("row"), 0s));
+  }
+}
+
 TEST_F(SendersOffice, AnIdleRegionIsLeftAsItWas) {
   warm_up(2);
   ASSERT_TRUE(is_delegated(senders[0].columns[0]));

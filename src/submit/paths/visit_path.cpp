@@ -82,7 +82,9 @@ void VisitPath::visit(ColumnState& column, Job* leader, Time deadline) {
       // A repair may need the catalogue's lock, for which a brief visit does not wait.
       Owner(*holding).prepare_for_rows(brief ? Time{} : until);
       room.emplace(column, *holding);
-      return worth_serving(column, *holding, visit);
+      // A caller that is out of time would leave before the exchange had come to its row.
+      return worth_serving(column, *holding, visit) &&
+             (leader == nullptr || !context_.platform.expired(deadline));
     });
     if (!serves) holding->give_back(until);
     committed = !*serves;
