@@ -65,7 +65,7 @@ meant for a pair mailbox went to an office, and `offered` counts both. A run of 
 | The search's mix `offers` | The same, in each run that takes a network's paths | It is unchanged, since it now tests the change of path. The new mix `mailboxes` has no stewards. Its 130 runs sent 22,427 parcels, and pass |
 | `test_paused_appender_blocks_backup` | It waited for a serving peer, which never came | It has a region too small for an office, and a second scene with a paused steward |
 | `Tries.*` | The paused holder was a steward, which the try rightly revokes | Both holders are tried. The peer's assertion is the old one |
-| The monitor of discipline | An office's lines had been "data", which must land before a record. They got kinds of their own with no such order, and no test there ran a steward | Slots, journals and seals have orders, and `DisciplineOfOffices.*` runs them. It found no breach |
+| The monitor of discipline | An office's lines had been "data", which must land before a record. They got kinds of their own with no such order, and no test there ran a steward | Slots, journals and seals have orders, and `DisciplineOfOffices.*` runs them. It found no breach, and catches a journal that overtakes its rows or a seal its records |
 | `DatasetRestore.*` | It took the next row's number from the log, and so stopped looking at `bounds()` | A reader that starts at that end must get exactly the new rows |
 | The office model's searches | Their list was lost in a rebase, and named steps that the model no longer has | Restored. All 53 pass |
 
@@ -76,6 +76,7 @@ meant for a pair mailbox went to an office, and `offered` counts both. A run of 
 | The checker takes a look at a delegated record for progress, as it does a serving one | The row then goes to the office. A peer that only ever looked would fail the search's check of progress, but not this bound |
 | A relaxed run may be answered from an earlier entry | That is its definition. It must still show the stripe as it was at that entry |
 | The search excuses the revocation of any life that begins during a close | Such a life leaves too, and its own request may be lost |
+| A process counts as swept only once every life that it won is, and not only those that opened a lock | The old rule [accused a sound commit](bugs/checker-missed-a-life.md) |
 | Two tests of a dead address give `join_timeout = 3s` | An open now tries for its whole timeout |
 
 These are still not checked.
