@@ -1,5 +1,6 @@
 // The commands that stand beside `fablock serve`.
 #include "fablock/column.hpp"
+#include "fabric/life_step.hpp"
 #include "region/header.hpp"
 #include "tests/server/served.hpp"
 
@@ -61,7 +62,7 @@ TEST(Restore, ShutsOutAPeerThatWasStillConnected) {
   EXPECT_THAT(failure_of([&] { pool->revoked_through(0); }), fails_with(Errc::refused, "open it again"));
   const auto fresh = served.pool();
   EXPECT_EQ(detail::read_word(*fresh->observe(), line), 1);
-  EXPECT_EQ(fresh->revoked_through(0), 1);
+  EXPECT_EQ(fresh->revoked_through(0), detail::kLifeStep);
 }
 
 TEST(Restore, BringsAnyOneOldStripeBackInLineWithTheOthers) {

@@ -55,6 +55,18 @@ TEST_F(StewardBesideServer, GoesOnThroughARestoreAndAFormat) {
   EXPECT_EQ(steward_of(server_.child().pid()), steward);
 }
 
+// Its parcels may still lie in the leader's memory, and only its revocation keeps a steward from judging
+// them.
+TEST_F(StewardBesideServer, FindsEveryEarlierLifeRevokedAfterARestore) {
+  const auto join = [&] {
+    return Child([&] { return static_cast<int>(Table::open(server_.url())->identity().life); }).wait();
+  };
+  const int first = join();
+  ASSERT_EQ(first, detail::kLifeStep);
+  run({"restore", server_.url()});
+  EXPECT_GT(join(), first);
+}
+
 TEST(StewardWithASecret, NeedsNoFileForIt) {
   const TemporaryRegion region(with_offices());
   const std::string given = region.path() + ".given", kept = region.path() + ".kept";

@@ -431,9 +431,12 @@ void WordPool::begin_restore(Cause cause) {
     Reader answer(ticket->answer());
     for (Life& life : newest) life = std::max(life, answer.take<Ended>().life);
   }
+  // A table never uses a life twice, since parcels and tokens that name one outlast a restore. A format makes
+  // another table, and only records its cause.
+  const Life ended = cause == Cause::reformatted ? 1 : kLifeStep;
   std::vector<Bytes> revocations;
   for (Seat seat = 0; seat < spec_.seats; ++seat) {
-    const Revocation revocation{newest[seat] + 1, kNoSeat, cause};
+    const Revocation revocation{newest[seat] + ended, kNoSeat, cause};
     revocations.push_back(message(Verb::revoke, seat, Ended::from(revocation)));
   }
   tell_all(revocations);
