@@ -81,11 +81,13 @@ class Tuning {
            (network() ? std::min<Duration>(500 * costs_.access, milliseconds(100)) : Duration{});
   }
 
-  // How long it waits for an office to let go, from its first request.
+  // How long it waits for an office to let go, from its first request. A timeout can be that late, so the
+  // nearer a network is to memory, the less it waits.
   Duration longest_lending() const {
     using std::chrono::milliseconds;
-    return network() ? std::clamp<Duration>(32 * costs_.access, milliseconds(100), milliseconds(200))
-                     : milliseconds(10);
+    if (!network()) return milliseconds(10);
+    const Duration least = std::clamp<Duration>(2000 * costs_.access, milliseconds(10), milliseconds(100));
+    return std::clamp<Duration>(32 * costs_.access, least, milliseconds(200));
   }
 
   // Whether a wait behind so many grants shows a queue that should be left to empty, if each was held that
