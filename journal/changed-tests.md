@@ -79,6 +79,8 @@ meant for a pair mailbox went to an office, and `offered` counts both. A run of 
 | A process counts as swept only once every life that it won is, and not only those that opened a lock | The old rule [accused a sound commit](bugs/checker-missed-a-life.md) |
 | Two tests of a dead address give `join_timeout = 3s` | An open now tries for its whole timeout |
 
+`Restore.ShutsOutAPeerThatWasStillConnected` is stricter. It had required a revocation that was too low to end a peer's life, which was the bug.
+
 These are still not checked.
 
 - The search does not ask whether a steward's revocation was needed, as it does for a peer's. Only a real run found healthy stewards being revoked.

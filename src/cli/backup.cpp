@@ -30,7 +30,7 @@ struct BackupArguments {
 
 BackedUp back_up(const BackupArguments& arguments, Deadline deadline) {
   if (!arguments.no_locks) {
-    const Table table = Table::open(arguments.region.path, joining_by(arguments.region, deadline)).value();
+    const Table table = open_as_tool(arguments.region, deadline);
     return across_lives([&] { return table.back_up(arguments.file, deadline); }).value();
   }
   const inspect::Region region(arguments.region.path, arguments.region.options);

@@ -3,6 +3,9 @@
 #include <fmt/core.h>
 
 #include <charconv>
+#include "fabric/locate.hpp"
+#include "platform/system.hpp"
+#include "table/assemble.hpp"
 
 namespace fablock::cli {
 namespace {
@@ -40,6 +43,12 @@ OpenOptions joining_by(const RegionArguments& region, Deadline deadline) {
   OpenOptions options = region.options;
   options.join_timeout = std::clamp<std::chrono::milliseconds>(left, kLeastWaitToJoin, options.join_timeout);
   return options;
+}
+
+Table open_as_tool(const RegionArguments& region, Deadline deadline) {
+  const OpenOptions options = joining_by(region, deadline);
+  return open_table(detail::system_platform(), detail::open_pool(region.path, options),
+                    detail::default_protocol(), options);
 }
 
 void add_region(CLI::App& command, RegionArguments& region) {

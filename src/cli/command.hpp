@@ -52,6 +52,8 @@ Deadline deadline_after(const Patience& patience);
 
 // The region's options, changed so that taking a seat gives up at about the deadline.
 OpenOptions joining_by(const RegionArguments& region, Deadline deadline);
+// Unlike a worker, which may start before its servers, it soon gives up on an address where nobody answers.
+Table open_as_tool(const RegionArguments& region, Deadline deadline);
 
 // Declares REGION and the options for opening it.
 void add_region(CLI::App& command, RegionArguments& region);

@@ -17,7 +17,7 @@ struct GrowArguments {
 
 int grow(const GrowArguments& arguments) {
   const Deadline deadline = deadline_after(arguments.patience);
-  const Table table = Table::open(arguments.region.path, joining_by(arguments.region, deadline)).value();
+  const Table table = open_as_tool(arguments.region, deadline);
   const Domain domain = across_lives([&] { return table.find(arguments.name, deadline); }).value();
   across_lives([&] { return domain.grow(arguments.size, deadline); }).value();
   print(detail::text(domain.name(), " has ", domain.size(), " bytes\n"));

@@ -13,7 +13,7 @@ struct RmArguments {
 
 int rm(const RmArguments& arguments) {
   const Deadline deadline = deadline_after(arguments.patience);
-  const Table table = Table::open(arguments.region.path, joining_by(arguments.region, deadline)).value();
+  const Table table = open_as_tool(arguments.region, deadline);
   table.remove(arguments.name, deadline).value();
   return EX_OK;
 }

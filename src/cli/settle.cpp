@@ -20,7 +20,7 @@ struct SettleArguments {
 int settle(const SettleArguments& arguments) {
   const Token token = Token::parse(arguments.token).value();
   const Deadline deadline = deadline_after(arguments.patience);
-  const Table table = Table::open(arguments.region.path, joining_by(arguments.region, deadline)).value();
+  const Table table = open_as_tool(arguments.region, deadline);
   const std::optional<Position> position =
       across_lives([&] { return detail::locate(table, token, deadline); }).value();
   const bool committed = position.has_value();

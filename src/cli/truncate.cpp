@@ -16,7 +16,7 @@ struct TruncateArguments {
 
 int truncate(const TruncateArguments& arguments) {
   const Deadline deadline = deadline_after(arguments.patience);
-  const Table table = Table::open(arguments.region.path, joining_by(arguments.region, deadline)).value();
+  const Table table = open_as_tool(arguments.region, deadline);
   if (const Result<Dataset> dataset =
           across_lives([&] { return Dataset::find(table, arguments.name, deadline); });
       !dataset.is(Errc::invalid_argument)) {
