@@ -15,6 +15,8 @@ using namespace std::chrono_literals;
 constexpr Duration kShortestPause = 10ms, kLongestPause = 1s;
 // Mirrors that are starting, and a restore, keep it out for a while. That is no news.
 constexpr Duration kReportAfter = 10s;
+// It takes longer only if a server is out of reach.
+constexpr Duration kTimeToClose = 1s;
 
 // A file is opened only to be read, so that it can still be restored or served.
 std::shared_ptr<Pool> open_to_watch(const StewardServiceOptions& options) {
@@ -42,7 +44,11 @@ StewardService::StewardService(StewardServiceOptions options)
     : options_(std::move(options)),
       platform_(system_platform()),
       lead_(options_.beside.empty() ? kAlwaysLeading : kNotLeading),
-      keeper_(platform_.start_thread("fablock-offices", [this] { keep(); })) {}
+      keeper_(platform_.start_thread("fablock-offices", [this] {
+        keep();
+        ended_ = true;
+        changed_.raise();
+      })) {}
 
 StewardService::~StewardService() { stop(Time::min()); }
 
@@ -64,6 +70,8 @@ void StewardService::stop(Time deadline) {
   stopping_ = true;
   changed_.raise();
   await([&] { return serving_ == 0; }, deadline);
+  await([&] { return ended_.load(); }, std::min(deadline, platform_.now() + kTimeToClose));
+  if (ended_) keeper_.reset();
 }
 
 void StewardService::keep() {

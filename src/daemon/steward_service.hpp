@@ -37,7 +37,8 @@ class StewardService {
 
   // The term of the mirrors in which the server beside it leads.
   void set_lead(std::uint64_t term);
-  // Returns once it has left every office, or at the deadline.
+  // Returns once it has left every office and closed the region, or at the deadline. It waits only briefly
+  // for the closing.
   void stop(Time deadline);
 
  private:
@@ -57,6 +58,7 @@ class StewardService {
   Platform& platform_;
   std::atomic<std::uint64_t> lead_;
   std::atomic<bool> stopping_ = false;
+  std::atomic<bool> ended_ = false;
   std::atomic<unsigned> serving_ = 0;  // The offices that it holds, or is taking.
   std::mutex mutex_;
   std::optional<Error> failure_;
