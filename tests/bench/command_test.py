@@ -129,8 +129,9 @@ def test_a_warm_up_is_checked_and_not_timed(bench, tmp_path, api):
 
 @pytest.mark.parametrize("fabric, api", [("shm", "lock"), ("tcp", "submit")])
 def test_followers_get_and_time_every_row(bench, fabric, api):
+    # The thread sanitizer has no room to map the default 2 TB.
     report = bench.report(f"--fabric {fabric} --api {api} --peers 2 --domains 9 --rate 400 --seconds 0.25 "
-                          "--dead-after-ms 60000 --followers 2")
+                          "--dead-after-ms 60000 --followers 2 --pool-gb 16")
     assert report["followed_rows"] == report["followed_rows_timed"] == report["appends"] > 0
     assert report["visible_p99_us"] >= report["visible_p50_us"] > 0
 
