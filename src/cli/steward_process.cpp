@@ -47,7 +47,10 @@ StewardProcess::StewardProcess(const std::string& url, std::uint32_t stripe, con
       stripe_(stripe),
       report_(std::move(report)),
       orders_{.key = secret.value_or(detail::word::Key{}), .has_key = secret ? 1U : 0U},
-      supervisor_(detail::start_system_thread("fablock-respawn", [this] { supervise(); })) {}
+      supervisor_(detail::start_system_thread("fablock-respawn", [this] { supervise(); })) {
+  std::unique_lock lock(mutex_);
+  changed_.wait(lock, [&] { return tried_; });
+}
 
 StewardProcess::~StewardProcess() {
   dismiss();
@@ -75,10 +78,17 @@ void StewardProcess::send_orders() {
     kill(id_, SIGKILL);
 }
 
+void StewardProcess::note_try() {
+  const std::lock_guard lock(mutex_);
+  tried_ = true;
+  changed_.notify_all();
+}
+
 void StewardProcess::supervise() {
   for (std::chrono::milliseconds pause = kShortestPause;; pause = std::min(2 * pause, kLongestPause)) {
     const auto began = std::chrono::steady_clock::now();
     const Result<int> status = detail::attempt([&] { return run_once(); });
+    note_try();
     if (std::chrono::steady_clock::now() - began > kSoundAfter) pause = kShortestPause;
     if (std::unique_lock lock(mutex_); changed_.wait_for(lock, pause, [&] { return dismissed_; })) return;
     const std::string fate = status ? fmt::format("ended with status {}", *status)
@@ -91,6 +101,7 @@ int StewardProcess::run_once() {
   SocketPair ends;
   const pid_t child = spawn_this_program(words_, ends.far.get());
   ends.far = detail::Descriptor();
+  note_try();
   std::unique_lock lock(mutex_);
   id_ = child;
   if (!dismissed_) socket_ = std::move(ends.near);

@@ -22,7 +22,8 @@ class StewardProcess {
   // How long it may take to let go of its columns, once it has been told to stop.
   static constexpr std::chrono::milliseconds kTimeToLeave{500};
 
-  // `address` is the server's, and `url` the whole region's.
+  // `address` is the server's, and `url` the whole region's. It waits for the first start, during which the
+  // child shares the server's port and files, and would keep them from the successor of a killed server.
   StewardProcess(const std::string& url, std::uint32_t stripe, const std::string& address,
                  const detail::word::Secret& secret, std::function<void(const std::string&)> report);
   StewardProcess(const StewardProcess&) = delete;
@@ -38,6 +39,7 @@ class StewardProcess {
   // Gives the status with which the process ended.
   int run_once();
   void send_orders();
+  void note_try();
 
   const std::vector<std::string> words_;
   const std::uint32_t stripe_;
@@ -45,6 +47,7 @@ class StewardProcess {
   std::mutex mutex_;
   std::condition_variable changed_;
   Orders orders_;
+  bool tried_ = false;  // To start the process.
   bool dismissed_ = false;
   pid_t id_ = 0;  // It is cleared before the process is reaped, so it never names another.
   detail::Descriptor socket_;
