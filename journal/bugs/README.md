@@ -244,7 +244,7 @@ A bug that has a file has its finder there. *Plain* needs only plain use or an o
 | [unused-stripe-serves-among-used-ones](unused-stripe-serves-among-used-ones.md) | loss | rare | fixed |
 | [upgrade-hides-flipped-bit](upgrade-hides-flipped-bit.md) | loss | rare | fixed |
 | [upgraded-original-of-restored-copy-repeats-epochs](upgraded-original-of-restored-copy-repeats-epochs.md) | loss | rare | fixed |
-| [upgraded-place-forgets-its-restore](upgraded-place-forgets-its-restore.md) | loss | rare | partly fixed |
+| [upgraded-place-forgets-its-restore](upgraded-place-forgets-its-restore.md) | loss | rare | fixed |
 | [upgraded-servers-set-aside-folder-serves](upgraded-servers-set-aside-folder-serves.md) | loss | rare | fixed |
 | [upgraded-set-aside-file-lowers-epochs](upgraded-set-aside-file-lowers-epochs.md) | loss | rare | fixed |
 | [used-old-disk-outranks-live-file](used-old-disk-outranks-live-file.md) | loss | rare | fixed |
@@ -765,3 +765,26 @@ A bug that has a file has its finder there. *Plain* needs only plain use or an o
 | [two-stalls-double-the-grace](two-stalls-double-the-grace.md) | minor | rare | open |
 | [waiting-search-keeps-dead-lives](waiting-search-keeps-dead-lives.md) | minor | rare | fixed |
 | [emptied-column-says-out-of-range](emptied-column-says-out-of-range.md) | minor | rare | fixed |
+
+## Fixed beside the stewards
+
+The first is only partly fixed.
+
+- [append-waits-for-large-sweep](append-waits-for-large-sweep.md)
+- [append-with-no-time-left-its-lock](append-with-no-time-left-its-lock.md)
+- [checker-missed-a-life](checker-missed-a-life.md)
+- [crowd-keeps-mirrors-leaderless](crowd-keeps-mirrors-leaderless.md)
+- [dead-truncator-holds-up-next-owner](dead-truncator-holds-up-next-owner.md)
+- [direct-kills-healthy-joiners](direct-kills-healthy-joiners.md)
+- [follower-never-passes-large-row](follower-never-passes-large-row.md)
+- [follower-of-lost-rows-stuck](follower-of-lost-rows-stuck.md)
+- [full-dataset-refuses-slowly](full-dataset-refuses-slowly.md)
+- [large-free-revokes-healthy-peer](large-free-revokes-healthy-peer.md)
+- [late-timeout-on-a-fast-network](late-timeout-on-a-fast-network.md)
+- [later-call-passes-abandoned-append](later-call-passes-abandoned-append.md)
+- [mass-start-fails](mass-start-fails.md)
+- [seat-that-nobody-won-stays-shut](seat-that-nobody-won-stays-shut.md)
+- [served-restore-doubled-rows](served-restore-doubled-rows.md)
+- [tls-policy-blames-secret](tls-policy-blames-secret.md)
+- [try-behind-a-strained-steward](try-behind-a-strained-steward.md)
+- [zeros-over-verdict-and-ruling](zeros-over-verdict-and-ruling.md)
