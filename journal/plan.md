@@ -81,6 +81,9 @@ The run of `lock` with 5.9 ms had no steal, and was not traced. Nor was the slow
 Two models that had written none of it tested stage 2 on real processes, and made 15 finds. One recorded 3.6 million calls and 4,819 faults. They found rows that were doubled after a restore through a URL, two ways to reorder rows,
 and four ways to get stuck. All of those are fixed, and the README has the two minor ones that remain. A region that stage 1's code made, which was never released, needs a restore.
 
+The older recorders ran once, with seed 22, at a load average near 150. They showed no lost or doubled row, and fail on [the fences' rules](checks-of-format-4.md#the-older-recorders) as before. Reclaims through mirrors took up to 359 ms, and one standby was late.
+In `mirrors-moves` every mirror of both stripes seemed silent for over 20 s. Four more runs of it held, and the cause is not known.
+
 ## What stage 1 cost
 
 Commit 6319fda3 and this stage's code in turn, three times, on a 32-core virtual machine that ran nothing else. Times are p99s in ms.
