@@ -113,6 +113,23 @@ TEST_F(Leader, PutsATurnsRunsInOneEntryWithLittleMoreThanTheirWrittenBytes) {
   EXPECT_LE(consensus.proposed[0].payload->size(), peers.size() * (100 * (row.size() + 4) + 20));
 }
 
+TEST_F(Leader, LogsAStewardsWritesWithoutTheirPaddingAndNoiseAsItIs) {
+  const ConnectionId steward = attach(identity(Role::peer, detail::office_seat(1)));
+  std::mt19937_64 chance(1);
+  Bytes noise(64 << 10), padded(noise.size());
+  for (std::size_t at = 0; at < noise.size(); ++at) {
+    noise[at] = static_cast<std::byte>(chance());
+    if (at % 128 < 64) padded[at] = noise[at];
+  }
+  std::uint64_t number = 0;
+  for (const auto& [bytes, most] : {std::pair(padded, padded.size() * 5 / 8), {noise, noise.size() + 40}}) {
+    say(steward, run(++number, {writing(kData, bytes), {Operation::read, kData, 64 << 10}}));
+    EXPECT_LE(consensus.proposed.at(0).payload->size(), most);
+    consensus.commit_all();
+    EXPECT_THAT(heard(steward), ElementsAre(Gives(bytes)));
+  }
+}
+
 TEST_F(Leader, LogsARunOnceThoughItIsSentAgainBeforeAndAfterItsCommit) {
   const Bytes request = run(1, {pinned_look, writing(kData, ones)});
   const ConnectionId first = attach(identity(Role::peer)), second = attach(identity(Role::peer));
@@ -188,6 +205,33 @@ TEST_F(Leader, ThatIsDeposedRedirectsAndLaterForgetsWhatItHadProposed) {
   consensus.confirm_all();
   consensus.commit_all();
   EXPECT_THAT(heard(waiting), ElementsAre(IsOk(), Gives(ones)));
+}
+
+TEST(CompressedCommands, KeepTheNeedToSyncAndAreRefusedOrReadWhenSpoiled) {
+  Bytes plain;
+  for (unsigned number = 1; number < 30; ++number)
+    put_command(plain, RunCommand{7, 1, 1, {number, 0}, filled(10 * number, number)});
+  put_command(plain, RevokeCommand{1, {.life = 1}});
+  const Bytes sound = compress_commands(plain).value();
+  EXPECT_TRUE(must_sync({{2, 1}, Entry::kCommands, std::make_shared<Bytes>(sound)}));
+  const auto expanded = [](View payload) {
+    return detail::attempt([&] {
+      Bytes again;
+      for (CommandReader commands(payload); !commands.done();) put_command(again, commands.take());
+      return again;
+    });
+  };
+  EXPECT_EQ(expanded(sound).value(), plain);
+  for (std::size_t size = 2; size < sound.size(); ++size)
+    EXPECT_TRUE(expanded(View(sound).first(size)).is(Errc::refused)) << size;
+  std::mt19937_64 chance(1);
+  for (int round = 0; round < 5000; ++round) {
+    Bytes spoiled = sound;
+    const std::size_t at = chance() % spoiled.size();
+    spoiled[at] = static_cast<std::byte>(chance());
+    const Result<Bytes> outcome = expanded(spoiled);
+    EXPECT_TRUE(outcome || outcome.is(Errc::refused));
+  }
 }
 
 TEST(Streams, ForgetTheOldestAnswersAndAdministratorsPastTheirLimits) {

@@ -1,7 +1,8 @@
 // What an entry's payload holds: a byte that says whether it must be synced, and then commands.
-// A run keeps only its writes, discards and pinned reads.
+// A run keeps only its writes, discards and pinned reads. The commands may be compressed, all together.
 #pragma once
 
+#include <optional>
 #include <variant>
 
 #include "server/core/entry.hpp"
@@ -33,16 +34,21 @@ inline constexpr std::size_t kMaxCommandHeadBytes = 64;
 
 void put_command(Bytes& payload, const Command& command);
 
+// The same commands in fewer bytes, if that is worth it. No command can be added to those.
+std::optional<Bytes> compress_commands(View payload);
+
+// A command's bytes last as long as the reader and the payload do.
 class CommandReader {
  public:
   explicit CommandReader(const Entry& entry);
-  explicit CommandReader(View payload) : reader_(payload.empty() ? payload : payload.subspan(1)) {}
+  explicit CommandReader(View payload);
 
   bool done() const { return reader_.rest().empty(); }
   Command take();
 
  private:
   word::Reader reader_;
+  std::unique_ptr<std::byte[]> expanded_;
 };
 
 // Whether the entry has to reach the disk with --memory too. All but runs do.

@@ -288,7 +288,7 @@ void FrontEnd::turn() {
   while (pipeline_->wants_entry()) {
     fill_entry(urgent_line_);
     if (!pipeline_->crowded()) fill_entry(ordinary_line_);
-    Bytes payload = proposer_->take_payload();
+    Bytes payload = proposer_->take_payload(upgraded_);
     if (payload.empty()) break;
     pipeline_->propose(std::move(payload));
   }

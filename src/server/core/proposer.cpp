@@ -22,6 +22,7 @@ Proposer::Verdict Proposer::judge(word::Attach& client, const Request& request) 
       return {false, 0, room.error()};
     const Life life = client.role == word::Role::peer ? client.life : 0;
     put_command(payload_, RunCommand{client.stream, client.seat, life, request.head, request.recorded});
+    if (is_office_seat(client.seat)) stewards_bytes_ += request.recorded.size();
     streams_[client.stream] = {request.head.number, proposed_ + 1};
   }
   return {true, ++proposed_};
@@ -110,7 +111,15 @@ void Proposer::promise_space(View accesses) {
   pipeline_.promise_pages(promised_pages_ += *pages);
 }
 
-Bytes Proposer::take_payload() { return std::exchange(payload_, {}); }
+// It is stewards that fill a log. Anybody else's entry is small, and what counts is how soon it leaves.
+Bytes Proposer::take_payload(bool may_compress) {
+  constexpr std::size_t kLeastWorthCompressing = 1024;
+  const bool is_bulky = std::exchange(stewards_bytes_, 0) >= kLeastWorthCompressing;
+  std::optional<Bytes> compressed = is_bulky && may_compress ? compress_commands(payload_) : std::nullopt;
+  if (!compressed) return std::exchange(payload_, {});
+  payload_.clear();
+  return std::move(*compressed);
+}
 
 void Proposer::forget_applied() {
   for (; !promises_.empty() && promises_.front().command <= applied_; promises_.pop_front()) {

@@ -36,8 +36,8 @@ class Proposer {
   bool should_await_space(const Request& request);
   // For a request that may need logging. If it does, it joins the next entry.
   Verdict judge(word::Attach& client, const Request& request);
-  // Empty if nothing has joined it.
-  Bytes take_payload();
+  // Empty if nothing has joined it. A mirror of format 3 refuses one that is compressed.
+  Bytes take_payload(bool may_compress);
 
   // A refusal ends a peer's life, so peers ask first, and are told no a little sooner. This is how many pages
   // one may write without asking.
@@ -78,6 +78,7 @@ class Proposer {
   AccessControl access_;
   std::unordered_map<std::uint64_t, InFlight> streams_;  // The newest run of each that is not applied yet.
   Bytes payload_;
+  std::size_t stewards_bytes_ = 0;  // In it.
   CommandCount proposed_ = 0, applied_ = 0;
   std::deque<Promise> promises_;  // They are not applied yet.
   std::deque<Kept> kept_;         // They are, but a mirror whose room counts may not have come so far.
