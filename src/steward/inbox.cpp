@@ -6,6 +6,7 @@ namespace {
 // What has been fetched and not judged. The rest waits in the rings, whose filling slows the senders down.
 constexpr std::size_t kMostBytesOfAll = 16 << 20;
 constexpr std::size_t kLargestParcelsOfOneSender = 2;
+constexpr std::uint32_t kCountsOfASender = 3;
 
 }  // namespace
 
@@ -36,7 +37,9 @@ void OfficeInbox::see_head(Seat sender, const RingHead& head) {
   const auto is_inside = [&](std::uint32_t offset) { return offset - head.begin <= head.end - head.begin; };
   const bool was_resent =
       head.resends != 0 && (head.resends != box.head.resends || head.begin != box.head.begin);
-  if (box.stuck || was_resent || head.life != box.head.life || !is_inside(box.parsed) ||
+  // With parcels waiting, it is the steward that is late, and reading them again would make it later.
+  const bool may_lack_one = was_resent && box.first == box.parcels.size();
+  if (box.stuck || may_lack_one || head.life != box.head.life || !is_inside(box.parsed) ||
       !is_inside(box.asked))
     box.fetch_from(head.begin);
   if (was_resent) to_reassure_.push_back(sender);
@@ -78,6 +81,7 @@ void OfficeInbox::see_fetch(const RingFetch& fetch, std::span<const std::byte> b
       box.queued = {cover.life, cover.number + 1};
       box.parcels.insert(box.parcels.end(), parcel->bytes().begin(), parcel->bytes().end());
       queued_bytes_ += cover.bytes;
+      box.counts_left = kCountsOfASender;
       on_arrival(*parcel);
     }
     box.parsed += size;
@@ -117,6 +121,14 @@ void OfficeInbox::drop_first(Box& box) {
   const std::size_t size = load_plain<ParcelCover>(std::span(box.parcels).subspan(box.first)).bytes;
   box.first += size;
   queued_bytes_ -= size;
+}
+
+std::uint32_t OfficeInbox::count_senders() {
+  std::uint32_t count = 0;
+  for (Box& box : boxes_) {
+    if (box.counts_left != 0) --box.counts_left, ++count;
+  }
+  return senders_ = std::max(count, senders_ * 15 / 16);
 }
 
 void OfficeInbox::add_reassurances(AccessBatch& batch) {

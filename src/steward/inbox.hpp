@@ -36,6 +36,10 @@ class OfficeInbox {
   // Moves the cursor past it. The pass that judges it writes that.
   void pass(Seat sender);
 
+  // Those that have sent a parcel in the time of the last few calls. The count falls slowly, since senders
+  // whose mailboxes are full still poll.
+  std::uint32_t count_senders();
+
   // A sender that has waited too long may have lost a seal to damage. This tells it that no more will come,
   // by strict writes, which must follow every pass so far.
   void add_reassurances(AccessBatch& batch);
@@ -51,6 +55,7 @@ class OfficeInbox {
     RingHead head;
     std::uint32_t parsed = 0, asked = 0;  // Offsets in the ring.
     std::uint32_t attempt = 0;            // A fetch of an earlier one is ignored.
+    std::uint32_t counts_left = 0;        // Of count_senders().
     bool stuck = false;                   // The ring did not have what the head said.
 
     void fetch_from(std::uint32_t offset) {
@@ -69,6 +74,7 @@ class OfficeInbox {
   std::vector<Seat> to_reassure_;
   std::size_t queued_bytes_ = 0, fetching_bytes_ = 0;
   Seat next_to_fetch_ = 0;
+  std::uint32_t senders_ = 0;
 };
 
 }  // namespace fablock::detail

@@ -8,6 +8,8 @@ constexpr Duration kLeastPatience = std::chrono::milliseconds(50);
 constexpr int kRoundTripsOfPatience = 8;
 constexpr std::uint32_t kMostDoublings = 3;
 constexpr std::size_t kBytesOfATimedResend = 8 << 10;
+// Verdicts that may not be there yet. Behind a backlog, reading them all would cost more than the rows do.
+constexpr std::size_t kVerdictsReadAhead = 512;
 
 std::uint32_t next_lap(std::uint32_t offset, std::uint32_t ring) { return (offset + ring - 1) & ~(ring - 1); }
 
@@ -153,8 +155,13 @@ void OfficeOutbox::add_reads(AccessBatch& batch, OutboxPoll& poll) const {
   for (std::uint32_t i = 0; i < poll.parcels; ++i)
     poll.seals[i] = read(map_.seal(seat_, oldest_ + i), Seal::kBytes);
   batch.fence();
-  for (std::uint32_t i = 0; i < (poll.is_strict() || reads_ahead_ ? poll.parcels : sealed_ - oldest_); ++i) {
+  std::size_t ahead = reads_ahead_ ? 0 : kVerdictsReadAhead;
+  for (std::uint32_t i = 0; i < poll.parcels; ++i) {
     const Kept& parcel = kept(oldest_ + i);
+    if (i >= sealed_ - oldest_ && !poll.is_strict()) {
+      if (ahead >= kVerdictsReadAhead) break;
+      ahead += parcel.runs;
+    }
     poll.verdicts[i] =
         read_verdicts(verdict_ring(map_, limits_, seat_), parcel.first_verdict, parcel.runs, read);
   }
@@ -186,7 +193,7 @@ bool OfficeOutbox::find_verdicts(AccessBatch& batch, const OutboxPoll& poll) {
 
 std::span<const RunVerdict> OfficeOutbox::decide(AccessBatch& batch, const OutboxPoll& poll, Time now) {
   if (!find_verdicts(batch, poll)) {
-    while (!reads_ahead_ && seal_in(batch, poll, sealed_)) ++sealed_;
+    while (seal_in(batch, poll, sealed_)) ++sealed_;
     poll.is_strict() ? void(strict_poll_is_out_ = false) : void(--polls_);
     return {};
   }

@@ -68,7 +68,7 @@ class OfficeOutbox {
   // until it gives none, which ends the poll.
   std::span<const RunVerdict> decide(AccessBatch& batch, const OutboxPoll& poll, Time now);
   // On memory a poll reads verdicts only once another has found their seal. This says that one has.
-  bool has_seen_a_seal() const { return sealed_ != oldest_; }
+  bool has_seen_a_seal() const { return !reads_ahead_ && sealed_ != oldest_; }
 
   // Dropped rows must not stay in a ring. This zeroes what was used of it, if no parcel is undecided.
   bool needs_wipe() const { return used_bytes_ > 0 && undecided() == 0; }

@@ -118,7 +118,7 @@ class Steward::Work {
   // The line may go blank, so it is written again even if nothing has changed.
   void tell_of_load(AccessBatch& batch) {
     if (now_ < load_told_at_ + (counts_.passes == passes_told_ ? kIdleLoadInterval : kLoadInterval)) return;
-    add_load(batch, map_, term_.id(), counts_);
+    add_load(batch, map_, term_.id(), counts_, inbox_.count_senders());
     load_told_at_ = now_;
     passes_told_ = counts_.passes;
   }

@@ -5,22 +5,23 @@
 namespace fablock::detail {
 namespace {
 
-Line encode(const OfficeMap& map, std::uint64_t term_id, const StewardCounts& counts) {
-  Line line{counts.rows, counts.bytes, counts.bounces, counts.parcels, counts.passes};
+Line encode(const OfficeMap& map, std::uint64_t term_id, const StewardCounts& counts, std::uint64_t senders) {
+  Line line{counts.rows, counts.bytes, counts.bounces, counts.parcels, counts.passes, senders};
   line.back() = hash(std::span(line), map.salt() + term_id);
   return line;
 }
 
 }  // namespace
 
-void add_load(AccessBatch& batch, const OfficeMap& map, std::uint64_t term_id, const StewardCounts& counts) {
-  const Line line = encode(map, term_id, counts);
+void add_load(AccessBatch& batch, const OfficeMap& map, std::uint64_t term_id, const StewardCounts& counts,
+              std::uint32_t senders) {
+  const Line line = encode(map, term_id, counts, senders);
   batch.write_volatile(map.load(), std::as_bytes(std::span(line)));
 }
 
 std::optional<StewardCounts> decode_load(const OfficeMap& map, std::uint64_t term_id, const Line& line) {
   const StewardCounts counts{line[0], line[1], line[2], line[3], line[4]};
-  return line == encode(map, term_id, counts) ? std::optional(counts) : std::nullopt;
+  return line == encode(map, term_id, counts, senders_in(line)) ? std::optional(counts) : std::nullopt;
 }
 
 }  // namespace fablock::detail

@@ -1,4 +1,4 @@
-// What a steward says of its work, for `status` and `metrics`. Nothing is decided from it.
+// What a steward says of its work, for `status`, `metrics` and its senders' pace. Nothing is decided from it.
 #pragma once
 
 #include "lock/office/records.hpp"
@@ -14,8 +14,11 @@ struct StewardCounts {
   std::uint64_t passes = 0;
 };
 
-// Adds a volatile write.
-void add_load(AccessBatch& batch, const OfficeMap& map, std::uint64_t term_id, const StewardCounts& counts);
+// Adds a volatile write. `senders` counts those that have sent a parcel lately.
+void add_load(AccessBatch& batch, const OfficeMap& map, std::uint64_t term_id, const StewardCounts& counts,
+              std::uint32_t senders);
+// It is unchecked, and 0 in a blank line.
+inline std::uint64_t senders_in(const Line& load) { return load[5]; }
 // Empty unless the line is whole, and that term's.
 std::optional<StewardCounts> decode_load(const OfficeMap& map, std::uint64_t term_id, const Line& line);
 

@@ -93,7 +93,8 @@ Time OfficeLink::review(Time now) {
       const bool known = heard >= wanted_since_ || volunteer.has_seen_steward_since(lock, wanted_since_);
       const bool overdue = !undecided.empty() && now - std::max(heard, undecided.front().sent) >
                                                      pacing::wait_for_steward(tick_.usual_wait());
-      if (overdue || (!known && stage_ != Stage::unused)) volunteer.find_steward(lock, tenure_, now);
+      if ((overdue && mailboxes_[shard].signs.call_for_a_look(now)) || (!known && stage_ != Stage::unused))
+        volunteer.find_steward(lock, tenure_, now);
       served &= known;
       serves |= volunteer.serves(lock);
       period_.rows_served += volunteer.count_rows(lock);
@@ -112,9 +113,10 @@ Time OfficeLink::review(Time now) {
       period_ = {.began = now};
     }
 
-    task_is_alert_ = awaits_verdicts();
+    task_is_alert_ = awaits_verdicts() || !arrived_.empty();
     if (!tenure_ && (busy || stage_ != Stage::unused)) return now;
-    if (busy || stage_ == Stage::preparing) return std::min(next_packet(lock), now + pacing::kLazyTick);
+    if (busy || stage_ == Stage::preparing)
+      return std::min(next_packet(lock), now + std::max(pacing::kLazyTick, 2 * tick_.length()));
     if (stage_ == Stage::in_use) return last_busy_ + pacing::kCloseAfter;
     if (!tenure_ || std::ranges::none_of(mailboxes_, &Mailbox::open)) return has_task_ = false, kNever;
   }

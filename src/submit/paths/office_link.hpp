@@ -5,6 +5,7 @@
 #include "fabric/batch_stream.hpp"
 #include "steward/sender_log.hpp"
 #include "submit/paths/office_sender.hpp"
+#include "submit/paths/steward_signs.hpp"
 #include "submit/paths/tick.hpp"
 #include "submit/paths/volunteer.hpp"
 
@@ -12,8 +13,8 @@ namespace fablock::detail {
 
 class OfficeLink {
  public:
-  OfficeLink(SubmitContext& context, RowSource& rows, std::uint32_t stripe)
-      : context_(context), rows_(rows), stripe_(stripe) {}
+  OfficeLink(SubmitContext& context, RowSource& rows, SharedDeparture& departure, std::uint32_t stripe)
+      : context_(context), rows_(rows), departure_(departure), stripe_(stripe) {}
 
   // Rows go to the offices from now on. False if they cannot.
   bool use(Lock& lock, Time now);
@@ -38,12 +39,19 @@ class OfficeLink {
     SenderLog log;
     bool open = false;
     Time heard{};  // When it last had a verdict.
+    StewardSigns signs{};
+  };
+
+  struct Poll {
+    Mailbox* mailbox;
+    OutboxPoll verdicts;
+    ReadSlot signs;  // Only over a network.
   };
 
   struct Packet {
     AccessBatch batch;
     BatchTicket ticket{};
-    std::vector<std::pair<Mailbox*, OutboxPoll>> polls{};
+    std::vector<Poll> polls{};
     Time sent{};
   };
   using Packets = std::list<Packet>;
@@ -79,6 +87,7 @@ class OfficeLink {
 
   SubmitContext& context_;
   RowSource& rows_;
+  SharedDeparture& departure_;
   const std::uint32_t stripe_;
   std::atomic<std::uint32_t> nudges_{0};
 

@@ -7,8 +7,12 @@ void OfficeLink::receive(Packets& packets) {
   while (!packets.empty() && packets.front().ticket.poll()) {
     Packet& packet = packets.front();
     const Time now = context_.platform.now();
-    for (const auto& [mailbox, poll] : packet.polls) {
+    for (const auto& [mailbox, poll, signs] : packet.polls) {
       OfficeSender& sender = mailbox->sender;
+      if (signs.size != 0) {
+        mailbox->signs.see(sender.outbox.map(), packet.batch.result(signs), packet.sent, context_.platform);
+        tick_.note_senders(mailbox->signs.senders().value_or(tenure_->member->roster.live_count()));
+      }
       for (std::span<const RunVerdict> verdicts;
            !(verdicts = sender.outbox.decide(packet.batch, poll, now)).empty();) {
         tick_.note_verdict(sender.undecided().front().sent, packet.sent, now);
@@ -69,7 +73,7 @@ Time OfficeLink::next_packet(const Lock& /*lock*/) const {
   }
   for (auto rest = resting_.begin(); rest != resting_.end() && rows_at != Time{}; ++rest)
     rows_at = std::min(rows_at, rest->first);
-  if (oldest == kNever) return rows_at;
+  if (oldest == kNever) return std::max(rows_at, tick_.next_send());
   const Time send = std::max(rows_at, tick_.next_send(oldest));
   return rows_at == Time{} ? send : std::min(send, tick_.next_poll(oldest));
 }
@@ -92,10 +96,13 @@ void OfficeLink::send(Time now) {
     if (outbox.resend_if_due(now, pool.recovered_at(), tick_.length()))
       context_.platform.mark("office_link.resends", stripe_);
     outbox.add_writes(packet.batch);
-    if (const auto poll = outbox.add_poll(packet.batch)) packet.polls.emplace_back(&mailbox, *poll);
+    if (const auto poll = outbox.add_poll(packet.batch)) {
+      packet.polls.push_back(
+          {&mailbox, *poll,
+           context_.over_network ? StewardSigns::add_read(packet.batch, outbox.map()) : ReadSlot{}});
+    }
   }
-  if (context_.over_network) tick_.note_crowd(tenure_->member->roster.live_count());
-  tick_.note_packet(now, packet.batch.writes());
+  tick_.note_packet(now, packet.batch.writes(), departure_);
   post(relaxed_, now);
 
   for (Mailbox& mailbox : mailboxes_) {

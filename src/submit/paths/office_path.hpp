@@ -33,7 +33,8 @@ class OfficePath final : public Path {
 
  private:
   struct Stripe {
-    Stripe(SubmitContext& context, RowSource& rows, std::uint32_t stripe) : link(context, rows, stripe) {}
+    Stripe(SubmitContext& context, RowSource& rows, SharedDeparture& departure, std::uint32_t stripe)
+        : link(context, rows, departure, stripe) {}
 
     OfficeLink link;
     Time first_meeting{};
@@ -47,6 +48,7 @@ class OfficePath final : public Path {
 
   SubmitContext& context_;
   RowSource& rows_;
+  SharedDeparture departure_;
   std::deque<Stripe> stripes_;
   bool for_every_row_ = false;
 };
