@@ -124,12 +124,12 @@ Term::~Term() {
 
 // Another thread may raise the flag again as soon as the candidate has left.
 void Term::leave() {
+  heartbeat_.reset();
   if (std::exchange(raised_, false)) {
     fabric().fence();
     post_flag(fabric(), map_, holder().seat, 0);
     fabric().complete();
   }
-  heartbeat_.reset();
   if (std::exchange(entered_, false)) candidate_.leave(map_.id());
 }
 

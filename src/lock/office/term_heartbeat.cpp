@@ -33,6 +33,7 @@ class StewardHeartbeat final : public Activity {
       if (attempt([&] { beat(now); }).is(Errc::revoked)) return;  // The holder meets the same failure.
       wake_.wait(ticket, now + beat_interval(beat_.lease));
     }
+    std::ignore = attempt([&] { post({}); });  // Senders then look for a successor at once.
   }
 
   // Beats do not wait for each other, so distance does not thin them. But a steward that hears no answers
@@ -45,16 +46,19 @@ class StewardHeartbeat final : public Activity {
     beat_.grace = now < patient_until_ ? kLongestStewardGrace : after_a_stall;
     if (!answered && now - awaited_since_ > kLongestUnanswered) return;
     ++beat_.count;
-    const Line line = encode_heartbeat(map_, beat_);
-    batch_.clear();
-    batch_.write_volatile(map_.heartbeat(), std::as_bytes(std::span(line)));
-    const BatchTicket ticket = stream_->post(batch_);
+    const BatchTicket ticket = post(encode_heartbeat(map_, beat_));
     // Then the back end does what it does with a peer's heartbeats, such as asking how full the disk is.
     fabric_.expedite();
     fabric_.dispatch();
     if (!answered) return;
     awaited_ = ticket;
     awaited_since_ = now;
+  }
+
+  BatchTicket post(const Line& line) {
+    batch_.clear();
+    batch_.write_volatile(map_.heartbeat(), std::as_bytes(std::span(line)));
+    return stream_->post(batch_);
   }
 
   static constexpr std::chrono::milliseconds kLongestUnanswered{100};

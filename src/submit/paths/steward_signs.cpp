@@ -22,8 +22,8 @@ void StewardSigns::see(const OfficeMap& map, std::span<const std::byte> bytes, T
   if (const std::uint64_t said = senders_in(load_plain<Line>(bytes.last(kLineBytes))); said != 0)
     senders_ = std::min<std::uint64_t>(said, map.seats());
   const Beat beat = decode_heartbeat(map, load_plain<Line>(bytes));
-  if (std::exchange(beat_, beat) != beat) beat_since_ = asked;
-  if (asked - beat_since_ < beat.lease / 2) {
+  if (std::exchange(beat_, beat) != beat) beat_since_ = platform.now();
+  if (beat.life != 0 && asked - beat_since_ < beat.lease / 2) {
     look_from_ = kNever;
   } else if (look_from_ == kNever) {
     const std::uint64_t place = platform.random() % senders_.value_or(1);
