@@ -9,14 +9,27 @@ namespace fablock::bench {
 // When a worker's call first announced itself on each domain, by the library's index.
 using Announcements = std::vector<std::pair<std::uint64_t, Duration>>;
 
-// A worker that sleeps between its rows wakes only so often, if they come more often.
-inline constexpr Duration kWorkerTick = std::chrono::microseconds(500);
-inline bool is_busy(const Settings& settings) {
-  return settings.rate / settings.peers / settings.workers *
-             std::chrono::duration<double>(kWorkerTick).count() >
-         1;
-}
-inline Time next_tick(Time time) { return time - time.time_since_epoch() % kWorkerTick + kWorkerTick; }
+// A worker that sleeps between its rows wakes only once a tick, if they come more often. A row's wait
+// includes that delay. The tick grows with the peers that share a core, or their wake-ups alone would fill
+// it.
+class WorkerTick {
+ public:
+  explicit WorkerTick(const Settings& settings, std::size_t peers_on_a_core = 1) {
+    const Duration length = kShortest * std::clamp<Duration::rep>(peers_on_a_core, 1, kMostTimesLonger);
+    if (settings.rate / settings.peers / settings.workers * std::chrono::duration<double>(length).count() > 1)
+      length_ = length;
+  }
+
+  Time wake_for(Time due) const {
+    return length_ == Duration{} ? due : due - due.time_since_epoch() % length_ + length_;
+  }
+
+ private:
+  static constexpr Duration kShortest = std::chrono::microseconds(500);
+  static constexpr int kMostTimesLonger = 8;
+
+  Duration length_{};
+};
 
 class Host {
  public:

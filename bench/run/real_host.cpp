@@ -78,6 +78,9 @@ class RealHost final : public Host {
         peer_(peer),
         spins_(!settings_.networked() &&
                settings_.peers * settings_.workers <= kMostSpinnersOnACore * cores.for_peers()),
+        tick_(settings_, settings_.networked()
+                             ? settings_.peers / std::max(settings_.parts, 1U) / cores.for_peers()
+                             : 1),
         platform_(witness) {}
 
   Result<Table> open() override {
@@ -101,7 +104,7 @@ class RealHost final : public Host {
     sleep_until(spins_ ? time - kLongestSpin : time);
     while (now() < time) std::this_thread::yield();
   }
-  Time wake_for(Time due) override { return !spins_ && is_busy(settings_) ? next_tick(due) : due; }
+  Time wake_for(Time due) override { return spins_ ? due : tick_.wake_for(due); }
   Duration processor_time() override { return own_processor_time(); }
 
   void warm(const Domain& domain) override {
@@ -165,6 +168,7 @@ class RealHost final : public Host {
   const Cores& cores_;
   const std::uint32_t peer_;
   const bool spins_;
+  const WorkerTick tick_;
   MarkedPlatform platform_;
   std::shared_ptr<ProbedPool> pool_;
   const detail::FilePool* mapped_ = nullptr;

@@ -22,7 +22,8 @@ class SimulatedHost final : public Host {
         collector_(collector),
         protocol_(protocol),
         status_(board.status(peer)),
-        ticks_(board.settings.networked() && is_busy(board.settings)) {}
+        ticks_(board.settings.networked()),
+        tick_(board.settings) {}
 
   Result<Table> open() override {
     return detail::attempt(
@@ -41,7 +42,7 @@ class SimulatedHost final : public Host {
   void sleep_until(Time time) override { process.sleep_until(time); }
   void wait_until(Time time) override { process.sleep_until(time); }
 
-  Time wake_for(Time due) override { return ticks_ ? next_tick(due) : due; }
+  Time wake_for(Time due) override { return ticks_ ? tick_.wake_for(due) : due; }
 
   void begin_load(std::uint32_t worker) override {
     if (worker == 0) before_load_ = {world_.now(), process.background_time()};
@@ -70,6 +71,7 @@ class SimulatedHost final : public Host {
   const detail::Protocol& protocol_;
   PeerStatus& status_;
   const bool ticks_;
+  const WorkerTick tick_;
   std::uint32_t threads_ = 0;
   std::pair<Time, Duration> before_load_;
 };
