@@ -23,6 +23,7 @@ class Sender : public Client {
 
   // With its next run.
   void discard_every_page() { discarding_ = true; }
+  void write_every_page_again() { next_page_ = kUnwatched; }
   bool wrote_every_page() const { return next_page_ == kStripeBytes && unanswered() == 0; }
 
  private:
@@ -296,6 +297,52 @@ TEST_F(Strain, ReturningFollowerFillsMemory) {
     return host(2).mirror->replica().applied() >= end;
   });
   EXPECT_FALSE(had_twice_its_share);
+}
+
+// Mirror 2 is being filled with a stripe that is six times its cache, and its disk has stalled.
+class SlowRefill : public Strain {
+ protected:
+  static constexpr std::size_t kCacheBytes = 512 << 10;
+
+  void SetUp() override {
+    search::Setup setup{.cache_bytes = kCacheBytes};
+    setup.tuning.copy_part_bytes = setup.tuning.copy_window_bytes = kCacheBytes / 64;
+    begin(setup);
+    cut_usual_clients_off();
+    leader_ = {host(0).machine};
+    sender_.emplace(world_, stripe_->judge(), leader_, /*pages_in_a_run=*/16);
+    run_until([&] { return sender_->wrote_every_page(); });
+    restart_empty(2);
+    host(2).process->stall_disk(1s);  // Until its links are settled, since a new one starts a copy again.
+    run_until([&] { return replica(2).copied_bytes() > 0; });
+    host(2).process->stall_disk(1h);
+    world_.run_for(1s);
+  }
+
+  void TearDown() override {
+    host(2).process->stall_disk(0s);
+    run_until([&] { return all_whole(); });
+    run_until([&] { return stripe_->compare_pages(); });
+  }
+
+  const Replica& replica(Number number) { return host(number).mirror->replica(); }
+
+  std::vector<Machine> leader_;
+  std::optional<Sender> sender_, steady_;
+};
+
+TEST_F(SlowRefill, HoldsPagesBackAndGoesOnTakingEntries) {
+  EXPECT_FALSE(store(2).memory_is_full());
+  steady_.emplace(world_, stripe_->judge(), leader_);
+  const Index goal = replica(0).applied() + 20;
+  run_until([&] { return store(2).applied().index >= goal; });
+}
+
+TEST_F(SlowRefill, AppliesNoMoreEntriesThanItsMemoryHolds) {
+  sender_->write_every_page_again();
+  run_until([&] { return sender_->wrote_every_page(); });
+  EXPECT_TRUE(store(2).memory_is_full());
+  EXPECT_FALSE(store(2).congested());
 }
 
 }  // namespace

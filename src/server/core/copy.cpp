@@ -47,6 +47,7 @@ void CopyTarget::put_pages(Address address, View bytes) const {
   for (std::size_t page = 0; page < count; ++page) {
     std::memcpy(inside_.pages().change(first + page), &bytes[page * kPageBytes], kPageBytes);
   }
+  inside_.note_copied(bytes.size());
   inside_.after_use();
 }
 

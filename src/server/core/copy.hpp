@@ -27,7 +27,7 @@ class CopySource {
 
 // From wipe()'s `done` until finish()'s, the store's fault is `empty`, after a restart too, and its log is
 // out of use. Pages and entries may be mixed, if they come in the order in which the source read and applied
-// them. Take neither while the store is congested. Its hard state stays.
+// them. Take neither while the store's memory is full. Its hard state stays.
 //
 // The store has all the state of a copy, so this need not outlive a call.
 class CopyTarget {
@@ -36,6 +36,8 @@ class CopyTarget {
 
   void wipe(Step done) const;
   void put_pages(Address address, View bytes) const;
+  // By how many bytes the pages are ahead of the disk. Entries are still welcome then.
+  std::size_t excess_bytes() const { return inside_.copied_too_soon(); }
   void finish(Position position, View state, Step done) const;
 
  private:

@@ -67,6 +67,7 @@ void Store::Parts::begin_checkpoint(Step done) {
   after.written = applied.index;
   if (!log->erasing() && after.erase_below == ledger.erase_below) after.erase_below = 0;
   checkpoint_wanted = false;
+  copied_bytes = 0;
   under_way = std::make_unique<UnderWay>(UnderWay{
       {pages->freeze(), machine.state().save(), midway, after}, std::move(done), CheckpointPace(load())});
 }

@@ -44,6 +44,15 @@ void StoreMaintenance::clear(Step cleared) const {
 
 bool StoreMaintenance::set_filling(bool filling) const { return std::exchange(parts_.filling, filling); }
 
+void StoreMaintenance::note_copied(std::size_t bytes) const {
+  parts_.copied_bytes += bytes;
+  parts_.checkpoint_wanted |= copied_too_soon() != 0;
+}
+
+std::size_t StoreMaintenance::copied_too_soon() const {
+  return parts_.copied_bytes - std::min(parts_.copied_bytes, parts_.max_copied_bytes());
+}
+
 void StoreMaintenance::begin_salvage() const {
   if (!parts_.fault) parts_.fault = {Fault::Kind::old_disk};
   if (!parts_.log) parts_.start();

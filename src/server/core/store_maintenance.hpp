@@ -31,6 +31,9 @@ class StoreMaintenance {
   void clear(Step cleared) const;
   // While it fills, it checkpoints without a log. Gives what it was, which a fault sets to false.
   bool set_filling(bool filling) const;
+  // Of a copy's pages. The second gives what the next checkpoint has beyond its share.
+  void note_copied(std::size_t bytes) const;
+  std::size_t copied_too_soon() const;
   // Until its end, damage is only listed. It starts the store if need be, which may throw.
   void begin_salvage() const;
   bool salvaging() const;

@@ -73,6 +73,8 @@ class Store::Parts : public Log::Listener {
     return options.cache_bytes / kPageBytes * std::max(ledger.log_blocks * kBlockBytes, kLogBytesInArea) /
            kLogBytesInArea;
   }
+  // A checkpoint of a copy should be short, since the entries that come meanwhile stay in memory.
+  std::size_t max_copied_bytes() const { return options.cache_bytes / 4; }
   // As in CheckpointPace.
   double log_load() const {
     const std::uint64_t usable = log->blocks() / 8 * 7 - kSpareLogBlocks;
@@ -116,8 +118,9 @@ class Store::Parts : public Log::Listener {
   bool written = found.written;
   bool mapped = ledger.mapped != 0;
   bool ever_logged = found.unused_block != 0;
-  bool wipe_waits = false;  // Its step is the last that awaits quiet.
-  bool filling = false;     // A copy is coming in.
+  bool wipe_waits = false;       // Its step is the last that awaits quiet.
+  bool filling = false;          // A copy is coming in.
+  std::size_t copied_bytes = 0;  // Of its pages, since the last checkpoint began.
   bool salvaging = false;
   bool stopping = false;
   std::deque<Step> awaiting_quiet;

@@ -73,7 +73,8 @@ Ack Follower::ack() const {
 }
 
 void Follower::answer() {
-  if (!replica_.store().congested()) taken_copy_bytes_ = replica_.copied_bytes();
+  if (replica_.state() == Replica::State::copying)
+    taken_copy_bytes_ = replica_.take_in_copy().value_or(taken_copy_bytes_);
   const Ack news = ack();
   // A round can wait for an entry that is about to be stored.
   Ack with_old_round = news;

@@ -67,6 +67,7 @@ void Replica::drop_log(State state) {
   tail_ = Tail();
   stored_ = {};
   pending_.clear();
+  copied_entries_.clear();
 }
 
 void Replica::disown() {
@@ -173,18 +174,33 @@ void Replica::wipe() {
 void Replica::put(const CopyPart& part, View body) {
   vet(part, body, copied_state_, store_.options());
   copied_bytes_ += body.size();
+  while (part.content != CopyPart::Content::entry && !copied_entries_.empty()) apply_copied_entry();
   switch (part.content) {
     case CopyPart::Content::pages:
       return CopyTarget(store_).put_pages(part.address, body);
     case CopyPart::Content::entry:
-      return store_.apply({part.position, static_cast<std::uint8_t>(part.entry_kind),
-                           std::make_shared<const Bytes>(body.begin(), body.end())});
+      return copied_entries_.push_back({part.position, static_cast<std::uint8_t>(part.entry_kind),
+                                        std::make_shared<const Bytes>(body.begin(), body.end())});
     case CopyPart::Content::state:
       return word::put_bytes(copied_state_, body);
     case CopyPart::Content::end:
       return finish_copy(part.position);
   }
   word::Reader::malformed("a part of a copy is of no known kind");
+}
+
+void Replica::apply_copied_entry() {
+  const Entry entry = std::move(copied_entries_.front());
+  copied_entries_.pop_front();
+  store_.apply(entry);
+}
+
+// The leader's window is narrower for pages than for entries. So pages that are not counted hold back only
+// further pages, and a slow disk does not make this mirror fall out of the leader's tail.
+std::optional<std::uint64_t> Replica::take_in_copy() {
+  while (!copied_entries_.empty() && !store_.memory_is_full()) apply_copied_entry();
+  if (store_.memory_is_full()) return std::nullopt;
+  return copied_bytes_ - CopyTarget(store_).excess_bytes();
 }
 
 void Replica::finish_copy(Position position) {

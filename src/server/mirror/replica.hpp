@@ -79,6 +79,9 @@ class Replica : private Store::Listener {
   void wipe();
   void put(const CopyPart& part, View body);
   std::uint64_t copied_bytes() const { return copied_bytes_; }
+  // Applies the entries of a copy that memory has room for. Unless it is full then, gives how many of the
+  // copy's bytes the leader may count as taken.
+  std::optional<std::uint64_t> take_in_copy();
 
   // These two are as of the last tick.
   void tick();
@@ -117,6 +120,7 @@ class Replica : private Store::Listener {
   bool has_mirrored_write() const;
   void write(const Entry& entry);
   void drop_log(State state);
+  void apply_copied_entry();
   void finish_copy(Position position);
 
   Store store_;
@@ -135,6 +139,7 @@ class Replica : private Store::Listener {
   Ticks disk_wait_ = 0, ticks_ = 0;
   std::optional<Size> size_;
   bool size_wanted_ = false, measuring_ = false;
+  std::deque<Entry> copied_entries_;  // Not yet applied.
   Bytes copied_state_;
   std::uint64_t copied_bytes_ = 0;
 };
