@@ -50,6 +50,17 @@ void require_huge_pages(const Medium& device) {
   }
 }
 
+// Any program's read of a cold file leaves it cached in folios of up to 2 MiB, holes included, and a store
+// through a mapping takes disk space for its whole folio. MADV_COLD splits the folios that reach beyond its
+// range, if this process has mapped them and no other has. So a reader splits them too.
+void split_folios(std::span<std::byte> pages) {
+  std::array<unsigned char, kGroupPages> cached{};
+  mincore(pages.data(), pages.size(), cached.data());
+  if (std::ranges::none_of(cached, [](unsigned char page) { return (page & 1) != 0; })) return;
+  madvise(pages.data(), pages.size(), MADV_POPULATE_READ);
+  madvise(pages.data(), pages.size(), MADV_COLD);
+}
+
 }  // namespace
 
 void Mapping::Unmap::operator()(void* memory) const { munmap(memory, size); }
@@ -106,6 +117,8 @@ void Mapping::reserve(std::uint64_t offset, std::uint64_t size, Intent intent) c
   require_whole_file();
   fail(Errc::no_space, "no space is left for another page of ", medium_.path());
 }
+
+void Mapping::forget_reservations() const { madvise(memos_.get(), kMemoBytes, MADV_DONTNEED); }
 
 void Mapping::fail_lost(Errc code) const {
   fail(code, medium_.path(),
@@ -165,6 +178,7 @@ bool Mapping::populate(std::uint64_t group, std::uint64_t pages, Intent intent) 
   const std::uint64_t end = offset + std::popcount(pages) * kPageBytes;
   const auto system_page_bytes = static_cast<std::uint64_t>(getpagesize());
   const std::uint64_t first = offset / system_page_bytes * system_page_bytes;
+  if (!reads_allocate_) split_folios({data() + first, end - first});
   const int advice =
       std::min(intent, medium_.intent()) == Intent::write ? MADV_POPULATE_WRITE : MADV_POPULATE_READ;
   if (madvise(data() + first, end - first, advice) == 0) return true;

@@ -33,6 +33,9 @@ class Mapping {
 
   // Makes the range safe to touch, or fails with Errc::no_space. Any thread may call it.
   void reserve(std::uint64_t offset, std::uint64_t size, Intent intent) const;
+  // Has every page asked for anew. The kernel may since have dropped it, and cached it again in a large
+  // folio.
+  void forget_reservations() const;
 
   // Calls `look(its offset in the range, part)` for each part of the range. It needs no space: a hole that
   // cannot be filled is shown as zeros. `look` is as for FaultWatch::survives().

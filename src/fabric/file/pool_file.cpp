@@ -12,6 +12,7 @@ namespace fablock::detail {
 namespace {
 
 constexpr std::chrono::milliseconds kVisitPeriod{500};
+constexpr int kVisitsOfAReservation = 120;
 
 // Cheap enough to read at every access.
 Duration coarse_now() {
@@ -166,8 +167,9 @@ void PoolFile::admit(Life life, Life revoked) {
   mapping_.report_loss_as_revocation();
   if (joined_.exchange(true) || medium_.in_memory()) return;
   // The state folder's disk may stall, which no access and no heartbeat must feel.
-  distant_visits_ = std::make_unique<Errand>("fablock-marks", kVisitPeriod, [this] {
+  distant_visits_ = std::make_unique<Errand>("fablock-marks", kVisitPeriod, [this, visits = 0U]() mutable {
     if (fate_ != Fate::present) return;
+    if (++visits % kVisitsOfAReservation == 0) mapping_.forget_reservations();
     vouch_for_write_backs();
     visits_->tell_state_folder();
   });
