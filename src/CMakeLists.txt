@@ -14,6 +14,10 @@ target_link_libraries(fablock INTERFACE "$<$<LINK_LANGUAGE:C>:stdc++;m>")
 target_include_directories(fablock PUBLIC $<BUILD_INTERFACE:${PROJECT_SOURCE_DIR}/include>
                            PRIVATE ${CMAKE_CURRENT_SOURCE_DIR} ${XXHASH_INCLUDE_DIR} ${ASIO_INCLUDE_DIR})
 target_link_libraries(fablock PRIVATE Threads::Threads boost_context ssl crypto)
+if(CMAKE_SYSTEM_PROCESSOR STREQUAL x86_64)
+  set_source_files_properties(platform/hash_avx2.cpp PROPERTIES COMPILE_OPTIONS -mavx2)
+  set_source_files_properties(platform/hash_avx512.cpp PROPERTIES COMPILE_OPTIONS -mavx512f)
+endif()
 if(FABLOCK_SANITIZE MATCHES thread)
   set_source_files_properties(platform/fiber.cpp PROPERTIES
                               COMPILE_OPTIONS "-fno-sanitize=thread;-DFABLOCK_THREAD_SANITIZER")

@@ -123,6 +123,12 @@ struct FrameParts {
   std::uint64_t lines;
 };
 
+std::optional<FrameHeader> checked_header(const FrameHome& home, Position at, Bytes frame) {
+  const auto words = copy_from<HeaderWords>(frame);
+  if (words[2] != header_checksum(home, at, words)) return {};
+  return decode(words);
+}
+
 // `frame` is as long as its header says.
 std::optional<FrameBody> checked_body(const FrameHeader& header, Bytes frame) {
   FrameBody body{frame.subspan(kHeaderBytes, header.size)};
@@ -167,9 +173,7 @@ std::optional<FrameHeader> decode_header(const Ring& ring, Position at, Bytes fr
 }
 
 std::optional<FrameHeader> decode_header(const FrameHome& home, Position at, Bytes frame) {
-  const auto words = copy_from<HeaderWords>(frame);
-  if (words[2] != header_checksum(home, at, words)) return {};
-  return decode(words);
+  return checked_header(home, at, frame);
 }
 
 std::optional<FrameBody> decode_body(const Ring& ring, Position at, Bytes frame) {
@@ -204,6 +208,40 @@ void withdraw(std::span<std::byte> frame) {
 FrameEnd decode_trailer(Bytes lines) {
   const std::uint32_t size = copy_from<Trailer>(lines.last(kTrailerBytes)).size;
   return {size & ~kLinked, (size & kLinked) != 0};
+}
+
+// A read of short rows spends its time here, so the decoders and the hash are inlined.
+[[gnu::flatten]] std::uint64_t add_frames(const Ring& ring, Bytes lines, Rows& rows,
+                                          const FrameVisitor& visit) {
+  const FrameHome home = home_of(ring);
+  std::size_t used = rows.rows.empty() ? 0 : rows.rows.back().offset + rows.rows.back().size;
+  const bool in_place = used != rows.bytes.size();
+  std::uint64_t cut = 0;
+  while (!lines.empty()) {
+    const auto header = checked_header(home, rows.next, lines);
+    if (!header || header->promises) break;
+    if (frame_lines(header->size) * kLineBytes > lines.size()) {
+      cut = frame_lines(header->size);
+      break;
+    }
+    const Bytes frame = lines.first(frame_lines(header->size) * kLineBytes);
+    const auto body = checked_body(*header, frame);
+    if (!body) break;
+    if (visit) visit(rows.next, FrameHeader(*header), FrameBody(*body));
+    if (!body->withdrawn()) {
+      if (in_place) {
+        std::memmove(rows.bytes.data() + used, body->contents.data(), body->contents.size());
+      } else {
+        rows.bytes.insert(rows.bytes.end(), body->contents.begin(), body->contents.end());
+      }
+      rows.rows.push_back({rows.next, header->epoch, used, body->contents.size()});
+      used += body->contents.size();
+    }
+    rows.next += frame.size() / kLineBytes;
+    lines = lines.subspan(frame.size());
+  }
+  rows.bytes.resize(used);
+  return cut;
 }
 
 }  // namespace fablock::detail

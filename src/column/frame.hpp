@@ -67,4 +67,11 @@ struct FrameEnd {
 };
 FrameEnd decode_trailer(Bytes lines);
 
+// Is shown each intact frame that a read passes, even if it has been withdrawn.
+using FrameVisitor = std::function<void(Position, const FrameHeader&, const FrameBody&)>;
+
+// Adds the whole, intact rows with which `lines` start, at position `rows.next`. The lines may be the end of
+// `rows.bytes`, past its contents. If they end inside a frame, it gives that frame's lines, and otherwise 0.
+std::uint64_t add_frames(const Ring& ring, Bytes lines, Rows& rows, const FrameVisitor& visit);
+
 }  // namespace fablock::detail

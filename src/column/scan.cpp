@@ -26,19 +26,59 @@ void require_kept(const Ring& ring, Position from, Position head) {
   }
 }
 
-// Lines up to `end` at most, and more if the first row needs them and ends by `limit`.
-std::vector<std::byte> read_window(const Ring& ring, Position from, Position end, Position limit,
-                                   std::size_t max_bytes) {
-  std::vector<std::byte> window(std::clamp<std::uint64_t>(max_bytes / kLineBytes, 1, end - from) *
-                                kLineBytes);
-  ring.read(from, window);
-  const auto first = decode_header(ring, from, window);
-  const std::size_t have = window.size();
-  if (first && frame_lines(first->size) * kLineBytes > have && frame_lines(first->size) <= limit - from) {
-    window.resize(frame_lines(first->size) * kLineBytes);
-    ring.read(from + have / kLineBytes, std::span(window).subspan(have));
+struct alignas(kLineBytes) AlignedLine {
+  std::array<std::byte, kLineBytes> bytes;
+};
+
+// On memory a long read passes through a window that stays in the processor's cache. Over a network each
+// would be a round trip, so there, as for a short read or a huge row, the lines go straight into the result.
+class Window {
+ public:
+  Window(const Ring& ring, std::uint64_t lines) : ring_(ring), lines_(lines) {
+    if (lines <= kCachedLines || ring.pool == nullptr || ring.pool->costs().network) return;
+    lines_ = kCachedLines;
+    cached_ = std::make_unique_for_overwrite<std::array<AlignedLine, kCachedLines>>();
   }
-  return window;
+
+  std::uint64_t lines() const { return lines_; }
+
+  // As add_frames(), for that many lines of the ring.
+  std::uint64_t add_to(Rows& rows, std::uint64_t lines, const FrameVisitor& visit) const {
+    const bool fits = cached_ && lines <= lines_;
+    if (!fits) rows.bytes.resize(rows.bytes.size() + lines * kLineBytes);
+    const std::span<std::byte> into = fits ? std::as_writable_bytes(std::span(*cached_).first(lines))
+                                           : std::span(rows.bytes).last(lines * kLineBytes);
+    ring_.read(rows.next, into);
+    return add_frames(ring_, into, rows, visit);
+  }
+
+ private:
+  static constexpr std::uint64_t kCachedLines = (256 << 10) / kLineBytes;
+
+  const Ring& ring_;
+  std::uint64_t lines_;
+  std::unique_ptr<std::array<AlignedLine, kCachedLines>> cached_;
+};
+
+// Adds the intact rows from `rows.next` that end by `end`. The first may go on up to `limit`.
+void read_run(const Ring& ring, Position end, Position limit, Rows& rows, const FrameVisitor& visit) {
+  const Position from = rows.next;
+  const Window window(ring, end - from);
+  rows.bytes.reserve(rows.bytes.size() + (end - from) * kLineBytes);
+  for (std::uint64_t lines = window.lines(); rows.next < end;) {
+    const bool first = rows.next == from;
+    const Position to = std::min(rows.next + lines, end);
+    if (const std::uint64_t cut = window.add_to(rows, to - rows.next, visit)) {
+      if (rows.next == from && cut <= limit - from) end = std::max(end, from + cut);
+      if (cut > end - rows.next) return;
+      // That frame is read again. If those after it are like it, no more will be.
+      lines = std::max(cut, window.lines() / cut * cut);
+    } else if (rows.next != to) {
+      return;
+    }
+    if (first && from < rows.next && rows.next < end)
+      rows.rows.reserve(rows.rows.size() * ((end - from) / (to - from) + 2));
+  }
 }
 
 // The end of a column, read further back as need arises.
@@ -138,25 +178,9 @@ Bounds look_at_bounds(const Ring& ring) {
 
 }  // namespace
 
-Rows unframe(const Ring& ring, Position from, std::vector<std::byte> window, const FrameVisitor& visit) {
+Rows unframe(const Ring& ring, Position from, std::vector<std::byte> window) {
   Rows rows{.bytes = std::move(window), .next = from};
-  std::size_t used = 0;
-  for (Bytes rest = rows.bytes; !rest.empty();) {
-    const auto header = decode_header(ring, rows.next, rest);
-    if (!header || header->promises || frame_lines(header->size) * kLineBytes > rest.size()) break;
-    const Bytes frame = rest.first(frame_lines(header->size) * kLineBytes);
-    const auto body = decode_body(ring, rows.next, frame);
-    if (!body) break;
-    if (visit) visit(rows.next, *header, *body);
-    if (!body->withdrawn()) {
-      std::memmove(rows.bytes.data() + used, body->contents.data(), body->contents.size());
-      rows.rows.push_back({rows.next, header->epoch, used, body->contents.size()});
-      used += body->contents.size();
-    }
-    rows.next += frame.size() / kLineBytes;
-    rest = rest.subspan(frame.size());
-  }
-  rows.bytes.resize(used);
+  add_frames(ring, rows.bytes, rows, {});
   return rows;
 }
 
@@ -200,9 +224,9 @@ Rows read_owned(const Ring& ring, const Bounds& bounds, const Range& range, cons
     from = rows.next;
     // Writers may lap a reader between its looks at the head and the tail.
     const std::uint64_t lines = std::min(lines_used(ring, {from, bounds.tail}), ring.capacity());
-    const Position end = std::min(to, from + std::max<std::uint64_t>(lines, 1));
+    const Position end = std::min(to, from + std::max<std::uint64_t>(std::min(lines, room / kLineBytes), 1));
     const Position limit = rows.rows.empty() ? std::min(bounds.tail, from + ring.capacity()) : from;
-    add_rows(rows, unframe(ring, from, read_window(ring, from, end, limit, room), visit));
+    read_run(ring, end, limit, rows, visit);
     room -= std::min(room, (rows.next - from) * kLineBytes);
     if (rows.rows.empty()) {
       if (rows.next == from)

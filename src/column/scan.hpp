@@ -10,11 +10,8 @@ void add_rows(Rows& rows, Rows more);
 // With the position of the first row for a head.
 Bounds without_leading_gap(const Ring& ring, const Bounds& bounds);
 
-// Is shown each intact frame that a read passes, even if it has been withdrawn.
-using FrameVisitor = std::function<void(Position, const FrameHeader&, const FrameBody&)>;
-
 // The whole, intact rows with which those lines start.
-Rows unframe(const Ring& ring, Position from, std::vector<std::byte> window, const FrameVisitor& visit = {});
+Rows unframe(const Ring& ring, Position from, std::vector<std::byte> window);
 
 // For the owner, whose bounds cannot move.
 Rows read_owned(const Ring& ring, const Bounds& bounds, const Range& range, const FrameVisitor& visit = {});

@@ -6,7 +6,7 @@
 
 #if defined(__x86_64__)
 #include <cpuid.h>
-#include <emmintrin.h>
+#include <immintrin.h>
 #endif
 
 namespace fablock::detail {
@@ -14,11 +14,15 @@ namespace {
 
 constexpr std::size_t kWordBytes = sizeof(std::uint64_t);
 
-using LineInstruction = void (*)(std::uintptr_t line);
+template <void (*Instruction)(std::uintptr_t line)>
+void on_each_line(std::span<const std::byte> bytes) {
+  const LineRange range(reinterpret_cast<std::uintptr_t>(bytes.data()), bytes.size());
+  for (std::uintptr_t line = range.first; line < range.end; line += kLineBytes) Instruction(line);
+}
 
 struct Instructions {
-  LineInstruction flush;
-  LineInstruction invalidate;
+  void (*flush)(std::span<const std::byte>);
+  void (*invalidate)(std::span<const std::byte>);
   std::string_view names;
 };
 
@@ -57,13 +61,21 @@ void load_vector(const std::byte* from, std::byte* into) {
   _mm_storeu_si128(reinterpret_cast<__m128i*>(into), *reinterpret_cast<const volatile __m128i*>(from));
 }
 
+// With one instruction for each line, more lines are on their way at once.
+[[gnu::target("avx512f")]] void load_whole_lines(const std::byte* from, std::span<std::byte> into) {
+  for (std::size_t at = 0; at < into.size(); at += kLineBytes)
+    _mm512_storeu_si512(&into[at], *reinterpret_cast<const volatile __m512i*>(from + at));
+}
+
 Instructions choose() {
   unsigned features = 0;
   unsigned unused = 0;
   __get_cpuid_count(7, 0, &unused, &features, &unused, &unused);
-  if ((features & bit_CLFLUSHOPT) == 0) return {clflush, clflush, "movnti, clflush, mfence"};
-  if ((features & bit_CLWB) == 0) return {clflushopt, clflushopt, "movnti, clflushopt, mfence"};
-  return {clwb, clflushopt, "movnti, clwb, clflushopt, mfence"};
+  if ((features & bit_CLFLUSHOPT) == 0)
+    return {on_each_line<clflush>, on_each_line<clflush>, "movnti, clflush, mfence"};
+  if ((features & bit_CLWB) == 0)
+    return {on_each_line<clflushopt>, on_each_line<clflushopt>, "movnti, clflushopt, mfence"};
+  return {on_each_line<clwb>, on_each_line<clflushopt>, "movnti, clwb, clflushopt, mfence"};
 }
 
 #elif defined(__aarch64__)
@@ -96,7 +108,9 @@ void load_vector(const std::byte* from, std::byte* into) {
   std::memcpy(into, &value, kWordBytes);
 }
 
-Instructions choose() { return {clean, clean_and_invalidate, "dc cvac, dc civac, dsb sy"}; }
+Instructions choose() {
+  return {on_each_line<clean>, on_each_line<clean_and_invalidate>, "dc cvac, dc civac, dsb sy"};
+}
 
 #else
 #error "fablock knows the cache instructions of x86-64 and AArch64 only"
@@ -109,11 +123,6 @@ const Instructions& chosen() {
 
 // Before any thread can fork.
 [[maybe_unused]] const auto& made_at_load = chosen();
-
-void apply(LineInstruction instruction, std::span<const std::byte> bytes) {
-  const LineRange range(reinterpret_cast<std::uintptr_t>(bytes.data()), bytes.size());
-  for (std::uintptr_t line = range.first; line < range.end; line += kLineBytes) instruction(line);
-}
 
 }  // namespace
 
@@ -136,6 +145,17 @@ void processor_store(std::byte* to, std::span<const std::byte> bytes) {
 
 void processor_load(const std::byte* from, std::span<std::byte> into) {
   const auto start = reinterpret_cast<std::uintptr_t>(from);
+#if defined(__x86_64__)
+  // Some processors lower their clock after such instructions, so the lock's few lines do without.
+  constexpr std::size_t kLongLoadBytes = 1024;
+  if (into.size() >= kLongLoadBytes && __builtin_cpu_supports("avx512f")) {
+    const std::size_t first = -start % kLineBytes;
+    const std::size_t end = into.size() - (start + into.size()) % kLineBytes;
+    processor_load(from, into.first(first));
+    load_whole_lines(from + first, into.subspan(first, end - first));
+    return processor_load(from + end, into.subspan(end));
+  }
+#endif
   if ((start | into.size()) % kVectorBytes == 0) {
     for (std::size_t at = 0; at < into.size(); at += kVectorBytes) load_vector(from + at, &into[at]);
     return;
@@ -148,9 +168,9 @@ void processor_load(const std::byte* from, std::span<std::byte> into) {
   });
 }
 
-void processor_flush(std::span<const std::byte> bytes) { apply(chosen().flush, bytes); }
+void processor_flush(std::span<const std::byte> bytes) { chosen().flush(bytes); }
 
-void processor_invalidate(std::span<const std::byte> bytes) { apply(chosen().invalidate, bytes); }
+void processor_invalidate(std::span<const std::byte> bytes) { chosen().invalidate(bytes); }
 
 void processor_fence() { fence(); }
 
