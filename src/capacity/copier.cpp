@@ -5,6 +5,7 @@
 #include "catalogue/lines.hpp"
 #include "catalogue/offices.hpp"
 #include "catalogue/redo_space.hpp"
+#include "column/annex.hpp"
 #include "column/gaps.hpp"
 #include "column/promise.hpp"
 #include "column/spilled_cuts.hpp"
@@ -76,6 +77,7 @@ void Copier::track(std::span<const DomainEntry> entries) {
 
 void Copier::start_again(Progress& progress) {
   erase(target_pool_, target_, pages_of(progress.entry));
+  erase(target_pool_, target_, progress.annex);
   target_.complete();
   progress = {.entry = progress.entry};
 }
@@ -139,6 +141,17 @@ void Copier::copy_damaged(Progress& progress) {
   copy_plain(pool_, ring, {target_, layout_, ring.entry}, progress.plain_bytes);
   const Extent area = redo_area(source_, layout_, ring.entry.index);
   copy_range(source_, {area.address, area.address + area.size}, target_, area.address);
+  copy_annex(progress, ring);
+}
+
+// While its column lasts, nothing makes a hole in an annex, so a later copy covers an earlier one.
+void Copier::copy_annex(Progress& progress, const Ring& ring) {
+  const Result<HeadLine> head =
+      attempt([&] { return decode_head_line(layout_, ring.entry, progress.lines.head); });
+  if (!(head ? head->has_annex : has_labelled_annex(ring))) return;
+  const DomainEntry annex{.name = {}, .extent = annex_of(ring).whole};
+  progress.annex = {annex.extent.address, annex.extent.address + annex.extent.size};
+  copy_plain(pool_, {source_, layout_, annex}, {target_, layout_, annex}, annex.extent.size);
 }
 
 void Copier::copy_intact(Progress& progress, std::optional<Epoch> grant, const Record* as_of) {
@@ -154,6 +167,7 @@ void Copier::copy_intact(Progress& progress, std::optional<Epoch> grant, const R
       progress.tail = tail_of(as_of->cargo);
       progress.redo.reset();
     }
+    copy_annex(progress, ring);
     if (progress.tail == ring.entry.origin) return copy_plain_bytes(progress, ring, grant);
     copy_rows(progress, ring);
     const AddressRange cuts = spilled_cuts_in(ring);

@@ -66,6 +66,7 @@ class Copier {
     Position tail = 0;
     Bounds rows{};  // Those that the target has, as if the column had no gaps.
     Bounds blocks{};
+    AddressRange annex{};
     std::uint64_t plain_bytes = 0;
     std::optional<Epoch> plain_in{};  // The grant whose bytes those are.
     Version version{};                // Just before they were copied, if that was under no grant.
@@ -81,6 +82,7 @@ class Copier {
   Lines read_column_lines(const DomainEntry& entry, const Record& record);
   Version read_version(const DomainEntry& entry);
   void copy_rows(Progress& progress, const Ring& ring);
+  void copy_annex(Progress& progress, const Ring& ring);
   void copy_blocks(Progress& progress, const Ring& ring);
   void copy_plain_bytes(Progress& progress, const Ring& ring, std::optional<Epoch> grant);
   template <class Ranges>

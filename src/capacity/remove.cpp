@@ -103,7 +103,8 @@ class Doomed {
             .tail = end_of_use(owner),
             .used_bytes =
                 unless_damaged([&] { return bytes_ever_written(*holding_); }, owner.ring.entry.extent.size),
-            .has_redo = phase_of(owner.grant().cargo) == Phase::redo};
+            .has_redo = phase_of(owner.grant().cargo) == Phase::redo,
+            .has_annex = unless_damaged([&] { return owner.ring.read_head_line().has_annex; }, true)};
   }
 
   void release(const Deletion& deletion, bool certain) {

@@ -43,6 +43,8 @@ enum DeliveryWord : std::size_t {
 
 // In the first cut's tail.
 constexpr std::uint64_t kNeverPromised = std::uint64_t{1} << kTailBits;
+// In the second cut's.
+constexpr std::uint64_t kHasAnnex = std::uint64_t{1} << kTailBits;
 
 constexpr unsigned kBlankBits = 40;
 constexpr std::uint64_t kUnknownBlank = low_bits(kBlankBits);
@@ -72,6 +74,7 @@ Line encode_head_line(const Layout& layout, const DomainEntry& entry, const Head
   std::size_t word = kFirstCut;
   std::array cuts = contents.cuts;
   cuts.front().tail |= contents.never_promised ? kNeverPromised : 0;
+  cuts[1].tail |= contents.has_annex ? kHasAnnex : 0;
   for (const Cut& cut : cuts) {
     words.at(word++, kEpochBits).put(line, cut.epoch);
     words.at(word++, kPositionBits).put(line, cut.tail);
@@ -99,6 +102,8 @@ HeadLine decode_head_line(const Layout& layout, const DomainEntry& entry, const 
   }
   contents.never_promised = (contents.cuts.front().tail & kNeverPromised) != 0;
   contents.cuts.front().tail &= ~kNeverPromised;
+  contents.has_annex = (contents.cuts[1].tail & kHasAnnex) != 0;
+  contents.cuts[1].tail &= ~kHasAnnex;
   return contents;
 }
 

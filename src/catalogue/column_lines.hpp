@@ -21,6 +21,7 @@ struct HeadLine {
   Epoch horizon = 0;       // Every hold from this epoch on that was cut short is among the cuts.
   std::array<Cut, 3> cuts{};
   bool never_promised = false;  // No row of it has ever named a decider. Older formats do not say.
+  bool has_annex = false;       // See column/annex.hpp. It is never cleared.
 };
 
 Line encode_head_line(const Layout& layout, const DomainEntry& entry, const HeadLine& contents);

@@ -1,5 +1,6 @@
 #include "catalogue/erase.hpp"
 #include "catalogue/offer_space.hpp"
+#include "catalogue/offices.hpp"
 #include "catalogue/plan.hpp"
 #include "catalogue/redo_space.hpp"
 
@@ -30,7 +31,8 @@ void write(const Member& member, Change& change, std::span<Deletion* const> dele
     deletion->begun = true;
     Line line = change.stored_line(state_line(layout, entry.index));
     put_state(layout, entry.index,
-              {.erasing = deletion->used_bytes != 0 || deletion->has_redo, .generation = entry.generation},
+              {.erasing = deletion->used_bytes != 0 || deletion->has_redo || deletion->has_annex,
+               .generation = entry.generation},
               line);
     change.post_ahead(state_line(layout, entry.index), line);
   }
@@ -40,6 +42,7 @@ void write(const Member& member, Change& change, std::span<Deletion* const> dele
     erase(member.pool, member.fabric, first_pages(entry.extent, deletion->used_bytes));
     const Extent redo = deletion->has_redo ? redo_area(member.fabric, layout, entry.index) : Extent{};
     erase(member.pool, member.fabric, {redo.address, redo.address + redo.size});
+    if (deletion->has_annex) erase_annex(member.pool, member.fabric, layout, entry.index);
     put_state(layout, entry.index, {.generation = entry.generation},
               change.edit_line(state_line(layout, entry.index)));
   }

@@ -22,7 +22,8 @@ struct Deletion {
   std::uint64_t tail = 0;
   std::uint64_t used_bytes = 0;  // How much of the extent must be erased.
   bool has_redo = false;         // One is in force, so its area could not be erased beforehand.
-  bool begun = false;            // If the deletion then fails, it may or may not have happened.
+  bool has_annex = false;
+  bool begun = false;  // If the deletion then fails, it may or may not have happened.
   std::optional<Error> refusal{};
 };
 

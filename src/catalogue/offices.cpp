@@ -6,6 +6,7 @@
 #include "catalogue/rebuild.hpp"
 #include "lock/footprint.hpp"
 #include "lock/office/term_lines.hpp"
+#include "region/annex_space.hpp"
 
 namespace fablock::detail {
 namespace {
@@ -57,10 +58,42 @@ OfficeSpace at_end_of(const Layout& layout, const Extent& gap, std::uint64_t mos
   return space.value_or(OfficeSpace{});
 }
 
+// The offices move down to make room for them.
+OfficeSpace with_annexes(const Layout& layout, OfficeSpace space, std::uint32_t scale) {
+  space.start -= bytes_of_annexes(layout, scale);
+  space.annex_scale = scale;
+  return space;
+}
+
+OfficeSpace offices_and_annexes(const Layout& layout, const Extent& gap, std::uint64_t most_bytes) {
+  const OfficeSpace space = at_end_of(layout, gap, most_bytes);
+  if (!space) return space;
+  std::uint32_t scale = kFullAnnexScale;
+  while (OfficeMap::bytes_of(layout, space) + bytes_of_annexes(layout, scale) > most_bytes) --scale;
+  return with_annexes(layout, space, scale);
+}
+
 }  // namespace
 
 Extent extent_of(const Layout& layout, const OfficeSpace& space) {
-  return space ? Extent{space.start, OfficeMap::bytes_of(layout, space)} : Extent{};
+  if (!space) return {};
+  return {space.start, OfficeMap::bytes_of(layout, space) + bytes_of_annexes(layout, space.annex_scale)};
+}
+
+Extent annex_extent(const Layout& layout, const OfficeSpace& space, DomainIndex index) {
+  const Extent place = place_among_annexes(layout, space.annex_scale, index);
+  if (place.size == 0) return {};
+  return {space.start + OfficeMap::bytes_of(layout, space) + place.address, place.size};
+}
+
+Extent annex_extent(Fabric& fabric, const Layout& layout, DomainIndex index) {
+  return annex_extent(layout, read_office_space(fabric, layout, layout.stripe_of(index)), index);
+}
+
+// Whoever next uses an annex zeroes it, so neither damage nor a deletion need wait for this.
+void erase_annex(Pool& pool, Fabric& fabric, const Layout& layout, DomainIndex index) {
+  const Result<Extent> annex = attempt([&] { return annex_extent(fabric, layout, index); });
+  if (!annex.is(Errc::corrupt)) erase(pool, fabric, {annex->address, annex->address + annex->size});
 }
 
 Extent office_extent(Fabric& fabric, const Layout& layout, std::uint32_t stripe) {
@@ -71,10 +104,12 @@ Extent office_extent(Fabric& fabric, const Layout& layout, std::uint32_t stripe)
 OfficeSpace find_unnamed_offices(Fabric& fabric, const Layout& layout, std::uint32_t stripe) {
   OfficeSpace space = at_end_of(layout, layout.data(stripe), layout.stripe_bytes());
   for (; space; space = at_end_of(layout, layout.data(stripe), extent_of(layout, space).size - 1)) {
-    const OfficeMap map(layout, space, {});
-    request_line(fabric, map.steward_flag());
-    fabric.fence();
-    if (load_flag(fabric, map, map.own_seat())) break;
+    for (std::uint32_t scale = kFullAnnexScale + 1; scale-- != 0;) {
+      const OfficeMap map(layout, with_annexes(layout, space, scale), {});
+      request_line(fabric, map.steward_flag());
+      fabric.fence();
+      if (load_flag(fabric, map, map.own_seat())) return map.space();
+    }
   }
   return space;
 }
@@ -95,8 +130,8 @@ void place_offices(Fabric& fabric, const Layout& layout, DomainIndex highest) {
     auto [gap, free_indices] = rooms[stripe];
     const std::uint64_t needed = free_indices * least_share * Layout::kPageBytes;
     const bool all_fit = needed != 0 && needed <= gap.size;
-    const OfficeSpace space =
-        at_end_of(layout, gap, std::min(gap.size / kLargestShareOfGap, gap.size - (all_fit ? needed : 0)));
+    const OfficeSpace space = offices_and_annexes(
+        layout, gap, std::min(gap.size / kLargestShareOfGap, gap.size - (all_fit ? needed : 0)));
     if (space && !read_office_space(fabric, layout, stripe)) {
       placed[stripe] = space;
       gap.size = space.start - gap.address;
@@ -118,8 +153,8 @@ void place_offices(Fabric& fabric, const Layout& layout, DomainIndex highest) {
 
 void erase_offices(Pool& pool, Fabric& fabric, const Layout& layout) {
   for (std::uint32_t stripe = 0; stripe < layout.geometry().stripes; ++stripe) {
-    const Extent offices = office_extent(fabric, layout, stripe);
-    if (offices.size != 0) erase(pool, fabric, first_pages(offices, offices.size));
+    if (const OfficeSpace space = read_office_space(fabric, layout, stripe))
+      erase(pool, fabric, {space.start, space.start + OfficeMap::bytes_of(layout, space)});
   }
   fabric.complete();
 }

@@ -6,9 +6,14 @@
 
 namespace fablock::detail {
 
-// The pages that a stripe's offices have. The size is 0 if it has none.
+// The pages that a stripe's offices have, with its annexes. The size is 0 if it has none.
 Extent extent_of(const Layout& layout, const OfficeSpace& space);
 Extent office_extent(Fabric& fabric, const Layout& layout, std::uint32_t stripe);
+// The size is 0 if the index has no annex.
+Extent annex_extent(const Layout& layout, const OfficeSpace& space, DomainIndex index);
+Extent annex_extent(Fabric& fabric, const Layout& layout, DomainIndex index);
+// For a deletion, and so it may run beside peers. A fence finishes it.
+void erase_annex(Pool& pool, Fabric& fabric, const Layout& layout, DomainIndex index);
 
 // Without the line that names them. They are found if they lie where a format puts them.
 OfficeSpace find_unnamed_offices(Fabric& fabric, const Layout& layout, std::uint32_t stripe);

@@ -69,6 +69,7 @@ void finish_erasing(Pool& pool, Change& change, DomainIndex index) {
   }
   const Extent redo = redo_area(change.fabric(), layout, index);
   erase(pool, change.fabric(), {redo.address, redo.address + redo.size});
+  erase_annex(pool, change.fabric(), layout, index);
   change.fabric().fence();
   put_state(layout, index, {.generation = state.generation}, change.edit_line(state_line(layout, index)));
 }

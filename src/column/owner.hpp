@@ -1,6 +1,7 @@
 // A column while one of this peer's threads holds its lock.
 #pragma once
 
+#include "column/annex.hpp"
 #include "column/frame.hpp"
 #include "table/open_domain.hpp"
 
@@ -95,6 +96,11 @@ class Owner {
   void resume_erasure();
   // Only moves the head, and gives the rest. That must wait until the record is out of Phase::redo.
   Eraser drop(Position head);
+
+  // Its place, whether or not it is in use.
+  Annex annex() const;
+  // Puts it in use, as zeros, unless it is already. Fails with Errc::pool_full if it has no place.
+  Annex make_annex();
 
   const Ring ring;
   ColumnMemory& memory;

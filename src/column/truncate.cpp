@@ -49,6 +49,7 @@ std::optional<Erasure> Owner::move_head(Position head) {
   // Dropping everything depends on nothing that was there, so it also cures a damaged head.
   const bool cure = found.is(Errc::corrupt) && head == tail();
   HeadLine line = cure ? HeadLine{.head = head, .erasing = true, .horizon = grant().epoch + 1} : *found;
+  if (cure) line.has_annex = has_labelled_annex(ring);
   head = start_of_gap(ring, {line.head, tail()}, head);
   if (head <= line.head && !line.erasing) return {};
   head = std::max(head, line.head);

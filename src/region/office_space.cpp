@@ -8,19 +8,21 @@
 namespace fablock::detail {
 namespace {
 
-constexpr unsigned kRingAt = 32, kOfficesAt = 37, kValueBits = 40;
+constexpr unsigned kRingAt = 32, kOfficesAt = 37, kAnnexesAt = 40, kValueBits = 43;
 constexpr std::uint64_t kKnown = std::uint64_t{1} << kValueBits;
 
 std::uint64_t packed(const OfficeSpace& space) {
   return space.start / Layout::kPageBytes |
          static_cast<std::uint64_t>(std::countr_zero(space.ring_bytes)) << kRingAt |
-         static_cast<std::uint64_t>(std::countr_zero(space.offices)) << kOfficesAt;
+         static_cast<std::uint64_t>(std::countr_zero(space.offices)) << kOfficesAt |
+         std::uint64_t{space.annex_scale} << kAnnexesAt;
 }
 
 OfficeSpace unpacked(std::uint64_t value) {
   return {.start = (value & low_bits(kRingAt)) * Layout::kPageBytes,
           .ring_bytes = 1U << (value >> kRingAt & low_bits(kOfficesAt - kRingAt)),
-          .offices = 1U << (value >> kOfficesAt & low_bits(kValueBits - kOfficesAt))};
+          .offices = 1U << (value >> kOfficesAt & low_bits(kAnnexesAt - kOfficesAt)),
+          .annex_scale = static_cast<std::uint32_t>(value >> kAnnexesAt & low_bits(kValueBits - kAnnexesAt))};
 }
 
 CheckedWord copy_in(const Layout& layout, std::uint32_t stripe, std::size_t word) {

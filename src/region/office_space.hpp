@@ -18,9 +18,10 @@ struct OfficeId {
 };
 
 struct OfficeSpace {
-  Address start = 0;             // On a page. 0 if the stripe has no offices.
-  std::uint32_t ring_bytes = 1;  // Of each sender, in the first office. A power of two.
-  std::uint32_t offices = 1;     // A power of two.
+  Address start = 0;              // On a page. 0 if the stripe has no offices.
+  std::uint32_t ring_bytes = 1;   // Of each sender, in the first office. A power of two.
+  std::uint32_t offices = 1;      // A power of two.
+  std::uint32_t annex_scale = 0;  // The annexes follow the offices. See annex_space.hpp.
 
   explicit operator bool() const { return start != 0; }
   bool operator==(const OfficeSpace&) const = default;

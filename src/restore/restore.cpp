@@ -120,7 +120,10 @@ class Restorer {
     salvage_ = salvage_entries(pool_, *fabric_, layout_, losses_);
     for (SalvagedDomain& domain : salvage_.domains)
       columns_.emplace_back(pool_, *fabric_, layout_, std::move(domain), losses_);
-    for_each_column([&](RestoredColumn& column) { column.salvage(salvage_.root.value_or(Root{})); });
+    for_each_column([&](RestoredColumn& column) {
+      column.salvage(salvage_.root.value_or(Root{}),
+                     salvage_.offices[layout_.stripe_of(column.entry().index)]);
+    });
     Floors found;
     for (const RestoredColumn& column : columns_) found = found.raised_to(column.highest());
     found = found.raised_to(read_floors(*fabric_, layout_, salvage_.highest));

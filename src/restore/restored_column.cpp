@@ -1,6 +1,7 @@
 #include "restore/restored_column.hpp"
 
 #include "catalogue/erase.hpp"
+#include "column/annex.hpp"
 #include "column/cuts.hpp"
 #include "column/gaps.hpp"
 #include "column/promise.hpp"
@@ -66,7 +67,7 @@ std::uint64_t RestoredColumn::free_lines() const {
          std::min(distance_without_gaps(ring_, line_.head, bounds().tail), ring_.capacity());
 }
 
-void RestoredColumn::salvage(const Root& root) {
+void RestoredColumn::salvage(const Root& root, const OfficeSpace& offices) {
   const Line first = read_line(ring_.fabric, head_line(ring_.layout, entry().index));
   const Line second = read_line(ring_.fabric, delivery_line(ring_.layout, entry().index));
   const bool foreign = domain_.record && !entry().owns(domain_.record->cargo);
@@ -79,6 +80,7 @@ void RestoredColumn::salvage(const Root& root) {
   if (!has_lines && (foreign || domain_.over_leftovers)) blank_start_ = 0;
 
   StoredBounds said = hear_lines(root, first, second);
+  if (!decode_if_intact(ring_, first, decode_head_line)) line_.has_annex = has_labelled_annex(ring_, offices);
   if (said.plain && shows_rows(ring_, said)) {
     said.plain = false;
     blank_start_ = 0;

@@ -22,7 +22,7 @@ class RestoredColumn {
   Floors highest() const;
 
   // Works out what its lock and its two lines should say.
-  void salvage(const Root& root);
+  void salvage(const Root& root, const OfficeSpace& offices);
   void write_deliveries() const;
   void write_head_and_record(Epoch if_damaged) const;
   // Takes on what other domains have decided for it, and finishes its redo.

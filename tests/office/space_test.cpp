@@ -47,8 +47,9 @@ TEST(OfficeSpace, HasRoomForEveryPartAndLeavesRoomForEveryDefaultDomain) {
           EXPECT_GE(part.address, std::exchange(end, part.address + part.size));
         }
       }
-      EXPECT_LE(end - space.start, extent_of(layout, space).size);
-      EXPECT_LE(extent_of(layout, space).size, layout.data(stripe).size / 32);
+      EXPECT_LE(end - space.start, OfficeMap::bytes_of(layout, space));
+      EXPECT_LE(OfficeMap::bytes_of(layout, space), layout.data(stripe).size / 32);
+      EXPECT_LE(extent_of(layout, space).size, layout.data(stripe).size / 32 * 3);
     }
     const Table table = world.start_process().open().value();
     for (std::uint32_t domain = 0; domain < options.domains; ++domain)

@@ -31,6 +31,7 @@ class OfficeMap {
   std::uint32_t stripe() const { return id_.stripe; }
   std::uint32_t shard() const { return id_.shard; }
   const Layout& layout() const { return layout_; }
+  const OfficeSpace& space() const { return space_; }
   std::uint32_t seats() const { return layout_.seats(); }
   std::uint64_t salt() const { return layout_.salt(); }
   // Rounded up to what one store may rewrite.

@@ -1,0 +1,81 @@
+#include "column/annex.hpp"
+
+#include "catalogue/erase.hpp"
+#include "catalogue/offices.hpp"
+#include "column/owner.hpp"
+#include "platform/hash.hpp"
+
+namespace fablock::detail {
+namespace {
+
+constexpr std::uint64_t kLeastRetentionBytes = 5 * kLineBytes, kMostRetentionBytes = 64 << 10;
+constexpr std::uint64_t kShareOfRetention = 4;
+
+// Every word of the annex's first line.
+std::uint64_t label_of(const Ring& ring) {
+  const std::array<std::uint64_t, 2> covered{ring.entry.index, ring.entry.generation};
+  return hash(std::span(covered), ring.layout.salt());
+}
+
+Annex parts_of(const Extent& whole) {
+  if (whole.size == 0) return {};
+  const std::uint64_t retention = std::clamp(whole.size / kShareOfRetention / kLineBytes * kLineBytes,
+                                             kLeastRetentionBytes, kMostRetentionBytes);
+  return {.whole = whole,
+          .sources = {whole.address + kLineBytes, whole.size - kLineBytes - retention},
+          .retention = {whole.address + whole.size - retention, retention}};
+}
+
+}  // namespace
+
+Annex annex_in(const Layout& layout, const OfficeSpace& space, DomainIndex index) {
+  return parts_of(annex_extent(layout, space, index));
+}
+
+Annex annex_of(const Ring& ring) {
+  return parts_of(annex_extent(ring.fabric, ring.layout, ring.entry.index));
+}
+
+void post_new_annex(Pool& pool, const Ring& ring, const Annex& annex) {
+  erase(pool, ring.fabric, {annex.whole.address, annex.whole.address + annex.whole.size});
+  ring.fabric.fence();
+  Line label;
+  label.fill(label_of(ring));
+  post_line(ring.fabric, annex.whole.address, label);
+  // A steward reads these of every annex, and a full disk may refuse to read a page that nobody has written.
+  for (const Address line :
+       {annex.sources.address, annex.retention.address, annex.retention.address + kLineBytes})
+    post_line(ring.fabric, line, {});
+}
+
+bool has_labelled_annex(const Ring& ring, const std::optional<OfficeSpace>& space) {
+  const Result<bool> found = attempt([&] {
+    const Annex annex = space ? annex_in(ring.layout, *space, ring.entry.index) : annex_of(ring);
+    return annex && std::ranges::count(read_line(ring.fabric, annex.whole.address), label_of(ring)) != 0;
+  });
+  // A full disk may refuse even to read a page that nobody has written.
+  return !found.is(Errc::corrupt) && !found.is(Errc::no_space) && found.value();
+}
+
+Annex Owner::annex() const {
+  const std::uint32_t stripe = ring.layout.stripe_of(ring.entry.index);
+  return annex_in(ring.layout, holding_.tenure().locks.office_spaces().on(ring.fabric, stripe),
+                  ring.entry.index);
+}
+
+Annex Owner::make_annex() {
+  const Annex place = annex();
+  if (!place) {
+    fail(Errc::pool_full, "the region is too small for '", ring.entry.name,
+         "' to have sources or retention: format it with more bytes, or with fewer domains");
+  }
+  HeadLine line = ring.read_head_line();
+  if (std::exchange(line.has_annex, true)) return place;
+  post_new_annex(holding_.tenure().member->pool, ring, place);
+  ring.fabric.fence();
+  holding_.head_is_current_in = 0;
+  ring.write_head_line(line);
+  return place;
+}
+
+}  // namespace fablock::detail

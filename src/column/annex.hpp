@@ -1,0 +1,31 @@
+// A column's annex: durable state beside the column, on its own stripe, for its sources and its retention.
+//
+// Its place is fixed (region/annex_space.hpp), so a growth leaves it alone, and a write that comes after the
+// column's deletion can reach no other kind of data. It holds garbage until Owner::make_annex() has zeroed it
+// and set HeadLine::has_annex. A deletion erases it, a backup copies it, and a restore keeps it as it is.
+#pragma once
+
+#include "column/ring.hpp"
+#include "region/office_space.hpp"
+
+namespace fablock::detail {
+
+// Each part is whole lines. All are empty if the region has no room for this index's.
+struct Annex {
+  Extent whole{};
+  Extent sources{};
+  Extent retention{};
+
+  explicit operator bool() const { return whole.size != 0; }
+};
+
+Annex annex_in(const Layout& layout, const OfficeSpace& space, DomainIndex index);
+// It reads one line of the column's stripe.
+Annex annex_of(const Ring& ring);
+
+// Zeroes it, and labels it as this column's. A fence finishes that.
+void post_new_annex(Pool& pool, const Ring& ring, const Annex& annex);
+// What HeadLine::has_annex said, for whoever replaces a damaged head line.
+bool has_labelled_annex(const Ring& ring, const std::optional<OfficeSpace>& space = {});
+
+}  // namespace fablock::detail

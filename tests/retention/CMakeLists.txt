@@ -1,0 +1,1 @@
+fablock_tests(retention_tests fablock_sim fablock_server fablock_inspect)
