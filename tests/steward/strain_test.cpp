@@ -32,8 +32,12 @@ class StrainedSteward : public testing::Test {
   const sim::Task<void> standby = process.async([this] {
     process.sleep_for(500ms);
     const std::shared_ptr<detail::Pool> own = process.pool();
-    detail::Standby{process.platform(), *own, scene.map, detail::Rank::beside_leader,
-                    [&](const auto& serve) { serve(*own); }}
+    detail::Standby{process.platform(),
+                    *own,
+                    scene.map,
+                    detail::Rank::beside_leader,
+                    [&](const auto& serve) { serve(*own); },
+                    [&] { return process.alive(); }}
         .run({});
   });
 };
