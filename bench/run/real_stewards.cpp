@@ -20,7 +20,7 @@ using namespace detail;
 using namespace std::chrono_literals;
 using Clock = std::chrono::steady_clock;
 
-constexpr Duration kRestartAfter = 20ms;  // As by `fablock serve`.
+constexpr Duration kRestartAfter = 0ms;  // As by `fablock serve`.
 constexpr Duration kCountEvery = 20ms;
 
 // Reads how many rows a stripe's steward says that it has committed, if it is beside the leader.

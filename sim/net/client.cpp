@@ -3,6 +3,7 @@
 #include "fabric/batch_stream.hpp"
 #include "fabric/lines.hpp"
 #include "fabric/word/client.hpp"
+#include "fabric/word/word_pool.hpp"
 #include "sim/net/servers.hpp"
 
 namespace fablock::sim {
@@ -222,6 +223,8 @@ class SteppedPool final : public detail::Pool, public std::enable_shared_from_th
   }
   std::string revocation_obstacle(Seat seat) override { return pool_->revocation_obstacle(seat); }
 
+  detail::word::WordPool& served() { return dynamic_cast<detail::word::WordPool&>(*pool_); }
+
  private:
   std::unique_ptr<Fabric> stepped(std::unique_ptr<Fabric> fabric) {
     return std::make_unique<SteppedFabric>(core_, process_, shared_from_this(), std::move(fabric));
@@ -248,6 +251,10 @@ class SteppedPool final : public detail::Pool, public std::enable_shared_from_th
 
 std::shared_ptr<detail::Pool> open_served_pool(Core& core, Process& process) {
   return std::make_shared<SteppedPool>(core, process);
+}
+
+void expect_leader(detail::Pool& pool, std::uint32_t stripe, const std::string& address) {
+  dynamic_cast<SteppedPool&>(pool).served().expect_leader(stripe, address);
 }
 
 }  // namespace fablock::sim

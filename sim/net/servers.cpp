@@ -69,6 +69,8 @@ server::StoreOptions Server::store_options() {
   return options;
 }
 
+std::string Server::address() const { return address_of(stripe_, mirror_); }
+
 void Server::empty_disk() {
   disk_ = server::MemoryDisk(servers_.core_.chance.next());
   server::Store::create(disk_, store_options(), kLogBytes, server::blank_state(servers_.label_),
@@ -114,6 +116,7 @@ void Server::start() {
         .self = static_cast<server::mirror::Number>(mirror_), .addresses = {}, .seed = core.chance.next()};
     for (std::uint32_t other = 0; other < options.addresses.size(); ++other)
       options.addresses.at(other) = address_of(stripe_, other);
+    options.on_lead = [this](server::Term term) { on_lead(term); };
     consensus_ = std::make_unique<server::mirror::Mirror>(*process_, *process_, disk_, store_options(),
                                                           std::move(options));
   } else {
@@ -131,6 +134,14 @@ void Server::kill() {
   front_end_.reset();
   consensus_.reset();
   process_.reset();
+}
+
+void Server::stop_on_purpose() {
+  if (!running()) return;
+  const auto exit = [this, process = std::weak_ptr(process_)] {
+    if (process.lock() == process_) kill();
+  };
+  process_->post([this, exit] { consensus_->leave([this, exit] { servers_.wires_.at({}, exit); }); });
 }
 
 void Server::cut_power() {

@@ -20,6 +20,7 @@ class Server {
   ~Server() { kill(); }
 
   Machine machine() const { return machine_; }
+  std::string address() const;
   bool running() const { return process_ != nullptr; }
   // Change it only while the server is not running.
   detail::server::MemoryDisk& disk() { return disk_; }
@@ -35,6 +36,8 @@ class Server {
   // If its disk has been failing, that is over.
   void start();
   void kill();
+  // As at SIGTERM.
+  void stop_on_purpose();
   // Its clients hear nothing, a write that is under way is torn, and what was not synced may be lost.
   void cut_power();
   void pause_for(Duration duration);
@@ -44,6 +47,9 @@ class Server {
   void reset_connections();
   // From one of its next few writes on, until start().
   void fail_writes(Errc code);
+
+  // As MirrorOptions::on_lead.
+  std::function<void(detail::server::Term)> on_lead = [](detail::server::Term) {};
 
  private:
   friend Servers;

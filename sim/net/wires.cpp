@@ -7,6 +7,7 @@ namespace {
 
 // Each packet costs its machine a system call.
 constexpr Duration kPacketTime{2000};
+constexpr std::chrono::microseconds kLoopbackTrip{50};
 
 void tell(const End& end) {
   if (end.on_change) end.on_change();
@@ -117,7 +118,9 @@ void Wires::transmit(End& from, End::Packet::Kind kind, View bytes) {
   Time& sent = sending_until_[from.machine_];
   sent = std::max(sent, core_.scheduler.now()) + kPacketTime +
          byte_time_ * static_cast<Duration::rep>(bytes.size());
-  const Duration trip = round_trip_ + distances_[from.machine_] + distances_[from.other_->machine_];
+  const Duration trip = together_.contains(std::minmax(from.machine_, from.other_->machine_))
+                            ? kLoopbackTrip
+                            : round_trip_ + distances_[from.machine_] + distances_[from.other_->machine_];
   const Duration way = core_.chance.between(trip / 2, trip * 11 / 20);
   from.leaving_.push_back(
       {kind, sent + way + (kind == End::Packet::open ? trip : Duration{}), {bytes.begin(), bytes.end()}});

@@ -72,6 +72,8 @@ class Wires {
   void heal();
   // Adds so much to every round trip to the machine.
   void set_distance(Machine machine, Duration distance) { distances_[machine] = distance; }
+  // The two talk as over loopback.
+  void put_together(Machine one, Machine other) { together_.insert(std::minmax(one, other)); }
   // What each machine takes to send a byte. At first they send 8 Gbit/s.
   void set_byte_time(Duration each) { byte_time_ = each; }
   // Breaks the machine's connections, and loses what was on them. Quietly, the other ends are not told.
@@ -110,6 +112,7 @@ class Wires {
   std::map<Machine, std::vector<std::weak_ptr<End>>> ends_;
   std::map<Machine, Time> sending_until_;
   std::map<Machine, Duration> distances_;
+  std::set<std::pair<Machine, Machine>> together_;
   std::map<Machine, std::uint64_t> calls_;
   std::map<std::pair<Machine, Machine>, std::uint64_t> packets_;
   std::vector<Cut> cuts_;

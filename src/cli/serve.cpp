@@ -109,6 +109,7 @@ int serve(ServeArguments& arguments) {
     announce(options, servers.url(), arguments.mirror.has_value());
     int signal = 0;
     sigwait(&stops, &signal);
+    if constexpr (requires { servers.leave(); }) servers.leave();
     stewards.stop();
     servers.stop().value();
     return EX_OK;

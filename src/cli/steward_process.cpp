@@ -16,8 +16,7 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr std::chrono::milliseconds kShortestPause = 20ms, kLongestPause = 5s;
-constexpr std::chrono::seconds kSoundAfter{
-    1};  // One that has lasted so long is restarted without a longer pause.
+constexpr std::chrono::seconds kSoundAfter{1};  // One that has lasted so long is restarted at once.
 
 // It keeps none of the server's files or sockets open.
 pid_t spawn_this_program(std::vector<std::string> words, int input) {
@@ -85,11 +84,12 @@ void StewardProcess::note_try() {
 }
 
 void StewardProcess::supervise() {
-  for (std::chrono::milliseconds pause = kShortestPause;; pause = std::min(2 * pause, kLongestPause)) {
+  for (std::chrono::milliseconds pause = kShortestPause;;
+       pause = std::clamp(2 * pause, kShortestPause, kLongestPause)) {
     const auto began = std::chrono::steady_clock::now();
     const Result<int> status = detail::attempt([&] { return run_once(); });
     note_try();
-    if (std::chrono::steady_clock::now() - began > kSoundAfter) pause = kShortestPause;
+    if (std::chrono::steady_clock::now() - began > kSoundAfter) pause = {};
     if (std::unique_lock lock(mutex_); changed_.wait_for(lock, pause, [&] { return dismissed_; })) return;
     const std::string fate = status ? fmt::format("ended with status {}", *status)
                                     : fmt::format("did not start ({})", status.error().what());

@@ -14,13 +14,14 @@ CheckedWord door_word(const SeatLines& lines, std::uint64_t salt) { return {line
 }  // namespace
 
 OfficeSeat::State OfficeSeat::look(Fabric& fabric) const {
-  const Life life = first_unrevoked();
+  const Life life = life_after(pool_.revoked_through(seat_));
   return {life, read_door(fabric) == life};
 }
 
-std::optional<OfficeLife> OfficeSeat::try_win(Time deadline) const try {
+std::optional<OfficeLife> OfficeSeat::try_win(Time deadline) try {
   for (;;) {
-    const Life life = first_unrevoked();
+    const Life life =
+        life_after(just_ended_ != 0 ? std::exchange(just_ended_, 0) : pool_.revoked_through(seat_));
     std::unique_ptr<Fabric> owned = pool_.attach(seat_, life);
     if (!owned) return std::nullopt;
     Fabric& fabric = *owned;
@@ -39,16 +40,16 @@ std::optional<OfficeLife> OfficeSeat::try_win(Time deadline) const try {
   return std::nullopt;
 }
 
-bool OfficeSeat::end(Life life, Cause cause, Time deadline) const {
+bool OfficeSeat::end(Life life, Cause cause, Time deadline) {
   for (;; platform_.sleep_until(platform_.now() + kRevokeAgainAfter)) {
-    pool_.revoke(seat_, {life, kNoSeat, cause});
-    if (pool_.revoked_through(seat_) >= life) return true;
+    pool_.post_revocation(seat_, {life, kNoSeat, cause});
+    if (const Life revoked = pool_.revoked_through(seat_); revoked >= life)
+      return just_ended_ = revoked, true;
     if (platform_.expired(deadline)) return false;
   }
 }
 
-Life OfficeSeat::first_unrevoked() const {
-  const Life revoked = pool_.revoked_through(seat_);
+Life OfficeSeat::life_after(Life revoked) const {
   if (revoked == kRetiredLife) fail_formatted();
   const std::optional<Life> life = next_life(revoked);
   if (!life)

@@ -34,12 +34,12 @@ class OfficeSeat {
   State look(Fabric& fabric) const;
   // Empty if the life is taken, or the contest is lost. It waits for no other process. Past the deadline it
   // may fail with Errc::timeout.
-  std::optional<OfficeLife> try_win(Time deadline) const;
+  std::optional<OfficeLife> try_win(Time deadline);
   // Revokes the life, and says whether that was complete by the deadline.
-  bool end(Life life, Cause cause, Time deadline) const;
+  bool end(Life life, Cause cause, Time deadline);
 
  private:
-  Life first_unrevoked() const;
+  Life life_after(Life revoked) const;
   std::optional<Life> read_door(Fabric& fabric) const;
   void post_door(Fabric& fabric, Life life) const;
 
@@ -48,6 +48,7 @@ class OfficeSeat {
   std::uint64_t salt_;
   Seat seat_;
   SeatLines lines_;
+  Life just_ended_ = 0;  // What end() last read, for the next try. If it is stale, that try is refused.
 };
 
 }  // namespace fablock::detail

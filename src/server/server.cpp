@@ -96,6 +96,13 @@ class StripeServer::Parts {
     started->get_future().wait();
   }
 
+  std::future<void> leave() {
+    const auto left = std::make_shared<std::promise<void>>();
+    std::future<void> result = left->get_future();
+    loop_.post([this, left] { consensus_->leave([left] { left->set_value(); }); });
+    return result;
+  }
+
   Result<> stop() {
     std::promise<Result<>> closed;
     if (std::exchange(running_, false)) {
@@ -166,6 +173,8 @@ std::vector<std::unique_ptr<StripeServer>> StripeServer::start_all(
 const std::string& StripeServer::address() const { return parts_->address(); }
 
 std::string StripeServer::url() const { return text(kScheme, address()); }
+
+std::future<void> StripeServer::leave() { return parts_->leave(); }
 
 Result<> StripeServer::stop() { return parts_->stop(); }
 

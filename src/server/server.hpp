@@ -13,6 +13,7 @@
 #include <array>
 #include <cstdint>
 #include <functional>
+#include <future>
 #include <memory>
 #include <span>
 #include <string>
@@ -85,6 +86,8 @@ class StripeServer {
   const std::string& address() const;
   std::string url() const;
 
+  // Before stop(), and only once. It is ready when other servers have taken over what they can.
+  std::future<void> leave();
   // Leaves everything on disk, or says why not. The destructor can only report that.
   Result<> stop();
 

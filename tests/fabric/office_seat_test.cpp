@@ -80,7 +80,7 @@ TEST_P(OfficeSeats, GiveNoLifeToTwoContenders) {
   std::multiset<Life> won;
   together(4, [&](Site& site, unsigned /*index*/) {
     const std::shared_ptr<Pool> pool = site.pool();
-    const OfficeSeat contested = seat_at(site, *pool);
+    OfficeSeat contested = seat_at(site, *pool);
     const auto observer = pool->observe();
     for (int wins = 0; wins < 3;) {
       const OfficeSeat::State before = contested.look(*observer);

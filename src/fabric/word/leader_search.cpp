@@ -15,6 +15,7 @@ constexpr Duration kScoutsPauseForAnAbsentMirror = 160ms;  // While another answ
 constexpr Duration kBusyPause = 500ms;    // Before a second call to a server that has greeted the first.
 constexpr Duration kHeadStart = 30ms;     // Of the known leader over the other mirrors.
 constexpr Duration kSilentPause = 100ms;  // Before a second call to a server that says nothing.
+constexpr Duration kLongestNotice = 2s;
 constexpr Duration kLongestCall = 3s, kLongestGreetedCall = 10s;
 constexpr std::size_t kMostCalls = 4;  // To one server. The oldest is kept, in case it is only slow.
 
@@ -44,6 +45,7 @@ LeaderSearch::LeaderSearch(Remote& remote, const Attach& attach, Signal& ready, 
 }
 
 std::optional<LeaderSearch::Found> LeaderSearch::step(Time now) {
+  if (!awaits_successor(now)) successor_due_ = Time::min();
   follow_other_searches(now);
   for (Target& target : targets_) {
     if (now >= std::max(target.next_dial, spared_until(target))) dial(target, now);
@@ -95,7 +97,18 @@ void LeaderSearch::wait_for(Target& target, Time now) {
   target.next_dial = std::max(target.next_dial, target.busy_until);
 }
 
+void LeaderSearch::await_successor(const std::string& address, Time now) {
+  successor_due_ = now + kLongestNotice;
+  dial(target_at(address, now), now);
+}
+
+void LeaderSearch::expect_successor(Time now) {
+  const bool is_connected = !std::ranges::all_of(targets_, [](const Target& it) { return it.calls.empty(); });
+  successor_due_ = std::min(successor_due_, is_connected ? now + kHeadStart + distance() : now);
+}
+
 Time LeaderSearch::spared_until(const Target& target) const {
+  if (successor_due_ != Time::min()) return successor_due_;
   if (target.address == leader_) return Time::min();
   const auto leader = std::ranges::find(targets_, leader_, &Target::address);
   if (leader == targets_.end()) return Time::min();
@@ -128,9 +141,10 @@ bool LeaderSearch::believed(const Target& target) const {
 
 LeaderSearch::Found LeaderSearch::accept(Target& target) {
   Candidate& candidate = *target.candidate;
+  const bool is_new = candidate.welcome.term > remote_.term(attach_.stripe);
   remote_.found_leader(attach_.stripe, {target.address, candidate.call.choice}, candidate.welcome,
                        candidate.position);
-  searches_.note_welcome();
+  searches_.note_welcome(is_new);
   if (!target.mirrors.empty()) remote_.hear_mirrors(attach_.stripe, std::move(target.mirrors));
   return {std::move(candidate.call.connection), target.address, candidate.welcome};
 }

@@ -10,6 +10,7 @@
 //     so a failover waits for no pause.
 //   - Only one of a pool's searches keeps its pauses short. The others go where it is welcomed.
 //   - While the leader shows life, its callers wait for it, and leave the other mirrors alone.
+//   - A leader that plans to hand over names its successor. Links connect to that one alone, ahead of time.
 #pragma once
 
 #include <list>
@@ -37,6 +38,11 @@ class LeaderSearch {
   // link may never attach.
   std::optional<Found> step(Time now);
   Time due() const;
+  // Calls that mirror once, and then only waits for it to lead.
+  void await_successor(const std::string& address, Time now);
+  bool awaits_successor(Time now) const { return now < successor_due_; }
+  // The last leader has gone, so the successor has little time left.
+  void expect_successor(Time now);
   // The silent server has answered after all.
   void call_off();
   // What each mirror has done instead.
@@ -103,6 +109,7 @@ class LeaderSearch {
   std::uint64_t welcomes_;
   std::string leader_;  // As far as anybody knows.
   bool leader_stands_;  // It is the one that other links use, and has not failed this one.
+  Time successor_due_ = Time::min();
   std::list<Target> targets_;
 };
 

@@ -24,6 +24,23 @@ bool Searches::Entry::is_scout() const {
   return *searches_.ranks_.begin() == rank_;
 }
 
+Searches::Subscription::Subscription(Searches& searches, Signal& signal) : searches_(searches) {
+  const std::lock_guard lock(searches_.mutex_);
+  place_ = searches_.subscribers_.insert(searches_.subscribers_.end(), &signal);
+}
+
+Searches::Subscription::~Subscription() {
+  const std::lock_guard lock(searches_.mutex_);
+  searches_.subscribers_.erase(place_);
+}
+
+void Searches::note_welcome(bool of_new_leader) {
+  ++welcomes_;
+  if (!of_new_leader) return;
+  const std::lock_guard lock(mutex_);
+  for (Signal* const signal : subscribers_) signal->raise();
+}
+
 // Several links raise each alarm, and it counts once. The mutex may not be held across a call of the
 // platform.
 void Searches::note_false_alarm(Platform& platform) {

@@ -2,10 +2,12 @@
 // however many it has. Thread-safe.
 #pragma once
 
+#include <list>
 #include <mutex>
 #include <set>
 
 #include "platform/backoff.hpp"
+#include "platform/signal.hpp"
 
 namespace fablock::detail::word {
 
@@ -27,7 +29,19 @@ class Searches {
     std::pair<bool, std::uint64_t> rank_;
   };
 
-  void note_welcome() { ++welcomes_; }
+  // While it lasts, the signal is raised whenever a link finds a new leader.
+  class Subscription {
+   public:
+    Subscription(Searches& searches, Signal& signal);
+    Subscription(const Subscription&) = delete;
+    ~Subscription();
+
+   private:
+    Searches& searches_;
+    std::list<Signal*>::iterator place_;
+  };
+
+  void note_welcome(bool of_new_leader);
   std::uint64_t welcomes() const { return welcomes_; }
   void note_answer(Time now) { last_answer_.store(now, std::memory_order_relaxed); }
   Time last_answer() const { return last_answer_.load(std::memory_order_relaxed); }
@@ -43,6 +57,7 @@ class Searches {
 
   mutable std::mutex mutex_;  // For the rest.
   std::set<std::pair<bool, std::uint64_t>> ranks_;
+  std::list<Signal*> subscribers_;
   std::uint64_t begun_ = 0;
   Backoff between_alarms_{std::chrono::milliseconds(50)};
   Time next_alarm_ = Time::min();

@@ -251,6 +251,7 @@ bool StripeLink::transmit() {
 }
 
 void StripeLink::run() {
+  const Searches::Subscription news(remote_.searches(attach_.stripe), ready_);
   for (;;) {
     const std::uint32_t ticket = ready_.ticket();
     if (const Lock lock(mutex_); ended_) break;
@@ -298,7 +299,10 @@ bool StripeLink::receive() {
 }
 
 void StripeLink::answered(const Reply& reply) {
-  if (reply.status == Status::working) return;
+  if (reply.status == Status::working) {
+    if (!reply.rest.empty()) successor_ = Reader(reply.rest).take_text();
+    return;
+  }
   if (reply.status == Status::redirect) fail(Errc::unavailable, Redirect::from(Reader(reply.rest)).reason);
   if (reply.status != Status::ok) throw error_of(reply.status, reply.rest);
   remote_.saw(attach_.stripe, reply.position);
@@ -320,26 +324,37 @@ void StripeLink::answered(const Reply& reply) {
   }
 }
 
+// A mirror's name for another may mean nothing on this machine.
+void StripeLink::note_successor(const std::string& address) {
+  if (std::ranges::count(remote_.heard_mirrors(attach_.stripe), address) == 0) return;
+  const Time now = platform_.now();
+  search_.emplace(remote_, attach_, ready_, LeaderSearch::Reason::lost, now).await_successor(address, now);
+}
+
 // A silent server keeps its connection meanwhile, since it may be only slow.
 void StripeLink::search() {
   using Reason = LeaderSearch::Reason;
   const bool deposed = connection_ && remote_.term(attach_.stripe) != term_;
+  if (!successor_.empty()) note_successor(std::exchange(successor_, {}));
   if (deposed) hang_up({});
   const Time now = platform_.now();
   Lock lock(mutex_);
-  if (connection_ ? now < overdue_at() : !wanted_) {
+  const bool needs_server = connection_ ? now >= overdue_at() : wanted_.load();
+  if (!needs_server && !(search_ && search_->awaits_successor(now))) {
     if (connection_) trouble_.clear();
     lock.unlock();
     if (connection_ && search_) search_->call_off();
     return search_.reset();
   }
   lock.unlock();
+  if (needs_server && search_ && search_->awaits_successor(now)) search_->expect_successor(now);
   if (!search_) {
     const Time start = std::max(now, next_search_);
     next_search_ = start + between_searches_.next(platform_, kLongestBetweenSearches);
-    const Reason reason = connection_         ? Reason::silence
-                          : lost_ && !deposed ? Reason::lost
-                                              : Reason::first_use;
+    const bool next_is_known = remote_.term(attach_.stripe) != term_;
+    const Reason reason = connection_               ? Reason::silence
+                          : lost_ && !next_is_known ? Reason::lost
+                                                    : Reason::first_use;
     search_.emplace(remote_, attach_, ready_, reason, start);
   }
   if (std::optional<LeaderSearch::Found> found = search_->step(now)) return adopt(*std::move(found));
@@ -372,13 +387,13 @@ void StripeLink::adopt(LeaderSearch::Found found) {
 }
 
 void StripeLink::hang_up(std::string trouble) {
+  if (search_ && !search_->awaits_successor(platform_.now())) search_.reset();
   const Lock wire(wire_mutex_), lock(mutex_);
   lost_ = true;
   connection_.reset();
   queue_.rewind();
   wanted_ = waiting_since_.load() != kNever;
   trouble_ = std::move(trouble);
-  search_.reset();
 }
 
 // When the task must look again. After a recent run it does so anyway, and so the next need not wake it.

@@ -96,6 +96,7 @@ class StripeLink {
   bool receive();
   void look();
   void answered(const Reply& reply);
+  void note_successor(const std::string& address);
   void search();
   void adopt(LeaderSearch::Found found);
   void hang_up(std::string trouble);
@@ -130,6 +131,7 @@ class StripeLink {
   Time next_search_ = Time::min();
   Backoff between_searches_{std::chrono::milliseconds(10)};
   bool lost_ = false;
+  std::string successor_;  // The leader has just named it.
   std::vector<RequestTicket> answered_;
 };
 

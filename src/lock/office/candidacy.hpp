@@ -51,7 +51,7 @@ class Candidacy {
   Fabric& fabric_;
   const Rank rank_;
   OfficeWatch watch_;
-  const OfficeSeat seat_;
+  OfficeSeat seat_;
   Life last_life_ = 0;
   bool needs_patience_ = false;
   Life suspect_ = 0;  // It was seen to be taken, with no flag raised.

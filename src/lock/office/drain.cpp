@@ -63,7 +63,7 @@ class OfficeDrain::Office {
                          Parcels parcels) {
     if (!candidacy_) candidacy_.emplace(drain.platform_, drain.pool_, drain.fabric_, map, Rank::passer_by);
     const OfficeState office = candidacy_->watch().look();
-    const OfficeSeat seat(drain.platform_, drain.pool_, map.salt(), map.own_seat(), {map.seat_claim()});
+    OfficeSeat seat(drain.platform_, drain.pool_, map.salt(), map.own_seat(), {map.seat_claim()});
     if (office.held && office.term.holder.seat != seat.seat()) return;
     const auto [steward, taken] =
         office.held ? OfficeSeat::State{office.term.holder.life, true} : seat.look(drain.fabric_);

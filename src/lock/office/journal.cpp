@@ -25,6 +25,7 @@ struct StoredTail {
 };
 
 constexpr std::size_t kTailBytes = 16;
+constexpr std::size_t kUsualBytes = 16 << 10;  // Few journals are longer.
 static_assert(sizeof(JournalSeal) == 32);
 
 std::uint64_t checksum_of(const OfficeMap& map, std::span<const std::byte> journal) {
@@ -43,11 +44,13 @@ class Steps {
     if (stream_->post(batch).wait({.deadline = fabric_.deadline()}) != WaitEnd::done)
       fail(Errc::timeout, "the office of stripe ", batch.stripe(), " was not recovered in time");
   }
-  std::span<const std::byte> read(Address address, std::size_t size) {
+  // Gives so much of the journal, and all the cursors.
+  std::array<std::span<const std::byte>, 2> read(const OfficeMap& map, std::size_t size) {
     batch.clear();
-    const ReadSlot slot = batch.read(address, size);
+    const ReadSlot journal = batch.read(map.journal(), size);
+    const ReadSlot cursors = batch.read(map.cursor(0), map.seats() * SenderCursor::kBytes);
     carry_out();
-    return batch.result(slot);
+    return {batch.result(journal), batch.result(cursors)};
   }
 
   AccessBatch batch;
@@ -57,8 +60,8 @@ class Steps {
   const std::shared_ptr<BatchStream> stream_;
 };
 
-void redo_cursors(Steps& steps, const OfficeMap& map, const PassJournal& journal) {
-  const auto stored = steps.read(map.cursor(0), map.seats() * SenderCursor::kBytes);
+void redo_cursors(Steps& steps, const OfficeMap& map, const PassJournal& journal,
+                  std::span<const std::byte> stored) {
   std::vector<std::pair<Seat, SenderCursor>> behind;
   journal.for_each_cursor([&](Seat sender, const SenderCursor& cursor) {
     const auto found = decode_cursor(map, sender, stored.subspan(sender * SenderCursor::kBytes));
@@ -120,13 +123,17 @@ void post_new_journal(Fabric& fabric, const OfficeMap& map) {
 void redo(Term& term) {
   const OfficeMap& map = term.map();
   Steps steps(term);
-  const std::size_t claimed = PassJournal::claimed_bytes(steps.read(map.journal(), kLineBytes));
-  const auto journal = PassJournal::decode(
-      map, steps.read(map.journal(), claimed <= map.journal_bytes() ? claimed : kLineBytes));
+  const std::size_t guess =
+      term.pool().costs().network ? std::min<std::size_t>(map.journal_bytes(), kUsualBytes) : kLineBytes;
+  auto stored = steps.read(map, guess);
+  const std::size_t claimed = PassJournal::claimed_bytes(stored[0]);
+  if (claimed > guess && claimed <= map.journal_bytes()) stored = steps.read(map, claimed);
+  const auto [bytes, cursors] = stored;
+  const auto journal = PassJournal::decode(map, bytes);
   if (journal && journal->seals.empty()) return;
   term.platform().mark(journal ? "journal.redone" : "journal.torn", map.shard());
   if (journal) {
-    redo_cursors(steps, map, *journal);                // [redo-cursors]
+    redo_cursors(steps, map, *journal, cursors);       // [redo-cursors]
     redo_records(term.fabric(), map, journal->tails);  // [redo-tails]
   }
   steps.batch.clear();

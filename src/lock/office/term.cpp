@@ -58,10 +58,11 @@ std::unique_ptr<Term> Term::take_alone(Candidate& candidate, const OfficeMap& ma
   return term;
 }
 
-// The first read only keeps a crowd from getting in each other's way.
+// The first read only keeps a crowd from getting in each other's way, and the seat's winner has left that
+// behind.
 bool Term::win(const TermOptions& options) {
   OfficeFlags flags(platform(), pool(), fabric(), map_);
-  if (!flags.read_rivals(holder()).empty()) return false;
+  if (!has_own_life() && !flags.read_rivals(holder()).empty()) return false;
   if (has_own_life()) heartbeat_ = start_heartbeat(platform(), fabric(), map_, holder(), options);
   fabric().catch_up(map_.term());
   raised_ = true;

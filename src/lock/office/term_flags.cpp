@@ -53,7 +53,7 @@ void OfficeFlags::read_revocations(Seat first, Seat last) {
 
 // It harms nobody, so it need not be known whether that life has begun.
 SeatedLife OfficeFlags::end_steward() {
-  const OfficeSeat seat(platform_, pool_, map_.salt(), map_.own_seat(), {map_.seat_claim()});
+  OfficeSeat seat(platform_, pool_, map_.salt(), map_.own_seat(), {map_.seat_claim()});
   const Life life = seat.look(fabric_).life;
   seat.end(life, Cause::left, fabric_.deadline());
   return {seat.seat(), life};

@@ -25,6 +25,8 @@ class Consensus {
     virtual void on_leading(const StripeView& stripe, Pipeline& pipeline) = 0;
     // It leads no longer, or its store has a fault. Proposals are in doubt, and confirmations are dropped.
     virtual void on_deposed() = 0;
+    // The lead will soon move to the server at that address. Gives the number of clients that were told.
+    virtual std::size_t on_successor(const std::string& /*address*/) { return 0; }
     // Follows each Store::apply() while it leads.
     virtual void on_applied() = 0;
     // Pipeline::wants_entry() may have become true, or Pipeline::crowded() false.
@@ -35,6 +37,8 @@ class Consensus {
 
   // It may block, and throw. The loop is not running yet.
   virtual void start(Listener& listener) = 0;
+  // Before stop(). Passes its work to other servers, as far as it can within a few seconds.
+  virtual void leave(Step done) { std::exchange(done, {})(); }
   // Deposes the listener and closes the store.
   virtual void stop(std::function<void(Result<>)> done) = 0;
 

@@ -11,6 +11,7 @@ using word::Role;
 using word::Verb;
 
 constexpr std::chrono::milliseconds kFreshReply{100};
+constexpr std::chrono::seconds kIdleAfter{1};
 
 // An urgent read is a look at heartbeats. If it passed those that wait for the disk, they would seem to stop.
 bool needs_turn(const word::Attach& client, const Request& request) {
@@ -123,13 +124,16 @@ void FrontEnd::take(Client& client, View message) {
   if (client.pending.empty()) client.spoken = client.heard;
   client.weight += request.weight();
   if (only_reads(client.attach)) readers_weight_ += request.weight();
-  client.pending.push_back({std::move(request), asked_ + 1});
+  const bool needs_round = verb != Verb::attach || !knows_this_term(*client.attach, *stripe);
+  client.pending.push_back({std::move(request), needs_round ? asked_ + 1 : 0});
   // A run that is sent again needs the round too, and only judging it will tell.
-  if (!needs_turn(*client.attach, client.pending.back().request)) awaiting_round_.push_back(client.id);
+  if (needs_round && !needs_turn(*client.attach, client.pending.back().request))
+    awaiting_round_.push_back(client.id);
   pace(client);
   line_up(client);
   turn_soon();
   keep_saying_working();
+  if (!needs_round) answer_ready(client.id);
 }
 
 // A mirror of format 3 refuses an entry that revokes an office's seat, and would then fall behind for good.
@@ -230,6 +234,18 @@ void FrontEnd::on_deposed() {
     if (client.attach) attached.push_back(id);
   }
   for (const ConnectionId id : attached) turn_away(clients_.at(id));
+}
+
+std::size_t FrontEnd::on_successor(const std::string& address) {
+  Bytes notice = word::message(word::Status::working, std::uint64_t{0});
+  word::put_text(notice, address);
+  std::size_t told = 0;
+  for (const auto& [id, client] : clients_) {
+    if (!client.welcomed || client.heard + kIdleAfter < loop_.now()) continue;
+    network_.send(id, notice);
+    ++told;
+  }
+  return told;
 }
 
 void FrontEnd::on_applied() {

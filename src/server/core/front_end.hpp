@@ -3,6 +3,7 @@
 //
 //   A request that is logged is answered when its command has been applied.
 //   Any other is answered once the Consensus has confirmed, after its arrival, that this server leads.
+//   An attach needs no confirmation if its pool has been welcomed in this term, since it learns nothing new.
 //   An urgent one also waits for the urgent writes that arrived before it.
 //   A relaxed run waits for nothing but the earlier requests of its connection.
 //
@@ -73,6 +74,7 @@ class FrontEnd : private Network::Handler, private Consensus::Listener {
 
   void on_leading(const StripeView& stripe, Pipeline& pipeline) override;
   void on_deposed() override;
+  std::size_t on_successor(const std::string& address) override;
   void on_applied() override;
   void on_room() override;
 

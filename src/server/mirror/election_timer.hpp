@@ -9,10 +9,13 @@ namespace fablock::detail::server::mirror {
 
 class ElectionTimer {
  public:
-  // The mirror of rank 0 goes first.
-  ElectionTimer(const Tuning& tuning, unsigned rank) : tuning_(tuning), stagger_(rank * tuning.stagger) {
+  ElectionTimer(const Tuning& tuning, unsigned turn) : tuning_(tuning) {
+    set_turn(turn);
     lose_leader();
   }
+
+  // So many mirrors campaign before this one.
+  void set_turn(unsigned turn) { stagger_ = turn * tuning_.stagger; }
 
   // Whether it is time to campaign.
   bool tick() { return ++now_ >= due_; }
@@ -37,7 +40,7 @@ class ElectionTimer {
 
  private:
   const Tuning& tuning_;
-  const Ticks stagger_;
+  Ticks stagger_ = 0;
   Ticks now_ = 0, due_ = 0, silent_at_ = 0;
   unsigned elections_ = 0;
 };

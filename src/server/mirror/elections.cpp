@@ -22,6 +22,9 @@ bool Mirror::follow(Number leader, Term term) {
   if (follower_ && follower_->leader() != leader) word::Reader::malformed("two mirrors claim one term");
   note_founded();
   if (!follower_) follower_.emplace(leader, term, replica_, links_, options_.tuning);
+  // The leader will not stand against itself, so those behind it move up.
+  const unsigned leaders_rank = (rank_ + kMirrors + leader - self_) % kMirrors;
+  timer_.set_turn(rank_ > leaders_rank ? rank_ - 1 : rank_);
   timer_.hear_leader();
   return true;
 }
@@ -73,12 +76,15 @@ void Mirror::check_role() {
   if (!raft_->leading() || leader_) return;
   links_.set_leading(true);
   leader_.emplace(self_, *raft_, replica_, links_, startup_, options_.tuning, chance_());
+  if (leaving_) leader_->resign();
+  timer_.set_turn(kMirrors - 1);
   work_soon();
 }
 
 void Mirror::stop_leading() {
   if (!leader_) return;
   shunned_at_ = leader_->shunned() ? ticks_ : 0;
+  tell_steward_at_ = leader_->has_invited() ? ticks_ + options_.tuning.office_is_left : 0;
   leader_.reset();
   links_.set_leading(false);
   timer_.lose_leader();
@@ -92,7 +98,7 @@ void Mirror::stop_leading() {
 bool Mirror::stop_serving() {
   if (!std::exchange(serving_, false)) return false;
   listener_->on_deposed();
-  options_.on_lead(0);
+  tell_steward();
   return true;
 }
 

@@ -66,7 +66,7 @@ void Leader::time_commits(Time now) {
 
 std::optional<Time> Leader::next_entry() const {
   const Index out = replica_.tail().last().index - replica_.applied();
-  if (hand_over_ || out >= tuning_.depth || replica_.store().congested() || must_give_way())
+  if (handing_over() || out >= tuning_.depth || replica_.store().congested() || must_give_way())
     return std::nullopt;
   // The gap is for gathering, and a large entry has no need of that.
   const bool gathers =
@@ -130,8 +130,8 @@ void Leader::consider_refilling(Feed& feed, const Feed& other) {
   feed.offer_refill();
 }
 
-// To the preferred mirror once it keeps up. To either, if this one's disk is full or holds everybody up, or
-// if clients can reach only the others.
+// To the preferred mirror once it keeps up. To either, if this one's disk is full or holds everybody up, if
+// clients can reach only the others, or if it is about to stop.
 void Leader::consider_handing_over() {
   const Store& store = replica_.store();
   const bool blocked = store.crowded() || replica_.applied() < raft_.committed();
@@ -139,18 +139,30 @@ void Leader::consider_handing_over() {
       std::exchange(checkpoint_pieces_, store.checkpoint_pieces()) != store.checkpoint_pieces();
   held_up_ = blocked ? held_up_ + 1 : 0;
   stuck_ = blocked && !moving ? stuck_ + 1 : 0;
-  if (hand_over_ && ticks_ > hand_over_->since + tuning_.election) hand_over_.reset();
+  if (handing_over() && ticks_ > *hand_over_->begins + tuning_.election) hand_over_.reset();
+  if (hand_over_ && !hand_over_->invited && !fit(feed(hand_over_->to))) hand_over_.reset();
   if (!established()) used_at_ = ticks_;
-  if (hand_over_ || (ticks_ < next_hand_over_ && !must_give_way()) || !established()) return;
+  if (hand_over_ || (ticks_ < next_hand_over_ && !must_give_way() && !resigning_) || !established()) return;
   for (const Feed& candidate : feeds_) {
     if (!fit(candidate) || candidate.matched() < raft_.committed()) continue;
     const std::optional<Report>& report = heard_.report(candidate.follower());
     const bool failing = stuck_ > tuning_.election || held_up_ > tuning_.calm || must_give_way();
     const bool shunned = report->sought && ticks_ > used_at_ + tuning_.shunned;
-    if (!(report->bids && candidate.keeps_up()) && !failing && !shunned) continue;
-    hand_over_ = {candidate.follower(), ticks_, shunned};
+    const bool urgent = failing || shunned;
+    if (!(report->bids && candidate.keeps_up()) && !urgent && !resigning_) continue;
+    if (!urgent && hand_over_ && !candidate.keeps_up()) continue;
+    hand_over_ = {candidate.follower(), urgent ? std::optional(ticks_) : std::nullopt, shunned};
     next_hand_over_ = ticks_ + tuning_.bid;
   }
+}
+
+std::optional<Number> Leader::unannounced_successor() const {
+  return hand_over_ && !hand_over_->begins ? std::optional(hand_over_->to) : std::nullopt;
+}
+
+void Leader::give_notice(std::size_t clients) {
+  const Ticks needed = clients == 0 ? 0 : tuning_.notice + clients / tuning_.handshakes_in_a_tick;
+  hand_over_->begins = ticks_ + std::min(needed, tuning_.longest_notice);
 }
 
 bool Leader::has_the_only_log() {
@@ -178,7 +190,8 @@ bool Leader::send(Time now) {
       .term = term_, .previous = {}, .committed = raft_.committed(), .shared = shared(), .round = round_};
   bool more = false;
   for (Feed& feed : feeds_) more |= feed.send(news, may_wipe(feed));
-  if (hand_over_ && !hand_over_->invited && feed(hand_over_->to).matched() == replica_.tail().last().index) {
+  if (handing_over() && !hand_over_->invited &&
+      feed(hand_over_->to).matched() == replica_.tail().last().index) {
     hand_over_->invited = true;
     links_.send(hand_over_->to, TakeOver{term_});
   }

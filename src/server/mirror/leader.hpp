@@ -21,6 +21,13 @@ class Leader {
   bool established() const { return replica_.applied() >= first_; }
   // It has begun to hand over because clients cannot reach it.
   bool shunned() const { return hand_over_ && hand_over_->shunned; }
+  // From now on it hands over to any mirror that is fit.
+  void resign() { resigning_ = true; }
+  bool has_fit_follower() const { return fit(feeds_[0]) || fit(feeds_[1]); }
+  // A hand-over that can wait begins only after give_notice(). This names the successor until then.
+  std::optional<Number> unannounced_successor() const;
+  void give_notice(std::size_t clients);
+  bool has_invited() const { return hand_over_ && hand_over_->invited; }
   Ticks age() const { return ticks_; }
   Feed& feed(Number follower) { return feeds_[feeds_[0].follower() == follower ? 0 : 1]; }
   const std::array<Feed, 2>& feeds() const { return feeds_; }
@@ -58,7 +65,7 @@ class Leader {
   };
   struct HandOver {
     Number to;
-    Ticks since;
+    std::optional<Ticks> begins;  // From then on it takes no entries.
     bool shunned;
     bool invited = false;
   };
@@ -71,6 +78,7 @@ class Leader {
   Duration gap() const;
   void time_commits(Time now);
   Index append(std::uint8_t kind, Bytes payload);
+  bool handing_over() const { return hand_over_ && hand_over_->begins && ticks_ >= *hand_over_->begins; }
   void consider_handing_over();
   void consider_refilling(Feed& feed, const Feed& other);
   bool fit(const Feed& feed) const;
@@ -94,6 +102,7 @@ class Leader {
   std::uint64_t checkpoint_pieces_ = 0;
   std::optional<HandOver> hand_over_;
   bool both_emptied_ = false;
+  bool resigning_ = false;
 };
 
 }  // namespace fablock::detail::server::mirror

@@ -47,6 +47,25 @@ void Mirror::start(Consensus::Listener& listener) {
   tick();
 }
 
+void Mirror::leave(Step done) {
+  leaving_ = {ticks_ + options_.tuning.longest_leave, std::move(done)};
+  if (leader_) leader_->resign();
+  send_report();
+  go_on_leaving();
+}
+
+void Mirror::go_on_leaving() {
+  const bool is_needed = leader_ ? leader_->has_fit_follower() || leader_->has_invited() : told_steward_ != 0;
+  if (!is_needed || !stopped_.empty() || ticks_ >= leaving_->until) return leaving_->done();
+  loop_.post_at(loop_.now() + options_.tuning.tick, [this] { go_on_leaving(); });
+}
+
+void Mirror::tell_steward() {
+  const Term term = serving_ ? raft_->term() : 0;
+  if (ticks_ < tell_steward_at_ && stopped_.empty()) return;
+  if (std::exchange(told_steward_, term) != term) options_.on_lead(term);
+}
+
 void Mirror::stop(std::function<void(Result<>)> done) {
   stopped_ = "it was told to";
   stand_aside();
@@ -111,6 +130,7 @@ void Mirror::take(Number from, Kind kind, word::Reader rest) {
     case Kind::take_over:
       if (!follow(from, rest.take<TakeOver>().term)) return;
       bid_later();
+      invited_to_ = raft_->term() + 1;
       return campaign(true);
     case Kind::append:
       if (const auto append = rest.take<Append>(); follow(from, append.term)) {
@@ -167,8 +187,11 @@ void Mirror::tick() {
   if (leader_) {
     leader_->tick();
     if (leader_->age() > options_.tuning.proven) bid_wait_ = options_.tuning.bid;
+    if (const std::optional<Number> successor = leader_->unannounced_successor())
+      leader_->give_notice(listener_->on_successor(addresses_[*successor]));
     check_role();
   }
+  tell_steward();
   recovery_.tick(fresh_reports());
   if (ticks_ % options_.tuning.scrub == 0) replica_.scrub_again();
   replica_.scrub(options_.tuning.copy_part_bytes);
@@ -230,7 +253,8 @@ void Mirror::apply() {
     serving_ = true;
     recovery_.note_serving();
     listener_->on_leading(replica_.store().view(), pipeline_);
-    options_.on_lead(raft_->term());
+    tell_steward_at_ = raft_->term() == invited_to_ ? ticks_ + options_.tuning.office_follows : 0;
+    tell_steward();
     for (const Step& ready : recovery_.take_waiting()) ready();
   }
 }

@@ -34,7 +34,8 @@ struct MirrorOptions {
   std::function<std::uint64_t()> era = [] { return 0; };
   Tuning tuning{};
   std::function<void(const std::string&)> report = [](const std::string&) {};
-  // Hears the term when this mirror begins to serve, and 0 when it stops. It must not wait.
+  // For its steward. Hears the term when this mirror begins to serve, and 0 when it stops. After a hand-over
+  // both come a little late, while the last leader's steward goes on. It must not wait.
   std::function<void(Term)> on_lead = [](Term) {};
 };
 
@@ -44,6 +45,7 @@ class Mirror : public Consensus, private Committer, private Links::Listener, pri
   Mirror(EventLoop& loop, Network& network, Disk& disk, const StoreOptions& store, MirrorOptions options);
 
   void start(Consensus::Listener& listener) override;
+  void leave(Step done) override;
   void stop(std::function<void(Result<>)> done) override;
   void confirm(Step confirmed) override;
   void note_peer() override { leader_->note_peer(); }
@@ -90,6 +92,8 @@ class Mirror : public Consensus, private Committer, private Links::Listener, pri
   Index applicable() const;
   void apply();
   void lead();
+  void tell_steward();
+  void go_on_leaving();
 
   // starting.cpp
   void on_report(ConnectionId connection, const Report& report, View body) override;
@@ -150,6 +154,15 @@ class Mirror : public Consensus, private Committer, private Links::Listener, pri
   Ballot ballot_;
   Index told_stored_ = 0;
   std::string stopped_;  // Why it takes no further part.
+
+  struct Leaving {
+    Ticks until;
+    Step done;
+  };
+  std::optional<Leaving> leaving_;
+  Term invited_to_ = 0;    // The last term for which a leader asked it to stand.
+  Term told_steward_ = 0;  // What MirrorOptions::on_lead last heard.
+  Ticks tell_steward_at_ = 0;
 
   std::array<Ticks, kMirrors> heard_at_{};
   Seekers seekers_{options_.tuning};

@@ -117,6 +117,13 @@ MirrorServers::MirrorServers(const word::ServerOptions& options, const Place& pl
   servers_ = word::StripeServer::start_all(each);
 }
 
+void MirrorServers::leave() {
+  std::vector<std::future<void>> left;
+  left.reserve(servers_.size());
+  for (const std::unique_ptr<word::StripeServer>& server : servers_) left.push_back(server->leave());
+  for (const std::future<void>& each : left) each.wait();
+}
+
 Result<> MirrorServers::stop() {
   Result<> outcome;
   for (const std::unique_ptr<word::StripeServer>& server : servers_) {

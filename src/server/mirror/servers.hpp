@@ -33,6 +33,8 @@ class MirrorServers {
       const OnLead& on_lead = [](std::uint32_t, Term) {});
 
   const std::string& url() const { return url_; }
+  // Before stop(), while their stewards still run. Those that lead hand over, side by side.
+  void leave();
   Result<> stop();
 
  private:

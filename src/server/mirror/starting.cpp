@@ -15,6 +15,7 @@ void Mirror::ask() {
 
 void Mirror::stand_aside() {
   stop_leading();
+  tell_steward();
   follower_.reset();
   raft_.reset();
   links_.close_all();

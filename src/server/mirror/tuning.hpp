@@ -31,6 +31,16 @@ struct Tuning {
   Ticks refill = 6000;      // Between copies that full followers take.
   Ticks scrub = 8'640'000;  // A day. A mirror begins to read its file again.
 
+  // Before a planned hand-over, clients get this long to connect to the successor, and a tick more for each
+  // so many of them.
+  Ticks notice = 3;
+  std::size_t handshakes_in_a_tick = 40;
+  Ticks longest_notice = 100;
+  // The office follows the lead this much later, so that no row waits for both moves.
+  Ticks office_follows = 10;
+  Ticks office_is_left = 30;  // By then the successor's steward has taken it.
+  Ticks longest_leave = 200;  // A mirror that is told to stop waits no longer for the others.
+
   // While any is out, entries leave this many times in the time that one takes to commit, and so do rounds.
   // Each costs all three mirrors some packets and wake-ups, however little it carries.
   int in_a_commit = 4;

@@ -1,0 +1,1 @@
+fablock_tests(failover_tests fablock_sim)
