@@ -42,14 +42,23 @@ class Window {
 
   std::uint64_t lines() const { return lines_; }
 
-  // As add_frames(), for that many lines of the ring.
-  std::uint64_t add_to(Rows& rows, std::uint64_t lines, const FrameVisitor& visit) const {
-    const bool fits = cached_ && lines <= lines_;
-    if (!fits) rows.bytes.resize(rows.bytes.size() + lines * kLineBytes);
-    const std::span<std::byte> into = fits ? std::as_writable_bytes(std::span(*cached_).first(lines))
-                                           : std::span(rows.bytes).last(lines * kLineBytes);
-    ring_.read(rows.next, into);
-    return add_frames(ring_, into, rows, visit);
+  // As add_frames(), for that many lines of the ring. It may take up to `most` if the first row needs them.
+  std::uint64_t add_to(Rows& rows, std::uint64_t lines, std::uint64_t most, const FrameVisitor& visit) const {
+    if (cached_ && lines <= lines_) {
+      const std::span into = std::as_writable_bytes(std::span(*cached_).first(lines));
+      ring_.read(rows.next, into);
+      return add_frames(ring_, into, rows, visit);
+    }
+    const std::size_t start = rows.bytes.size();
+    const auto read_lines = [&](std::uint64_t first, std::uint64_t end) {
+      rows.bytes.resize(start + end * kLineBytes);
+      ring_.read(rows.next + first, std::span(rows.bytes).subspan(start + first * kLineBytes));
+    };
+    read_lines(0, lines);
+    const auto header = decode_header(ring_, rows.next, Bytes(rows.bytes).subspan(start));
+    const std::uint64_t needed = header ? frame_lines(header->size) : 0;
+    if (needed > lines && needed <= most) read_lines(lines, needed);
+    return add_frames(ring_, Bytes(rows.bytes).subspan(start), rows, visit);
   }
 
  private:
@@ -68,12 +77,12 @@ void read_run(const Ring& ring, Position end, Position limit, Rows& rows, const 
   for (std::uint64_t lines = window.lines(); rows.next < end;) {
     const bool first = rows.next == from;
     const Position to = std::min(rows.next + lines, end);
-    if (const std::uint64_t cut = window.add_to(rows, to - rows.next, visit)) {
+    if (const std::uint64_t cut = window.add_to(rows, to - rows.next, first ? limit - from : 0, visit)) {
       if (rows.next == from && cut <= limit - from) end = std::max(end, from + cut);
       if (cut > end - rows.next) return;
       // That frame is read again. If those after it are like it, no more will be.
       lines = std::max(cut, window.lines() / cut * cut);
-    } else if (rows.next != to) {
+    } else if (rows.next < to) {
       return;
     }
     if (first && from < rows.next && rows.next < end)
