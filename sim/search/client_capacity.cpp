@@ -83,7 +83,9 @@ void Client::back_up() {
   const std::size_t since = stage_.witness.now();
   Image image(peer.pool().spec());
   format_table(image, peer.layout(), detail::default_protocol(), {});
-  const Result<BackedUp> done = peer.call([&] { return back_up_table(peer, image, detail::kNever); });
+  const std::uint64_t bytes_in_pause = since % 2 * detail::kBytesInPause;
+  const Result<BackedUp> done =
+      peer.call([&] { return back_up_table(peer, image, detail::kNever, bytes_in_pause); });
   if (!succeeded(done, {Errc::timeout})) return;
   const Result<> read =
       detail::attempt([&] { judge_backup(stage_, *image.observe(), *done, known_tails, since); });

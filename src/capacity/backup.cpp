@@ -9,6 +9,7 @@
 #include "catalogue/lines.hpp"
 #include "catalogue/side_by_side.hpp"
 #include "column/owner.hpp"
+#include "fabric/bulk.hpp"
 #include "fabric/locate.hpp"
 #include "migrate/preview.hpp"
 #include "table/assemble.hpp"
@@ -24,6 +25,8 @@ using Entries = std::vector<const DomainEntry*>;
 // A holder that has kept its lock for this many leases is not waited for. A dead one is gone by then.
 constexpr int kLeasesOfLongHold = 20;
 constexpr Duration kLongestHold = 1s;
+// For a lock, while others are held. It doubles whenever it was in vain.
+constexpr Duration kFirstLockPatience = 100ms;
 constexpr int kMostRounds = 12;
 constexpr Duration kFirstHushPause = 25ms;
 constexpr Duration kLastHushPause = 400ms;
@@ -44,15 +47,18 @@ bool is_same_hold(const Record& earlier, const Record& now) {
 
 class Backup {
  public:
-  Backup(Platform& platform, Pool& pool, const Layout& layout, Pool& target, Time deadline)
+  Backup(Platform& platform, Pool& pool, const Layout& layout, Pool& target, Time deadline,
+         std::uint64_t bytes_in_pause = kBytesInPause)
       : platform_(platform),
         pool_(pool),
         layout_(layout),
         deadline_(deadline),
         long_hold_(std::min(kLongestHold, kLeasesOfLongHold * layout.geometry().dead_after)),
-        still_(observe_as_current(platform, pool), pool.spec()),
+        lock_patience_(std::min(kFirstLockPatience, long_hold_)),
+        bytes_in_pause_(bytes_in_pause),
+        still_(observe_as_current(platform, pool, in_bulk(pool, pool.observe())), pool.spec()),
         source_(still_, layout),
-        target_(target.administer()),
+        target_(in_bulk(target, target.administer())),
         copier_(pool, source_, layout, target, *target_) {}
 
   BackedUp run(const std::function<Obstacle()>& round) {
@@ -84,10 +90,9 @@ class Backup {
       list();
       copy_ahead({});
       find_delegated(delegated);
-      copy_ahead(find_long_holds(locks, delegated, *tenure->member));
+      catch_up(find_long_holds(locks, delegated, *tenure->member));
       find_delegated(delegated);
-      if (const DomainEntry* busy = locks.take(wanted_locks(delegated), long_hold_))
-        return note_obstacle(*busy);
+      if (const DomainEntry* busy = take_locks(locks, wanted_locks(delegated))) return note_obstacle(*busy);
       Obstacle obstacle;
       with_catalogue(tenure->locks, std::min(deadline_, platform_.now() + long_hold_), [&](Hold& catalogue) {
         make_catalogue_whole(*tenure->member, catalogue);
@@ -95,8 +100,10 @@ class Backup {
         obstacle = copy_at_the_moment(locks, delegated, *tenure->member);
       });
       if (!obstacle.empty()) return obstacle;
-      copy_and_unlock(locks);
-      return copy_delegated(delegated);
+      const PutOff put_off = copy_and_unlock(locks);
+      obstacle = copy_delegated(delegated);
+      delegated.stop_keeping();
+      return obstacle.empty() ? copy_put_off(put_off) : obstacle;
     });
   }
 
@@ -120,6 +127,8 @@ class Backup {
   }
 
  private:
+  using PutOff = std::map<DomainIndex, Copier::Lines>;  // Columns, as they were at the moment.
+
   static Obstacle held_by_another(const DomainEntry& entry) {
     return text("domain '", entry.name, "' is held by another owner");
   }
@@ -162,6 +171,15 @@ class Backup {
     return wanted;
   }
 
+  // Nobody waits for the backup until it has the first.
+  const DomainEntry* take_locks(LockedDomains& locks, std::span<const DomainEntry* const> wanted) {
+    if (wanted.empty()) return nullptr;
+    if (const DomainEntry* busy = locks.take(wanted.first(1), long_hold_)) return busy;
+    const DomainEntry* const busy = locks.take(wanted.subspan(1), lock_patience_);
+    if (busy != nullptr) lock_patience_ = std::min(2 * lock_patience_, long_hold_);
+    return busy;
+  }
+
   std::map<DomainIndex, Epoch> owners() {
     std::map<DomainIndex, Epoch> epochs;
     for (const DomainEntry& entry : entries_) {
@@ -171,13 +189,15 @@ class Backup {
     return epochs;
   }
 
-  void for_each(const Entries& entries, const std::function<void(const DomainEntry&)>& body) {
+  void for_each(const Entries& entries, const std::function<void(const DomainEntry&)>& body,
+                std::size_t most_tasks = kUsualTasks) {
     const auto in_time = [&](std::size_t i) {
       if (platform_.expired(deadline_)) fail(Errc::timeout, "the deadline passed before the copy was whole");
       const SeenThrough seen_through(platform_, source_, deadline_);
       body(*entries[i]);
     };
-    const Result<> done = attempt([&] { side_by_side(platform_, pool_, entries.size(), in_time); });
+    const Result<> done =
+        attempt([&] { side_by_side(platform_, pool_, entries.size(), in_time, most_tasks); });
     if (done.is(Errc::timeout)) SilenceLimit::spend(platform_, source_.deadline());  // Its tasks have waited.
     done.value();
   }
@@ -187,11 +207,36 @@ class Backup {
     copier_.track(entries_);
   }
 
+  // Few of the long copies are made at once, so that they take little memory.
+  void copy_each(const Entries& entries, const std::function<Position(const DomainEntry&)>& tail_of_it,
+                 const std::function<void(const DomainEntry&)>& copy) {
+    Entries long_ones;
+    for_each(entries, [&](const DomainEntry& entry) {
+      const std::uint64_t bytes = copier_.bytes_behind(entry.index, tail_of_it(entry));
+      bytes >= (entry.dataset ? 1 : kLeastBulkBytes) ? long_ones.push_back(&entry) : copy(entry);
+    });
+    for_each(long_ones, copy, kBulkReadsAtOnce);
+  }
+
   // `grants` has this peer's last in each domain, by index, if it has had one.
   void copy_ahead(const std::vector<std::optional<Epoch>>& grants) {
-    for_each(all(), [&](const DomainEntry& entry) {
+    const auto recorded_tail = [&](const DomainEntry& entry) {
+      const Result<Record> record = attempt([&] { return read_record(source_, layout_, entry.index); });
+      return record.is(Errc::corrupt) ? 0 : tail_of(record->cargo);
+    };
+    copy_each(all(), recorded_tail, [&](const DomainEntry& entry) {
       copier_.copy_ahead(entry.index, grants.empty() ? std::nullopt : grants[entry.index]);
     });
+  }
+
+  // Copies ahead until little is new, or the writers are nearly as fast.
+  void catch_up(std::vector<std::optional<Epoch>> grants) {
+    for (std::uint64_t last = ~std::uint64_t{0};;) {
+      const std::uint64_t before = copier_.bytes_copied();
+      copy_ahead(std::exchange(grants, {}));
+      const std::uint64_t bytes = copier_.bytes_copied() - before;
+      if (bytes <= kBytesInPause || bytes > std::exchange(last, bytes) / 4 * 3) return;
+    }
   }
 
   // Tries every lock, holding no other, until only those that stay with one holder are left.
@@ -318,23 +363,52 @@ class Backup {
   }
 
   // Plain bytes that have changed are copied whole, so those domains go last.
-  void copy_and_unlock(LockedDomains& locks) {
+  PutOff copy_and_unlock(LockedDomains& locks) {
+    PutOff put_off;
+    std::uint64_t bytes_left = bytes_in_pause_;
     Entries entries = those([&](const DomainEntry& entry) { return locks.has(entry); });
     std::stable_partition(entries.begin(), entries.end(),
                           [&](const DomainEntry* one) { return !copier_.is_plain(one->index); });
     locks.release(entries, [&](Holding& holding) {
+      const Cargo found = holding.hold().grant().cargo;
       const Result<> repaired = attempt([&] { Owner(holding).repair(deadline_); });
       if (!repaired.is(Errc::corrupt)) repaired.value();
-      if (holding.hold().grant().dirty) holding.fabric().complete();
-      copier_.copy(holding.entry().index, holding.hold().grant().epoch);
+      const auto [epoch, dirty, cargo] = holding.hold().grant();
+      if (dirty) holding.fabric().complete();
+      const DomainEntry& entry = holding.entry();
+      if (!repaired || found.value != tail_of(cargo)) return copier_.copy(entry.index, epoch);
+      const Record record{.epoch = epoch, .owned = true, .dirty = dirty, .cargo = cargo};
+      const std::uint64_t bytes = copier_.bytes_behind(entry.index, tail_of(cargo));
+      if (bytes > bytes_left && !entry.dataset && !never_put_off_.contains(entry.index))
+        return void(put_off.emplace(entry.index, copier_.read_column_lines(entry, record)));
+      bytes_left -= std::min(bytes, bytes_left);
+      copier_.copy(entry.index, epoch, &record);
     });
+    return put_off;
+  }
+
+  // A truncation spoils such a copy. The next round puts off fewer, so that some round succeeds.
+  Obstacle copy_put_off(const PutOff& put_off) {
+    Obstacle obstacle;
+    copy_each(
+        those([&](const DomainEntry& one) { return put_off.contains(one.index); }),
+        [&](const DomainEntry& one) { return tail_of(put_off.at(one.index).record.cargo); },
+        [&](const DomainEntry& entry) {
+          platform_.mark("backup.put_off", entry.index);
+          if (copier_.copy_as_it_was(entry.index, put_off.at(entry.index))) return;
+          never_put_off_.insert(entry.index);
+          obstacle = text("domain '", entry.name, "' changed before its rows were copied");
+        });
+    if (!obstacle.empty()) bytes_in_pause_ = 8 * std::max(bytes_in_pause_, kBytesInPause);
+    return obstacle;
   }
 
   Obstacle copy_delegated(const DelegatedColumns& delegated) {
     std::vector<char> spoilt(layout_.geometry().domains + 1);
     const Entries entries = those([&](const DomainEntry& entry) { return delegated.has(entry); });
-    for_each(entries,
-             [&](const DomainEntry& one) { spoilt[one.index] = delegated.copy(copier_, one) ? 0 : 1; });
+    copy_each(
+        entries, [&](const DomainEntry& one) { return delegated.tail(one); },
+        [&](const DomainEntry& one) { spoilt[one.index] = delegated.copy(copier_, one) ? 0 : 1; });
     Obstacle obstacle;
     for (const DomainEntry* entry : entries) {
       long_held_.erase(entry->index);
@@ -348,23 +422,26 @@ class Backup {
   const Layout& layout_;
   const Time deadline_;
   const Duration long_hold_;
+  Duration lock_patience_;
   Duration rest_patience_{};
+  std::uint64_t bytes_in_pause_;
   Still still_;
   MendedEntries source_;
   const std::unique_ptr<Fabric> target_;
   Copier copier_;
   std::vector<DomainEntry> entries_;
   std::set<DomainIndex> long_held_;
+  std::set<DomainIndex> never_put_off_;
   std::vector<char> unlockable_;        // By index: its lock is damaged.
   std::vector<DomainIndex> obstacles_;  // Of earlier rounds, the latest last.
 };
 
 }  // namespace
 
-BackedUp back_up_table(Peer& peer, Pool& target, Time deadline) {
+BackedUp back_up_table(Peer& peer, Pool& target, Time deadline, std::uint64_t bytes_in_pause) {
   const std::shared_ptr<Tenure> first = peer.tenure(deadline);
   const SeenThrough seen_through(peer.platform(), first->member->fabric, deadline);
-  Backup backup(peer.platform(), first->member->pool, peer.layout(), target, deadline);
+  Backup backup(peer.platform(), first->member->pool, peer.layout(), target, deadline, bytes_in_pause);
   return backup.run([&] { return backup.seated_round(peer); });
 }
 

@@ -5,10 +5,12 @@
 #include "catalogue/lines.hpp"
 #include "catalogue/offices.hpp"
 #include "catalogue/redo_space.hpp"
+#include "catalogue/truncation.hpp"
 #include "column/annex.hpp"
 #include "column/gaps.hpp"
 #include "column/promise.hpp"
 #include "column/spilled_cuts.hpp"
+#include "fabric/bulk.hpp"
 #include "fabric/lines.hpp"
 #include "lock/protocol.hpp"
 #include "packed/upkeep.hpp"
@@ -29,6 +31,11 @@ std::optional<Redo> committed_redo(const Ring& ring, const Record& record) {
 
 bool is_same_redo(const std::optional<Redo>& one, const std::optional<Redo>& other) {
   return one && other ? one->epoch == other->epoch && one->serial == other->serial : !one && !other;
+}
+
+Position head_in(const Ring& ring, const Copier::Lines& lines) {
+  return std::max(decode_head(ring.layout, ring.entry, lines.head),
+                  delivered_head(ring.fabric, ring.layout, ring.entry, lines.deliveries));
 }
 
 bool was_overtaken(const Result<>& copied) {
@@ -106,10 +113,10 @@ Copier::Version Copier::read_version(const DomainEntry& entry) {
 }
 
 // A copy that a writer overtakes can look damaged too, but seldom twice.
-void Copier::copy(DomainIndex index, std::optional<Epoch> grant) {
+void Copier::copy(DomainIndex index, std::optional<Epoch> grant, const Record* as_of) {
   Progress& progress = progress_.at(index);
   for (int tries = 0; tries < 2; ++tries) {
-    const Result<> copied = attempt([&] { copy_intact(progress, grant); });
+    const Result<> copied = attempt([&] { copy_intact(progress, grant, as_of); });
     if (!copied.is(Errc::corrupt)) return copied.value();
   }
   copy_damaged(progress);
@@ -169,8 +176,9 @@ void Copier::copy_intact(Progress& progress, std::optional<Epoch> grant, const R
     }
     copy_annex(progress, ring);
     if (progress.tail == ring.entry.origin) return copy_plain_bytes(progress, ring, grant);
-    copy_rows(progress, ring);
-    const AddressRange cuts = spilled_cuts_in(ring);
+    const Lines& lines = progress.lines;
+    copy_rows(progress, ring, as_of != nullptr ? head_in(ring, lines) : ring.read_head());
+    const AddressRange cuts = spilled_cuts_in(ring, lines.head);
     copy_range(source_, cuts, target_, cuts.begin);
     if (ring.entry.dataset) copy_blocks(progress, ring);
   });
@@ -186,6 +194,7 @@ void Copier::copy_ahead(DomainIndex index, std::optional<Epoch> grant) {
       copy_intact(progress_.at(index), grant);
   });
   if (!was_overtaken(copied)) copied.value();
+  erase_dropped(progress_.at(index));
 }
 
 // A truncation or a growth changes a line before it erases anything, and a deletion changes the record. A
@@ -209,11 +218,17 @@ bool Copier::copy_as_it_was(DomainIndex index, const Lines& then) {
   return exact;
 }
 
+std::uint64_t Copier::bytes_behind(DomainIndex index, Position tail) const {
+  const Progress& progress = progress_.at(index);
+  const Position copied = std::min(std::max(progress.tail, progress.entry.origin), tail);
+  return std::min((tail - copied) * kLineBytes, progress.entry.extent.size);
+}
+
 // The head is read after the tail, so the rows between them fit in the ring. Any that it passes later are
 // erased from the copy, whatever was read of them.
-void Copier::copy_rows(Progress& progress, const Ring& ring) {
+void Copier::copy_rows(Progress& progress, const Ring& ring, Position head) {
   const Position tail = progress.tail;
-  const std::uint64_t lines = lines_used(ring, {std::min(ring.read_head(), tail), tail});
+  const std::uint64_t lines = lines_used(ring, {std::min(head, tail), tail});
   if (lines > ring.capacity() || tail < ring.entry.origin + lines)
     fail(Errc::corrupt, "the column '", ring.entry.name, "' claims more rows than its extent holds");
   catch_up(progress.rows, {tail - lines, tail}, ring.capacity(),
@@ -231,17 +246,25 @@ void Copier::copy_blocks(Progress& progress, const Ring& ring) {
 }
 
 template <class Ranges>
-void Copier::catch_up(Bounds& copied, const Bounds& now, std::uint64_t capacity, Ranges&& ranges) {
+void Copier::catch_up(CopiedRing& ring, const Bounds& now, std::uint64_t capacity, Ranges&& ranges) {
+  Bounds& copied = ring.bounds;
   const bool has_some = copied.head < copied.tail;
-  if (has_some && copied.head < now.head) {
-    const std::uint64_t dropped = std::min(now.head - copied.head, capacity - (now.tail - now.head));
-    for (const AddressRange range : ranges(now.head - dropped, now.head)) erase(target_pool_, target_, range);
+  ring.has_dropped |= has_some && copied.head < now.head;
+  if (ring.has_dropped) ring.rest = ranges(now.tail, now.head + capacity);
+  const bool goes_on = has_some && copied.head <= now.head && now.head <= copied.tail;
+  for (const AddressRange range : ranges(goes_on ? std::min(copied.tail, now.tail) : now.head, now.tail)) {
+    copy_in_bulk(pool_, source_, range, target_);
+    bytes_copied_ += range.end - range.begin;
+  }
+  copied = now;
+}
+
+void Copier::erase_dropped(Progress& progress) {
+  for (CopiedRing* ring : {&progress.rows, &progress.blocks}) {
+    if (!std::exchange(ring->has_dropped, false)) continue;
+    for (const AddressRange range : ring->rest) erase(target_pool_, target_, range);
     target_.complete();
   }
-  const bool goes_on = has_some && copied.head <= now.head && now.head <= copied.tail;
-  for (const AddressRange range : ranges(goes_on ? std::min(copied.tail, now.tail) : now.head, now.tail))
-    copy_range(source_, range, target_, range.begin);
-  copied = now;
 }
 
 void Copier::copy_plain_bytes(Progress& progress, const Ring& ring, std::optional<Epoch> grant) {
@@ -315,6 +338,7 @@ void Copier::write_locks() {
       continue;
     }
     Progress& progress = found->second;
+    erase_dropped(progress);
     const Record& record = progress.lines.record;
     post_line(target_, head_line(layout_, index), progress.lines.head);
     post_line(target_, delivery_line(layout_, index), progress.lines.deliveries);

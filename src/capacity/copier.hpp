@@ -34,11 +34,17 @@ class Copier {
   // These may run side by side, for different tracked domains.
 
   // `grant` is the caller's last. Plain bytes are not copied again if nobody else has had one since.
-  void copy(DomainIndex index, std::optional<Epoch> grant);
+  // A holder saves most round trips by giving the record, if that has no phase.
+  void copy(DomainIndex index, std::optional<Epoch> grant, const Record* as_of = nullptr);
   // The same, for a copy that writers may spoil.
   void copy_ahead(DomainIndex index, std::optional<Epoch> grant);
   // For a column whose record had no phase. False if it has since had more done to it than appends.
   bool copy_as_it_was(DomainIndex index, const Lines& then);
+  Lines read_column_lines(const DomainEntry& entry, const Record& record);
+  // At most so many bytes of rows up to that tail have yet to be copied.
+  std::uint64_t bytes_behind(DomainIndex index, Position tail) const;
+  // Of all rows and blocks so far.
+  std::uint64_t bytes_copied() const { return bytes_copied_; }
   const Record& record(DomainIndex index) const { return progress_.at(index).lines.record; }
   bool is_plain(DomainIndex index) const {
     return progress_.at(index).tail <= progress_.at(index).entry.origin;
@@ -60,13 +66,19 @@ class Copier {
 
     bool operator==(const Version&) const = default;
   };
+  // What has been dropped is erased only while no writer waits.
+  struct CopiedRing {
+    Bounds bounds{};  // As if it had no gaps.
+    bool has_dropped = false;
+    std::vector<AddressRange> rest{};  // If so, where that may lie.
+  };
   struct Progress {
     DomainEntry entry;
     Lines lines{};
     Position tail = 0;
-    Bounds rows{};  // Those that the target has, as if the column had no gaps.
-    Bounds blocks{};
     AddressRange annex{};
+    CopiedRing rows{};
+    CopiedRing blocks{};
     std::uint64_t plain_bytes = 0;
     std::optional<Epoch> plain_in{};  // The grant whose bytes those are.
     Version version{};                // Just before they were copied, if that was under no grant.
@@ -79,14 +91,14 @@ class Copier {
   void copy_damaged(Progress& progress);
   void read_outcome(Progress& progress, const Ring& ring);
   Lines read_lines(const DomainEntry& entry);
-  Lines read_column_lines(const DomainEntry& entry, const Record& record);
   Version read_version(const DomainEntry& entry);
-  void copy_rows(Progress& progress, const Ring& ring);
   void copy_annex(Progress& progress, const Ring& ring);
+  void copy_rows(Progress& progress, const Ring& ring, Position head);
   void copy_blocks(Progress& progress, const Ring& ring);
   void copy_plain_bytes(Progress& progress, const Ring& ring, std::optional<Epoch> grant);
   template <class Ranges>
-  void catch_up(Bounds& copied, const Bounds& now, std::uint64_t capacity, Ranges&& ranges);
+  void catch_up(CopiedRing& ring, const Bounds& now, std::uint64_t capacity, Ranges&& ranges);
+  void erase_dropped(Progress& progress);
   void post_committed_redo(Progress& progress);
   void start_again(Progress& progress);
 
@@ -97,6 +109,7 @@ class Copier {
   Fabric& target_;
   std::map<DomainIndex, Progress> progress_;
   DomainIndex highest_ = 0;
+  std::uint64_t bytes_copied_ = 0;
 };
 
 }  // namespace fablock::detail

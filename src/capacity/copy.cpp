@@ -1,6 +1,7 @@
 #include "capacity/copy.hpp"
 
 #include "catalogue/erase.hpp"
+#include "fabric/bulk.hpp"
 
 namespace fablock::detail {
 namespace {
@@ -38,6 +39,25 @@ void copy_range(Fabric& from, AddressRange range, Fabric& to, Address target) {
     stored.value();
   }
   to.complete();
+}
+
+void copy_in_bulk(const Pool& pool, Fabric& from, AddressRange range, Fabric& to) {
+  const auto request = [&](Address begin) {
+    const std::size_t size = std::min(bulk_read_bytes(pool), range.end - begin);
+    from.invalidate(begin, size);
+    from.fence();
+    from.dispatch();
+    return size;
+  };
+  for (std::vector<std::byte> piece(request(range.begin)); !piece.empty();) {
+    from.load(range.begin, piece);
+    const std::size_t next = request(range.begin + piece.size());
+    to.store(range.begin, piece);
+    to.flush(range.begin, piece.size());
+    to.complete();
+    range.begin += piece.size();
+    piece.resize(next);
+  }
 }
 
 void copy_lines(const Ring& from, const Ring& to, Position first, std::uint64_t count) {

@@ -7,6 +7,8 @@ namespace fablock::detail {
 
 // These copy whole lines, and return once they have landed.
 void copy_range(Fabric& from, AddressRange range, Fabric& to, Address target);
+// The same, to the same addresses, with the next piece on its way meanwhile. `from` must have no seat.
+void copy_in_bulk(const Pool& pool, Fabric& from, AddressRange range, Fabric& to);
 
 // Each line goes to the place that its position has in `to`.
 void copy_lines(const Ring& from, const Ring& to, Position first, std::uint64_t count);

@@ -21,12 +21,14 @@ class DelegatedColumns {
   // Finds out anew which of these are delegated.
   void find_among(const Entries& entries);
   bool has(const DomainEntry& entry) const { return found_.contains(entry.index); }
-  // From now until it is destroyed, the stewards are asked to let go of none.
+  // Between these two, the stewards are asked to let go of none.
   void keep();
+  void stop_keeping() { request_.reset(); }
 
   enum class Instant : std::uint8_t { found, let_go, none };
   // Looks for a time during which `meanwhile` runs and they all stand still.
   Instant find_instant(Duration patience, const std::function<void()>& meanwhile);
+  Position tail(const DomainEntry& entry) const { return tail_of(found_.at(entry.index).cargo); }
   // Copies one as it was then. False if it has since had more done to it than appends.
   bool copy(Copier& copier, const DomainEntry& entry) const;
 

@@ -17,7 +17,7 @@ class LockedDomains {
   std::shared_ptr<Holding> take_one(const DomainEntry& entry, Time deadline);
 
   // Takes them in that order, passing over any that has been deleted. Gives the first that it has waited
-  // for in vain.
+  // for in vain. `patience` is for each.
   const DomainEntry* take(std::span<const DomainEntry* const> entries, Duration patience);
   bool has(const DomainEntry& entry) const;
 

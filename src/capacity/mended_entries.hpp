@@ -24,6 +24,7 @@ class MendedEntries final : public Fabric {
   void flush(Address address, std::size_t size) override { live_.flush(address, size); }
   void invalidate(Address address, std::size_t size) override { live_.invalidate(address, size); }
   void fence() override { live_.fence(); }
+  void dispatch() override { live_.dispatch(); }
   void complete() override { live_.complete(); }
   void secure(Address line) override { live_.secure(line); }
   void set_deadline(Time deadline) override { live_.set_deadline(deadline); }

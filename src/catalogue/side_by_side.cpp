@@ -6,12 +6,11 @@
 namespace fablock::detail {
 
 void side_by_side(Platform& platform, const Pool& pool, std::size_t count,
-                  const std::function<void(std::size_t)>& body) {
+                  const std::function<void(std::size_t)>& body, std::size_t most_tasks) {
   if (count == 1 || !pool.costs().network) {
     for (std::size_t i = 0; i < count; ++i) body(i);
     return;
   }
-  constexpr std::size_t kMostTasks = 512;
   // A failure stops no other job, since each may have a lock to give back. Tasks share one thread.
   Result<> outcome;
   std::size_t left = count;
@@ -20,7 +19,7 @@ void side_by_side(Platform& platform, const Pool& pool, std::size_t count,
     if (outcome) outcome = std::move(done);
     if (--left == 0) outcome.value();
   };
-  side_by_side(platform, count, kFarOff, job, kMostTasks);
+  side_by_side(platform, count, kFarOff, job, most_tasks);
 }
 
 }  // namespace fablock::detail

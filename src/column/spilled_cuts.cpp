@@ -94,8 +94,8 @@ std::vector<SpilledCut> read_spilled_cuts(const Ring& ring) {
 }
 
 // Most columns have none, and on some file systems even a read of their area would take a page.
-AddressRange spilled_cuts_in(const Ring& ring) {
-  const Result<HeadLine> line = attempt([&] { return ring.read_head_line(); });
+AddressRange spilled_cuts_in(const Ring& ring, const Line& head) {
+  const Result<HeadLine> line = attempt([&] { return decode_head_line(ring.layout, ring.entry, head); });
   return !line.is(Errc::corrupt) && line->horizon == 0 ? AddressRange{} : Spill(ring).in_use();
 }
 

@@ -20,6 +20,6 @@ void spill_cut(const Ring& ring, const SpilledCut& spilled);
 // Those that are intact, in no order.
 std::vector<SpilledCut> read_spilled_cuts(const Ring& ring);
 // The part of the region that has them, for a copy of the column.
-AddressRange spilled_cuts_in(const Ring& ring);
+AddressRange spilled_cuts_in(const Ring& ring, const Line& head);
 
 }  // namespace fablock::detail

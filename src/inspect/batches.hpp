@@ -8,10 +8,12 @@
 
 namespace fablock::inspect {
 
+inline constexpr std::size_t kUsualThreads = 4;  // Looking should not take a host's cores from its peers.
+
 // Calls `visit(first, count)` for ranges that cover 0 to `total`, in any order and some at once.
 template <class Visit>
-void in_batches(std::size_t total, std::size_t batch, Visit&& visit) {
-  constexpr std::size_t kMaxThreads = 4;  // Looking should not take a host's cores from its peers.
+void in_batches(std::size_t total, std::size_t batch, Visit&& visit,
+                std::size_t most_threads = kUsualThreads) {
   std::atomic<std::size_t> next = 0;
   const auto work = [&] {
     for (std::size_t first = next.fetch_add(batch); first < total; first = next.fetch_add(batch)) {
@@ -19,7 +21,7 @@ void in_batches(std::size_t total, std::size_t batch, Visit&& visit) {
     }
   };
   std::vector<std::future<void>> others;
-  for (std::size_t thread = 1; thread < kMaxThreads && thread * batch < total; ++thread) {
+  for (std::size_t thread = 1; thread < most_threads && thread * batch < total; ++thread) {
     others.push_back(std::async(std::launch::async, work));
   }
   work();

@@ -45,6 +45,7 @@ class Checker {
     in_batches(entries_.size(), batch, [&](std::size_t first, std::size_t count) {
       check_domains(std::span(entries_).subspan(first, count));
     });
+    check_long_columns();
     std::ranges::sort(verdict_.faults, {},
                       [](const Fault& fault) { return std::tie(fault.part, fault.domain, fault.message); });
     return std::move(verdict_);
@@ -101,7 +102,25 @@ class Checker {
       if (check_lock(entries[i], censuses[i])) columns.push_back({&entries[i], censuses[i].record.cargo});
     }
     if (scope_ == Scope::table) return;
-    Verdict found = check_columns(region_, columns);
+    Verdict found;
+    const std::vector<const DomainEntry*> left = check_short_columns(region_, columns, found);
+    add(std::move(found));
+    const std::scoped_lock lock(mutex_);
+    long_columns_.insert(long_columns_.end(), left.begin(), left.end());
+  }
+
+  // Neighbours lie on different stripes. Over a network the threads mostly wait.
+  void check_long_columns() {
+    const auto check_one = [&](std::size_t i, std::size_t /*count*/) {
+      Verdict found;
+      check_column(region_, *long_columns_[i], found);
+      add(std::move(found));
+    };
+    in_batches(long_columns_.size(), 1, check_one,
+               region_.pool->costs().network ? kBulkReadsAtOnce : kUsualThreads);
+  }
+
+  void add(Verdict found) {
     const std::scoped_lock lock(mutex_);
     std::ranges::move(found.faults, std::back_inserter(verdict_.faults));
     verdict_.rows += found.rows;
@@ -135,6 +154,7 @@ class Checker {
   const Layout& layout_;
   const Scope scope_;
   std::vector<DomainEntry> entries_;  // By index.
+  std::vector<const DomainEntry*> long_columns_;
   std::mutex mutex_;
   Verdict verdict_;
 };
@@ -142,7 +162,8 @@ class Checker {
 }  // namespace
 
 Verdict check_region(const std::string& name, const OpenOptions& options, Scope scope) {
-  const Result<Verdict> verdict = attempt([&] { return Checker(Region(name, options), scope).run(); });
+  const Result<Verdict> verdict = attempt(
+      [&] { return Checker(Region(open_pool(name, options, Intent::read), Region::InBulk{}), scope).run(); });
   if (verdict.is(Errc::bad_region)) return {.faults = {{"header", {}, verdict.error().what()}}};
   return verdict.value();
 }

@@ -4,6 +4,7 @@
 #include "column/gaps.hpp"
 #include "column/promise.hpp"
 #include "column/scan.hpp"
+#include "fabric/bulk.hpp"
 #include "packed/upkeep.hpp"
 #include "platform/fail.hpp"
 
@@ -11,7 +12,6 @@ namespace fablock::inspect {
 namespace {
 
 constexpr std::uint64_t kShortColumnLines = 256;
-constexpr std::size_t kBytesPerRead = 1 << 20;
 
 // Lets code that reads one thing at a time finish reads that were requested together.
 class AlreadyRequested final : public Fabric {
@@ -67,14 +67,18 @@ void read_to_tail(const Ring& ring, Verdict& verdict) {
   }
   const Bounds bounds = bounds_unlocked(ring);
   for (Position from = bounds.head; from < bounds.tail;) {
-    const Result<Rows> rows = attempt([&] { return read_unlocked(ring, {from, kBytesPerRead}); });
+    const Result<Rows> rows = attempt([&] {
+      return read_unlocked(ring, {from, bulk_read_bytes(*ring.pool)});
+    });
     const Position head = rows.is(Errc::truncated) ? ring.read_head() : from;
     from = head > from ? head : rows->next;
     if (rows) count(*rows, verdict);
   }
 }
 
-void verify_alone(const Region& region, const DomainEntry& entry, Verdict& verdict) {
+}  // namespace
+
+void check_column(const Region& region, const DomainEntry& entry, Verdict& verdict) {
   LatestEntry latest(entry);
   const Result<> read = attempt([&] {
     latest.use(*region.fabric, region.layout, [&, before = verdict](const DomainEntry& now) {
@@ -89,8 +93,6 @@ void verify_alone(const Region& region, const DomainEntry& entry, Verdict& verdi
     read.value();
   }
 }
-
-}  // namespace
 
 bool still_there(const Region& region, const DomainEntry& entry) {
   const Result<bool> exists = attempt([&] { return still_exists(*region.fabric, region.layout, entry); });
@@ -124,7 +126,9 @@ std::vector<std::uint64_t> bytes_of_rows(const Region& region, std::span<const R
   return bytes;
 }
 
-Verdict check_columns(const Region& region, std::span<const RecordedColumn> columns) {
+std::vector<const DomainEntry*> check_short_columns(const Region& region,
+                                                    std::span<const RecordedColumn> columns,
+                                                    Verdict& verdict) {
   Fabric& fabric = *region.fabric;
   AlreadyRequested requested(fabric);
   const auto ring = [&](Fabric& through, std::size_t i) {
@@ -144,14 +148,12 @@ Verdict check_columns(const Region& region, std::span<const RecordedColumn> colu
     if (const auto& rows = bounds[i]) ring(fabric, i).request(rows->head, rows->tail);
   }
   fabric.fence();
-  Verdict verdict;
-  std::vector<std::size_t> left;
+  std::vector<const DomainEntry*> left;
   for (std::size_t i = 0; i < columns.size(); ++i) {
     const auto& rows = bounds[i];
-    if (!rows || !verify_short(ring(requested, i), *rows, verdict)) left.push_back(i);
+    if (!rows || !verify_short(ring(requested, i), *rows, verdict)) left.push_back(columns[i].entry);
   }
-  for (const std::size_t i : left) verify_alone(region, *columns[i].entry, verdict);
-  return verdict;
+  return left;
 }
 
 }  // namespace fablock::inspect

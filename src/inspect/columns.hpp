@@ -18,6 +18,10 @@ struct RecordedColumn {
 std::vector<std::uint64_t> bytes_of_rows(const Region& region, std::span<const RecordedColumn> columns);
 
 // Short columns cost two round trips between them. A domain that has never had a row is an empty column.
-Verdict check_columns(const Region& region, std::span<const RecordedColumn> columns);
+// Gives those that are long or unusual, which it leaves to the next function.
+std::vector<const DomainEntry*> check_short_columns(const Region& region,
+                                                    std::span<const RecordedColumn> columns,
+                                                    Verdict& verdict);
+void check_column(const Region& region, const DomainEntry& entry, Verdict& verdict);
 
 }  // namespace fablock::inspect

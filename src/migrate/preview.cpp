@@ -142,7 +142,10 @@ bool is_being_migrated(Platform& platform, Pool& pool, Fabric& observer, const L
 }  // namespace
 
 std::unique_ptr<Fabric> observe_as_current(Platform& platform, Pool& pool) {
-  std::unique_ptr<Fabric> observer = pool.observe();
+  return observe_as_current(platform, pool, pool.observe());
+}
+
+std::unique_ptr<Fabric> observe_as_current(Platform& platform, Pool& pool, std::unique_ptr<Fabric> observer) {
   const Header header = read_header(*observer, pool.spec());
   if (header.format == Format::current) return observer;
   if (is_being_migrated(platform, pool, *observer, header.layout)) fail_being_migrated(header.format);

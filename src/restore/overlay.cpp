@@ -1,5 +1,6 @@
 #include "restore/overlay.hpp"
 
+#include "fabric/bulk.hpp"
 #include "fabric/lines.hpp"
 
 namespace fablock::detail {
@@ -81,7 +82,7 @@ AddressRange Patches::next_written(AddressRange within) const {
 }
 
 std::unique_ptr<Fabric> OverlayPool::administer() {
-  return std::make_unique<OverlayFabric>(under_.observe(), patches_);
+  return std::make_unique<OverlayFabric>(in_bulk(under_, under_.observe()), patches_);
 }
 
 AddressRange OverlayPool::next_written(AddressRange within) {

@@ -21,6 +21,7 @@
 #include "catalogue/offices.hpp"
 #include "catalogue/rebuild.hpp"
 #include "catalogue/side_by_side.hpp"
+#include "fabric/bulk.hpp"
 #include "migrate/migrate.hpp"
 #include "migrate/preview.hpp"
 #include "reclaim/baton.hpp"
@@ -81,7 +82,7 @@ class Restorer {
       : platform_(platform),
         pool_(pool),
         options_(options),
-        fabric_(pool.administer()),
+        fabric_(in_bulk(pool, pool.administer())),
         layout_(read_layout(*fabric_, pool.spec())),
         losses_(options, layout_.salt()) {}
 
@@ -186,7 +187,15 @@ class Restorer {
     for (const RestoredColumn& column : columns_) tails[column.entry().index] = column.bounds().tail;
     SplitRows split(std::move(tails));
     do {
-      for_each_column([&](RestoredColumn& column) { column.scan(split); });
+      for (const bool long_ones : {false, true}) {
+        const auto scan = [&](RestoredColumn& column) {
+          if (column.is_long() == long_ones) column.scan(split);
+        };
+        side_by_side(
+            platform_, pool_, columns_.size(), [&](std::size_t i) { scan(columns_[i]); },
+            long_ones ? kBulkReadsAtOnce : kUsualTasks);
+      }
+      fabric_->complete();
     } while (split.next_round());
     std::vector<ScannedColumn> scanned;
     std::vector<Extent> owned;

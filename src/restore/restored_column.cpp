@@ -6,6 +6,7 @@
 #include "column/gaps.hpp"
 #include "column/promise.hpp"
 #include "column/redo.hpp"
+#include "fabric/bulk.hpp"
 #include "restore/dataset.hpp"
 #include "restore/mend.hpp"
 #include "restore/records.hpp"
@@ -13,7 +14,6 @@
 namespace fablock::detail {
 namespace {
 
-constexpr std::size_t kBytesPerRead = 1 << 18;
 constexpr std::string_view kHalfDone = "a transaction that a crash cut short may be left half done, since ";
 
 template <class Decode>
@@ -65,6 +65,10 @@ Floors RestoredColumn::highest() const {
 std::uint64_t RestoredColumn::free_lines() const {
   return ring_.capacity() -
          std::min(distance_without_gaps(ring_, line_.head, bounds().tail), ring_.capacity());
+}
+
+bool RestoredColumn::is_long() const {
+  return (ring_.capacity() - free_lines()) * kLineBytes >= kLeastBulkBytes;
 }
 
 void RestoredColumn::salvage(const Root& root, const OfficeSpace& offices) {
@@ -196,8 +200,8 @@ void RestoredColumn::scan(SplitRows& split) {
   };
   std::vector<Bounds> damaged;
   for (Position from = bounds().head; from < bounds().tail;) {
-    const Rows rows =
-        read_owned(ring_, bounds(), {.from = from, .max_bytes = kBytesPerRead, .skip_damage = true}, visit);
+    const Rows rows = read_owned(
+        ring_, bounds(), {.from = from, .max_bytes = bulk_read_bytes(pool_), .skip_damage = true}, visit);
     damaged.insert(damaged.end(), rows.skipped.begin(), rows.skipped.end());
     from = rows.next;
   }

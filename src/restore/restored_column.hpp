@@ -20,6 +20,7 @@ class RestoredColumn {
   const DomainEntry& entry() const { return domain_.entry; }
   Bounds bounds() const { return {line_.head, tail_of(cargo_)}; }
   Floors highest() const;
+  bool is_long() const;
 
   // Works out what its lock and its two lines should say.
   void salvage(const Root& root, const OfficeSpace& offices);

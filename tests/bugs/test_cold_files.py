@@ -1,4 +1,4 @@
-"""Another program's read of a cold file leaves it cached in large folios. No store may allocate a whole one."""
+"""Any read of a cold file leaves it cached in large folios. No store may allocate a whole one."""
 import os
 
 import pytest

@@ -95,7 +95,9 @@ TEST(Cuts, ALostLineOfThemLeadsToNoGuess) {
   consume(two.column);
   detail::Fabric& memory = two.scene.world.memory();
   const detail::DomainEntry entry = two.scene.entry("x");
-  const detail::AddressRange spill = detail::spilled_cuts_in({memory, two.scene.world.layout(), entry});
+  const detail::Layout& layout = two.scene.world.layout();
+  const detail::AddressRange spill =
+      detail::spilled_cuts_in({memory, layout, entry}, read_line(memory, head_line(layout, entry.index)));
   ASSERT_EQ(spill.end - spill.begin, 7 * detail::kLineBytes);
   for (detail::Address at = spill.begin; at < spill.end; at += detail::kLineBytes) {
     const detail::Line whole = detail::read_line(memory, at);

@@ -18,6 +18,8 @@ using namespace std::chrono_literals;
 constexpr std::size_t kMaxBacklogBytes = 16 << 20;
 // Of a longer range, only the start is fetched ahead of its load.
 constexpr std::size_t kMaxPrefetchBytes = 8 << 20;
+// A tool has no other accesses for its long reads to give way to.
+constexpr std::size_t kToolBacklogBytes = 4 << 20;
 // So a read with no time to wait still succeeds, unless it is very long.
 constexpr Duration kLongestLateBulk = 500ms;
 constexpr Duration kPollPause = 1ms;
@@ -386,7 +388,8 @@ bool WordFabric::request(Accesses& mine, Address address, std::size_t size) {
       (address + std::min(size, kMaxPrefetchBytes) + kWordBytes - 1) / kWordBytes * kWordBytes;
   for (address -= address % kWordBytes; address < end;) {
     const std::uint32_t stripe = stripe_of(address);
-    const std::size_t allowed = backlog_allowed(size, remote_.round_trips(stripe).shortest());
+    const std::size_t allowed = std::max(backlog_allowed(size, remote_.round_trips(stripe).shortest()),
+                                         attach_.role == Role::peer ? 0 : kToolBacklogBytes);
     if (!await_fenced_writes(mine, stripe) || !await_room(mine, stripe, allowed)) return false;
     if (size > kPieceBytes && is_late_for_bulk()) return false;
     // Pieces end at lines, or each would have the last words of the one before forgotten.

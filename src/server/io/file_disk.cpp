@@ -1,7 +1,8 @@
 #include "server/io/file_disk.hpp"
 
 #include <fcntl.h>
-#include <sys/uio.h>
+
+#include "fabric/file/whole_io.hpp"
 
 namespace fablock::detail::server {
 
@@ -15,13 +16,7 @@ FileDisk::FileDisk(const Medium& medium)
 }
 
 void FileDisk::read(std::uint64_t offset, std::span<std::byte> into) {
-  while (!into.empty()) {
-    const ssize_t size = pread(medium_.descriptor(), into.data(), into.size(), static_cast<off_t>(offset));
-    if (size < 0) fail_errno(text("cannot read ", medium_.path()));
-    if (size == 0) fail(Errc::bad_region, medium_.path(), " was truncated while in use");
-    offset += size;
-    into = into.subspan(size);
-  }
+  read_whole(medium_.descriptor(), medium_.path(), offset, into);
 }
 
 // Only EIO speaks of the disk. One whose sectors are larger than a page refuses the read itself.
@@ -39,13 +34,7 @@ void FileDisk::write_through(std::uint64_t offset, View bytes) {
 }
 
 void FileDisk::write(int descriptor, std::uint64_t offset, View bytes, int flags) const {
-  while (!bytes.empty()) {
-    const iovec rest{const_cast<std::byte*>(bytes.data()), bytes.size()};
-    const ssize_t size = pwritev2(descriptor, &rest, 1, static_cast<off_t>(offset), flags);
-    if (size < 0) fail_errno(text("cannot write to ", medium_.path()));
-    offset += size;
-    bytes = bytes.subspan(size);
-  }
+  write_whole(descriptor, medium_.path(), offset, bytes, flags);
 }
 
 void FileDisk::discard(std::uint64_t offset, std::uint64_t size) {
