@@ -87,6 +87,9 @@ check_model(MirrorsSurviveALostDisk mirror TERMS=2 ENTRIES=2 RESTARTS=1)
 check_model(MirrorsElectOneLeaderThroughTwoRestarts mirror TERMS=2 ENTRIES=1 RESTARTS=2)
 check_needed(mirror BOUNDS TERMS=2 ENTRIES=2 RESTARTS=1
   STEPS HEARING_BOTH FRESH_REPORTS ADOPTING_THE_TERM SPENDING_THE_VOTE FLOOR_FOR_VOTES FLOOR_FOR_CAMPAIGNS)
+check_model(AMirrorRestartsBesideTheHolderOfItsPledge mirror TERMS=2 ENTRIES=1 RESTARTS=1 PLEDGES=1)
+check_needed(mirror BOUNDS TERMS=2 ENTRIES=1 RESTARTS=1 PLEDGES=1 STEPS SHUNNING CATCHING_UP THE_RELEASE)
+check_needed(mirror BOUNDS TERMS=2 ENTRIES=1 RESTARTS=2 PLEDGES=1 STEPS TAKING_UP)
 
 check_model(ATransactionIsAllOrNothingThroughTwoCrashes raw HOLDS=3 KILLS=2)
 check_model(APeekAtADeciderGivesWhatOneOwnerLeft raw HOLDS=2 KILLS=1 READER=0)

@@ -6,6 +6,7 @@
  *   RESTARTS
  *   OLD_COPIES       a disk may come back as it was at any earlier moment, and not only empty
  *   NARROW           no restart until an entry is acknowledged, and no second election until the last restart
+ *   PLEDGES          how many pledges are made, by the rules of src/server/mirror/pledges.hpp
  *   WITHOUT          a rule to leave out
  */
 #define HEARING_BOTH 1
@@ -16,6 +17,14 @@
 #define FLOOR_FOR_CAMPAIGNS 6
 #define WHOLE_ON_DISK 7         /* Count entries that are only in memory. */
 #define WHOLE_BY_A_LEADER 8     /* Be whole on reaching the floor. */
+#define SHUNNING 9
+#define CATCHING_UP 10          /* Hold a pledge as soon as it is made. */
+#define TAKING_UP 11            /* Start on the holder's word, and then deal with both. */
+#define THE_RELEASE 12          /* Withdraw a pledge without telling its holder. */
+#define PLEDGING_WHOLE 13
+#ifndef PLEDGES
+#define PLEDGES 0
+#endif
 #ifndef WITHOUT
 #define WITHOUT 0
 #endif
@@ -54,6 +63,15 @@ byte heard_term[3], heard_position[6];
 #define FROM(i, j) (2 * (i) + ((j) == ((i) + 1) % 3 -> 0 : 1))
 #define FLOOR(i) MAX(heard_position[2 * (i)], heard_position[2 * (i) + 1])
 
+/* In memory too: to whom each is bound, and whose pledges each holds. While a pledge is on its way, or
+ * its holder catches up, the goal has its position and one more than its term. */
+byte holder[3] = NOBODY;
+byte goal_term[3], goal_position[3];
+bit holds[6];
+byte pledges;
+#define OPEN_TO(i, j) (holder[i] == NOBODY || holder[i] == (j) || !KEEP(SHUNNING))
+#define LINKED(i, j) (OPEN_TO(i, j) && OPEN_TO(j, i))
+
 /* A copy of one mirror's disk. */
 byte copy_of = NOBODY, old_term, old_vote = NOBODY;
 short old_stored;
@@ -91,10 +109,13 @@ inline aim(i, leader) {
   fi
 }
 
+inline forget_goal(i) { goal_term[i] = 0; goal_position[i] = 0 }
+
 inline restart(i) {
   restarts++; role[i] = ASKING; whole[i] = 0; target[i] = 0; log[i] = stored[i];
   acknowledged[2 * i] = 0; acknowledged[2 * i + 1] = 0;
   forget_reports(i);
+  holder[i] = NOBODY; forget_goal(i); holds[2 * i] = 0; holds[2 * i + 1] = 0;
   /* A report from before anything happened has been on its way all this time. */
   heard[2 * i] = !KEEP(FRESH_REPORTS)
 }
@@ -105,14 +126,25 @@ inline append(i) { log[i] = log[i] | term[i] << 3 * LENGTH(log[i]) }
 #define WITH(i, j)                                                                                                 \
   :: d_step { !whole[i] ->                                                                                         \
        heard[FROM(i, j)] = 1; heard_position[FROM(i, j)] = POSITION(log[j]);                                       \
-       heard_term[i] = (role[i] == ASKING -> MAX(heard_term[i], term[j]) : 0); aim(i, j) }                         \
-  :: d_step { role[i] == CANDIDATE && role[j] != ASKING &&                                                         \
+       heard_term[i] = (role[i] == ASKING -> MAX(heard_term[i], term[j]) : 0); aim(i, j);                          \
+       holder[i] = (role[i] == ASKING && holds[FROM(j, i)] -> j : holder[i]) }                                     \
+  :: d_step { pledges < PLEDGES && restarts < RESTARTS && role[i] != ASKING &&                                     \
+              (whole[i] || !KEEP(PLEDGING_WHOLE)) && (holder[i] == NOBODY || holder[i] == j) ->                    \
+       pledges++; holder[i] = j; goal_term[i] = term[i] + 1; goal_position[i] = POSITION(log[i]) }                 \
+  :: d_step { holder[j] == i && goal_term[j] != 0 && whole[i] &&                                                   \
+              (term[i] + 1 >= goal_term[j] && POSITION(stored[i]) >= goal_position[j] || !KEEP(CATCHING_UP)) ->    \
+       holds[FROM(i, j)] = 1; forget_goal(j) }                                                                     \
+  :: d_step { holds[FROM(i, j)] -> holds[FROM(i, j)] = 0 }                                                         \
+  :: d_step { holder[i] == j && role[i] != ASKING && (!holds[FROM(j, i)] || !KEEP(THE_RELEASE)) ->                 \
+       holder[i] = NOBODY; forget_goal(i) }                                                                        \
+  :: d_step { role[i] == CANDIDATE && role[j] != ASKING && LINKED(i, j) &&                                         \
               (term[j] < term[i] || term[j] == term[i] && vote[j] == NOBODY) &&                                    \
               POSITION(log[i]) >= POSITION(log[j]) && (POSITION(log[i]) >= FLOOR(j) || !KEEP(FLOOR_FOR_VOTES)) ->  \
        follow(j, term[i]); vote[j] = i; role[i] = ELECTED }                                                        \
-  :: d_step { role[i] == LEADER && role[j] != ASKING && term[j] <= term[i] ->                                      \
+  :: d_step { role[i] == LEADER && role[j] != ASKING && term[j] <= term[i] && LINKED(i, j) ->                      \
        follow(j, term[i]); log[j] = log[i] }                                                                       \
-  :: d_step { role[i] == LEADER && role[j] == FOLLOWER && term[j] == term[i] && LAST_TERM(stored[j]) == term[i] -> \
+  :: d_step { role[i] == LEADER && role[j] == FOLLOWER && term[j] == term[i] && LAST_TERM(stored[j]) == term[i] && \
+              LINKED(i, j) ->                                                                                      \
        acknowledged[FROM(i, j)] = MAX(acknowledged[FROM(i, j)], LENGTH(stored[j])) }
 
 hidden short entries, highest;
@@ -133,7 +165,9 @@ active [3] proctype mirror() {
   do
   WITH(_pid, after)
   WITH(_pid, before)
-  :: d_step { role[_pid] == ASKING && heard[2 * _pid] + heard[2 * _pid + 1] >= (KEEP(HEARING_BOTH) -> 2 : 1) ->
+  :: d_step { role[_pid] == ASKING &&
+              (holder[_pid] != NOBODY || heard[2 * _pid] + heard[2 * _pid + 1] >= (KEEP(HEARING_BOTH) -> 2 : 1)) ->
+       holder[_pid] = (KEEP(TAKING_UP) -> holder[_pid] : NOBODY);
        highest = (KEEP(ADOPTING_THE_TERM) -> heard_term[_pid] : 0);
        follow(_pid, highest);
        vote[_pid] = (KEEP(SPENDING_THE_VOTE) -> _pid : vote[_pid]);

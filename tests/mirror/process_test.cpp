@@ -2,6 +2,7 @@
 #include <fstream>
 
 #include "fabric/file/label.hpp"
+#include "server/mirror/status.hpp"
 #include "tests/mirror/cluster.hpp"
 
 namespace fablock::test {
@@ -155,9 +156,27 @@ TEST_F(Mirrors, ShutOutAPausedLeaderThatWasReplacedAtAnotherAddress) {
   expect_it_has_everything(mirror);
 }
 
-TEST_F(Mirrors, WaitForAnAbsentOneAfterARestartAndSayForWhom) {
+TEST_F(Mirrors, RestartInTurnWhileTheThirdIsAway) {
   cluster_.process(2).kill();
+  for (const Number mirror : {0, 1}) {
+    ASSERT_TRUE(eventually([&] {
+      const auto other = detail::attempt([&] {
+        return detail::server::mirror::Status::ask(cluster_.address(1 - mirror), {}, std::chrono::seconds(1));
+      });
+      return other && other->numbers.report.vouches_for(mirror);
+    }));
+    cluster_.stop(mirror);
+    if (mirror == 1) fs::remove(cluster_.file(mirror));
+    cluster_.start(mirror);
+    load_->await_progress();
+  }
+  load_->expect_unharmed();
+}
+
+TEST_F(Mirrors, WaitForAnAbsentOneAfterARestartAndSayForWhom) {
+  cluster_.process(2).pause();  // So that mirror 1 makes no pledge.
   load_->await_progress();
+  for (const Number mirror : {1, 2}) cluster_.process(mirror).kill();
   cluster_.start(1);
   ASSERT_TRUE(eventually([&] {
     const nlohmann::json status = cluster_.status();

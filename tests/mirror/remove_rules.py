@@ -16,7 +16,7 @@ from pathlib import Path
 
 SOURCE = Path(__file__).resolve().parents[2] / "src/server"
 MARKER = re.compile(r"// rule: (.+)$", re.MULTILINE)
-SCRIPTED = "Rules.*:Scenario.*:Losses.*:Strain.Refill*"
+SCRIPTED = "Rules.*:Pledge*:Scenario.*:Losses.*:Strain.Refill*"
 
 # What to put in place of what, in the rule's line.
 REMOVALS = {
@@ -50,6 +50,14 @@ REMOVALS = {
     "giving way unfilled": (" || incarnations_.began_here()", ""),
     "a restored file's era": ("restore / std::chrono::milliseconds(1)", "0"),
     "refusing a revoked life's relaxed run": ("if (objection)", "if (false)"),
+    "shunning": ("mirror", "kNobody"),
+    "catching up with a pledge": (" && !behind(own.log, goal.log)", ""),
+    "pledging only when whole": ("!own", "false"),
+    "waiting for the release": (" && pledge.heard == with.said", ""),
+    "dropping pledges with the log": ("{with.said, with.heard}", "with"),
+    "taking up the pledge": ("!raft_", "false"),
+    "calling the holder": ("needs_proof", "false"),
+    "the floor of a pledge": ("if (stands_in)", "if (false)"),
     "blank lines in each term": ("volatile_lines_.clear()", ""),
 }
 
@@ -93,7 +101,7 @@ def catch(name: str, file: Path, build: Path, seeds: int, scripted: bool) -> str
                                     "--gtest_fail_fast"], capture_output=True, text=True)
         if scripted and scenarios.returncode != 0:
             return str(re.findall(r"RUN +\] (.*)", scenarios.stdout.partition("FAILED")[0])[-1])
-        for kind in ["--losses"], []:
+        for kind in ["--losses"], [], ["--absences"]:
             search = subprocess.run([scratch / "fablock-mirror-search", *kind, "--seeds", str(seeds)],
                                     capture_output=True, text=True)
             if search.returncode != 0:

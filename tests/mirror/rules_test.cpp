@@ -234,7 +234,7 @@ Bytes nonsense(World& world, const Report& now) {
   const auto small = [&] { return static_cast<std::uint16_t>(world.below(world.percent(70) ? 2 : 6)); };
   Bytes message;
   const auto put = [&](const auto& fields) { word::put(message, fields.kKind, fields); };
-  switch (world.below(7)) {
+  switch (world.below(8)) {
     case 0:
       put(VoteRequest{term(), position(), small()});
       break;
@@ -252,6 +252,9 @@ Bytes nonsense(World& world, const Report& now) {
       break;
     case 5:
       put(CopyBegin{term(), position(), small()});
+      break;
+    case 6:
+      put(Pledge{small(), small(), {term(), position()}});
       break;
     default:
       put(CopyPart{term(), position(), index(), small(), static_cast<CopyPart::Content>(small()), small()});

@@ -33,6 +33,15 @@ TEST_P(MirrorSearch, FindsNoWrongAnswerAfterTwoLosses) {
   EXPECT_GT(tally["writes"], 0);
 }
 
+TEST_P(MirrorSearch, FindsNoViolationWhileOneMirrorIsAway) {
+  Tally tally;
+  for (std::uint64_t seed = 1 + GetParam(); seed <= 4 + kSeedsInEach; seed += 4) {
+    EXPECT_EQ(search_absences(seed, tally), "")
+        << "fablock-mirror-search --absences --trace --seeds 1 --first " << seed;
+  }
+  EXPECT_GT(tally["restarted beside one"], 0);
+}
+
 INSTANTIATE_TEST_SUITE_P(Seeds, MirrorSearch, testing::Range(0, 4));
 
 }  // namespace

@@ -80,6 +80,7 @@ class Network {
     // For the listener: no connection can be taken in until another has been closed.
     virtual void on_shortage() {}
     // The last call for a connection that broke or could not be made. None follows close().
+    // The code is Errc::not_found if the other machine said that nothing listens there.
     virtual void on_closed(ConnectionId connection, const Error& why) = 0;
   };
 

@@ -35,8 +35,9 @@ void configure(tcp::socket& socket) {
 
 // Asio's own messages cannot be had while the process exits.
 Error broken(const std::error_code& code) {
-  return {Errc::unavailable, code == asio::error::eof ? "the connection was closed"
-                                                      : std::system_category().message(code.value())};
+  return {
+      code == asio::error::connection_refused ? Errc::not_found : Errc::unavailable,
+      code == asio::error::eof ? "the connection was closed" : std::system_category().message(code.value())};
 }
 
 }  // namespace

@@ -142,6 +142,7 @@ void Mirror::prepare_restore(Step ready) {
   if (recovery_.under_way() || restorable() == nullptr) return;
   follower_.reset();
   raft_.reset();
+  pledges_.drop_held();
   recovery_.salvage(group_reports(), [this](const std::vector<std::string>& losses) {
     for (const std::string& loss : losses) options_.report("restoring although " + loss);
     // A lost disk that turns up again must not outrank what follows.

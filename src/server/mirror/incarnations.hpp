@@ -4,6 +4,8 @@
 //
 // A mirror makes a start only once both others have told it which they last knew, and tells of it only once
 // it is on its own disk. So if they know one that the disk does not, the disk is old or has been replaced.
+//
+// The holder of its pledge (pledges.hpp) speaks for both, unless the mirror has moved.
 #pragma once
 
 #include "server/mirror/messages.hpp"
@@ -25,9 +27,12 @@ class Incarnations {
   bool started() const { return consulted(others(self_)[0]) && consulted(others(self_)[1]); }
   bool consulted(Number other) const { return consulted_[other]; }
   void end_start() { consulted_ = {}; }
-  // That mirror has said what it knows. Whether that has begun the next start.
-  bool consult(Number other, std::uint64_t nonce) {
-    if (std::exchange(consulted_[other], true) || !started()) return false;
+  // Another mirror has said what it knows. Whether that has begun the next start.
+  bool consult(const Report& report, std::uint64_t nonce) {
+    if (started()) return false;
+    consulted_[report.mirror] = true;
+    if (report.vouches_for(self_) && report.starts[self_].place == place_) consulted_.fill(true);
+    if (!started()) return false;
     const Start earlier = own();
     const bool moved = earlier.count != 0 && earlier.place != place_;
     starts_[self_] = {earlier.moves + (moved ? 1 : 0), earlier.count + 1, nonce, place_};

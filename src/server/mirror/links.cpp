@@ -1,5 +1,7 @@
 #include "server/mirror/links.hpp"
 
+#include <algorithm>
+
 namespace fablock::detail::server::mirror {
 
 Links::Links(Network& network, Number self, Addresses addresses, const Tuning& tuning, Listener& listener)
@@ -14,7 +16,7 @@ void Links::accept(ConnectionId connection) {
   links_[connection] = {};
 }
 
-bool Links::tick() {
+bool Links::tick(bool dials_both) {
   std::vector<ConnectionId> dead;
   for (auto& [connection, link] : links_) {
     if (++link.silent > tuning_.dead_connection) dead.push_back(connection);
@@ -24,7 +26,8 @@ bool Links::tick() {
   bool dialled = false;
   for (const Number mirror : others(self_)) {
     Other& other = others_[mirror];
-    if ((other.route != 0 && !leading_) || other.dialled != 0 || other.until_dial-- > 0) continue;
+    const bool needs_own = other.route == 0 || leading_ || dials_both;
+    if (!needs_own || other.dialled != 0 || other.until_dial-- > 0) continue;
     other.until_dial = tuning_.redial;
     other.dialled = network_.connect(addresses_[mirror], *this);
     links_[other.dialled] = {};
@@ -37,6 +40,15 @@ bool Links::tick() {
 void Links::set_leading(bool leading) {
   leading_ = leading;
   choose_routes();
+}
+
+void Links::shun(Number mirror) {
+  shunned_ = mirror;  // rule: shunning
+  choose_routes();
+}
+
+bool Links::is_connected(Number mirror) const {
+  return std::ranges::any_of(links_, [mirror](const auto& link) { return link.second.mirror == mirror; });
 }
 
 void Links::close_all() {
@@ -54,12 +66,14 @@ void Links::on_closed(ConnectionId connection, const Error& why) {
     if (other.dialled != connection) continue;
     other.dialled = 0;
     other.trouble = why.what();
+    other.refused = why.code() == Errc::not_found;
   }
   choose_routes();
 }
 
 void Links::identify(ConnectionId connection, Number mirror, std::uint64_t nonce) {
   links_.at(connection) = {mirror, nonce};
+  others_[mirror].refused = false;
   choose_routes();
 }
 
@@ -84,12 +98,19 @@ void Links::choose_routes() {
         chosen = connection;
       }
     }
+    if (mirror == shunned_) chosen = 0;
     if (std::exchange(others_[mirror].route, chosen) != chosen) listener_.on_route(mirror);
   }
 }
 
 void Links::broadcast(const Report& report, View address) {
   for (const auto& [connection, link] : links_) send_on(connection, report, address);
+}
+
+void Links::send_pledge(Number to, const Pledge& pledge) {
+  for (const auto& [connection, link] : links_) {
+    if (link.mirror == to && current(link)) send_on(connection, pledge);
+  }
 }
 
 void Links::on_message(ConnectionId connection, View message) {
@@ -105,7 +126,7 @@ void Links::on_message(ConnectionId connection, View message) {
     if (kind == Kind::report) {
       const auto report = reader.take<Report>();
       listener_.on_report(connection, report, reader.rest());
-    } else if (current(link)) {
+    } else if (current(link) && (link.mirror != shunned_ || kind == Kind::pledge)) {
       listener_.on_message(link.mirror, kind, reader);
     }
   });

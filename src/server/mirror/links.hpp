@@ -33,7 +33,8 @@ class Links : private Network::Handler {
   // The first message each way must be a report, so broadcast() one after accept(), and if tick() has
   // dialled.
   void accept(ConnectionId connection);
-  bool tick();
+  // With `dials_both`, it calls even a mirror that has called it.
+  bool tick(bool dials_both);
   void close_all();
   // A leader talks on connections that it has dialled, and the others answer on the same. So TCP's
   // acknowledgements travel with the messages, and the leader's clients do not share those sockets' thread.
@@ -43,6 +44,16 @@ class Links : private Network::Handler {
   // Only this start of that mirror is heard from now on.
   void admit(Number mirror, std::uint64_t nonce);
 
+  // Only reports and pledges pass to and from that mirror, which then has no route. It may be kNobody.
+  void shun(Number mirror);
+
+  // Whether any start of that mirror has reported on a connection that is still open.
+  bool is_connected(Number mirror) const;
+  bool was_dialled(ConnectionId connection, Number mirror) const {
+    return others_[mirror].dialled == connection;
+  }
+  // At the last call, its machine said that nothing listens there.
+  bool is_refused_by(Number mirror) const { return others_[mirror].refused; }
   bool reaches(Number mirror) const { return route(mirror) != 0; }
   // Zero if there is none.
   ConnectionId route(Number mirror) const { return others_[mirror].route; }
@@ -62,6 +73,7 @@ class Links : private Network::Handler {
     network_.send(connection, head_, body);
   }
   void broadcast(const Report& report, View address);
+  void send_pledge(Number to, const Pledge& pledge);
 
  private:
   struct Link {
@@ -75,6 +87,7 @@ class Links : private Network::Handler {
     ConnectionId dialled = 0;
     Ticks until_dial = 0;
     std::string trouble;
+    bool refused = false;
   };
 
   void on_message(ConnectionId connection, View message) override;
@@ -92,6 +105,7 @@ class Links : private Network::Handler {
   Listener& listener_;
   std::map<ConnectionId, Link> links_;
   std::array<Other, kMirrors> others_;
+  Number shunned_ = kNobody;
   bool leading_ = false;
   Bytes head_;
 };

@@ -15,6 +15,7 @@ inline constexpr Number kMirrors = 3;
 inline constexpr Number kNobody = kMirrors;
 
 inline std::array<Number, 2> others(Number self) { return {(self + 1) % kMirrors, (self + 2) % kMirrors}; }
+inline Number third(Number one, Number other) { return kMirrors - one - other; }
 
 // A term's upper bits are its era. Era 0 is from before the file was mirrored, and a restore begins a new
 // one, which counts milliseconds. Files may have parted ways by the end of an era, so a log is of use only to
@@ -59,6 +60,7 @@ enum class Kind : std::uint8_t {
   ack,
   copy_begin,
   copy_part,
+  pledge,  // Only for a mirror that knows format 4.
 };
 
 // Sent on every connection, all the time and in every state. report_body.hpp has the body.
@@ -88,9 +90,29 @@ struct Report {
   std::uint16_t has_floors : 1 = 0;
   std::uint16_t has_last_write : 1 = 0;
   std::uint16_t knows_format_4 : 1 = 0;  // So it takes entries that name an office's seat.
-  std::uint16_t reserved : 7 = 0;
+  // pledges.hpp has the rules for these.
+  std::uint16_t pledged : 1 = 0;
+  std::uint16_t vouches_for_next : 1 = 0;
+  std::uint16_t vouches_for_previous : 1 = 0;
+  std::uint16_t reserved : 4 = 0;
 
   bool used() const { return written != 0 || mapped != 0; }
+  bool vouches_for(Number other) const {
+    return (other == others(mirror)[0] ? vouches_for_next : vouches_for_previous) != 0;
+  }
+};
+
+struct Progress {
+  Term term = 0;
+  Position log;
+};
+
+// It follows each report, and may be lost or overtaken.
+struct Pledge {
+  static constexpr Kind kKind = Kind::pledge;
+  std::uint64_t number = 0;  // It grows within a start. An odd one pledges, and an even one withdraws.
+  std::uint64_t heard = 0;   // The receiver's newest number, on which the sender has acted.
+  Progress progress;
 };
 
 struct VoteRequest {

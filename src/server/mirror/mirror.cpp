@@ -32,6 +32,7 @@ Mirror::Mirror(EventLoop& loop, Network& network, Disk& disk, const StoreOptions
       incarnations_(self_, place_of(options_), replica_.saved().starts),
       addresses_(options_.addresses),
       startup_(self_),
+      pledges_(self_),
       founding_(self_, replica_),
       recovery_(replica_, options_.tuning, [this](Step then) { save(std::move(then)); }),
       timer_(options_.tuning, rank_),
@@ -47,19 +48,6 @@ void Mirror::start(Consensus::Listener& listener) {
   tick();
 }
 
-void Mirror::leave(Step done) {
-  leaving_ = {ticks_ + options_.tuning.longest_leave, std::move(done)};
-  if (leader_) leader_->resign();
-  send_report();
-  go_on_leaving();
-}
-
-void Mirror::go_on_leaving() {
-  const bool is_needed = leader_ ? leader_->has_fit_follower() || leader_->has_invited() : told_steward_ != 0;
-  if (!is_needed || !stopped_.empty() || ticks_ >= leaving_->until) return leaving_->done();
-  loop_.post_at(loop_.now() + options_.tuning.tick, [this] { go_on_leaving(); });
-}
-
 void Mirror::tell_steward() {
   const Term term = serving_ ? raft_->term() : 0;
   if (ticks_ < tell_steward_at_ && stopped_.empty()) return;
@@ -73,6 +61,7 @@ void Mirror::stop(std::function<void(Result<>)> done) {
 }
 
 void Mirror::rebuild_raft(Ballot ballot) {
+  pledges_.drop_held();
   raft_.emplace(self_, ballot, replica_.tail(), options_.tuning.patience);
   told_stored_ = replica_.tail().last().index;
 }
@@ -99,6 +88,7 @@ void Mirror::send_report() {
   Report own = report();
   const Bytes body = ReportBody{founding_.last_write(), addresses_[self_]}.encode(own);
   links_.broadcast(own, body);
+  send_pledges();
 }
 
 void Mirror::on_route(Number mirror) {
@@ -127,6 +117,8 @@ void Mirror::take(Number from, Kind kind, word::Reader rest) {
       return hear(from, rest.take<VoteRequest>());
     case Kind::vote:
       return hear(from, rest.take<Vote>());
+    case Kind::pledge:
+      return hear(from, rest.take<Pledge>());
     case Kind::take_over:
       if (!follow(from, rest.take<TakeOver>().term)) return;
       bid_later();
@@ -183,7 +175,7 @@ void Mirror::tick() {
     bid_at_ = std::max(bid_at_, ticks_ + options_.tuning.bid);
   const Ticks between_reports =
       startup_.whole() && !report().sought ? options_.tuning.report : options_.tuning.heartbeat;
-  if (links_.tick() || ticks_ % between_reports == 0) send_report();
+  if (links_.tick(!has_taken_part_) || ticks_ % between_reports == 0) send_report();
   if (leader_) {
     leader_->tick();
     if (leader_->age() > options_.tuning.proven) bid_wait_ = options_.tuning.bid;
@@ -192,6 +184,7 @@ void Mirror::tick() {
     check_role();
   }
   tell_steward();
+  consider_pledging();
   recovery_.tick(fresh_reports());
   if (ticks_ % options_.tuning.scrub == 0) replica_.scrub_again();
   replica_.scrub(options_.tuning.copy_part_bytes);
@@ -218,6 +211,7 @@ void Mirror::work() {
                          replica_.stored());
   }
   if (startup_.whole() && recovery_.note_whole()) save([this] { send_report(); });
+  tend_pledges();
   // The leader hears first, since it may be waiting.
   if (follower_ && replica_.saved().ballot.term == raft_->term()) follower_->answer();
   if (!leader_ || may_apply()) apply();

@@ -6,8 +6,9 @@
 //   M3. If two mirrors are known to have lost their logs, or gone back, nobody is elected until a restore.
 //
 // mirror.cpp turns messages and ticks into work. starting.cpp has its starts, elections.cpp its changes of
-// role, and outlook.cpp what it tells the others, clients and operators. The rules for its first start
-// are Founding's, and those for lost logs and restores are LossRecovery's.
+// role, absence.cpp its pledges and its leaving, and outlook.cpp what it tells the others, clients and
+// operators. The rules for its first start are Founding's, and those for lost logs and restores are
+// LossRecovery's.
 #pragma once
 
 #include <random>
@@ -19,6 +20,7 @@
 #include "server/mirror/incarnations.hpp"
 #include "server/mirror/leader.hpp"
 #include "server/mirror/loss_recovery.hpp"
+#include "server/mirror/pledges.hpp"
 #include "server/mirror/seekers.hpp"
 #include "server/mirror/status.hpp"
 
@@ -93,7 +95,6 @@ class Mirror : public Consensus, private Committer, private Links::Listener, pri
   void apply();
   void lead();
   void tell_steward();
-  void go_on_leaving();
 
   // starting.cpp
   void on_report(ConnectionId connection, const Report& report, View body) override;
@@ -118,7 +119,17 @@ class Mirror : public Consensus, private Committer, private Links::Listener, pri
   bool stop_serving();
   void bid_later();
 
+  // absence.cpp
+  std::optional<Progress> progress_if_whole(Position log) const;
+  Number only_companion() const;
+  void consider_pledging();
+  void tend_pledges();
+  void send_pledges();
+  void hear(Number other, const Pledge& pledge);
+  void go_on_leaving();
+
   // outlook.cpp
+  bool report_is_stale(Number other) const { return ticks_ > heard_at_[other] + 3 * options_.tuning.report; }
   Report report() const;
   GroupReports group_reports() const { return startup_.group_reports(report()); }
   bool whole() const { return startup_.whole() && replica_.saved().lost == 0; }
@@ -143,20 +154,22 @@ class Mirror : public Consensus, private Committer, private Links::Listener, pri
   Incarnations incarnations_;
   Addresses addresses_;  // As each last gave its own.
   Startup startup_;
+  Pledges pledges_;
   Founding founding_;
   LossRecovery recovery_;
   ElectionTimer timer_;
 
-  std::optional<Raft> raft_;  // From when both others have answered.
+  std::optional<Raft> raft_;  // From when the others have answered.
   std::optional<Leader> leader_;
   std::optional<Follower> follower_;
   bool serving_ = false;
+  bool has_taken_part_ = false;  // In this process.
   Ballot ballot_;
   Index told_stored_ = 0;
   std::string stopped_;  // Why it takes no further part.
 
   struct Leaving {
-    Ticks until;
+    Ticks since;
     Step done;
   };
   std::optional<Leaving> leaving_;
@@ -165,6 +178,7 @@ class Mirror : public Consensus, private Committer, private Links::Listener, pri
   Ticks tell_steward_at_ = 0;
 
   std::array<Ticks, kMirrors> heard_at_{};
+  Ticks alone_with_one_for_ = 0;
   Seekers seekers_{options_.tuning};
   Ticks shunned_at_ = 0;  // It does not ask to lead again until a client has reached it since.
   Ticks ticks_ = 0, calm_at_ = 0, bid_at_ = 0, bid_wait_;

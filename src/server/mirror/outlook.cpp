@@ -26,6 +26,7 @@ Report Mirror::report() const {
                     : raft_->campaigning()                       ? Standing::candidate
                                                                  : Standing::follower;
   report.knows_format_4 = 1;
+  pledges_.describe(report);
   founding_.describe(report);
   recovery_.describe(report);
   report.fit = report.standing == Standing::follower && startup_.whole() && ticks_ >= calm_at_ &&
@@ -37,7 +38,7 @@ Report Mirror::report() const {
 }
 
 std::optional<GroupReports> Mirror::fresh_reports() const {
-  const auto stale = [this](Number other) { return ticks_ > heard_at_[other] + 3 * options_.tuning.report; };
+  const auto stale = [this](Number other) { return report_is_stale(other); };
   if (!raft_ || !startup_.answered() || std::ranges::any_of(others(self_), stale)) return std::nullopt;
   // A leader's entries may come before its report does.
   if (follower_ && !timer_.leader_silent()) return std::nullopt;
@@ -120,6 +121,8 @@ Status Mirror::status() const {
                 addresses_,
                 replica_.store().options().table_id};
   if (status.note.empty() && !whole()) status.note = "it is catching up";
+  if (const Number holder = pledges_.holder(); raft_ && holder != kNobody && !links_.reaches(holder))
+    status.note += text(status.note.empty() ? "" : "; ", "it has pledged to work only with ", name(holder));
   if (replica_.short_of_space())
     status.note += status.note.empty() ? "its disk is full" : "; its disk is full";
   if (leader_) {

@@ -10,6 +10,8 @@ void Mirror::ask() {
   stand_aside();
   incarnations_.end_start();
   startup_ = Startup(self_);
+  pledges_ = Pledges(self_);
+  links_.shun(kNobody);
   save([] {});
 }
 
@@ -81,16 +83,22 @@ void Mirror::on_report(ConnectionId connection, const Report& report, View body)
   bool news = false;
   for (const Number other : others(self_)) {
     if (other != report.mirror && of_an_earlier_era(report)) continue;
+    const bool moved = report.starts[other].place != incarnations_.starts()[other].place;
     if (!incarnations_.hear(other, report.starts[other])) continue;
     news = true;
     startup_.forget(other);
+    pledges_.note_start(other, moved);
     links_.admit(other, report.starts[other].nonce);
   }
   if (news) save([this] { send_report(); });
   if (incarnations_.disputes(self_, report.starts[self_]) && !outranked(report)) return;
 
   links_.identify(connection, report.mirror, sender.nonce);
-  if (incarnations_.consult(report.mirror, chance_() | 1)) save([this] { send_report(); });
+  // The third mirror cannot be relied on to say that this process has been replaced. So it must be the one
+  // that answers at the address which the operator gave.
+  const bool needs_proof = !has_taken_part_ && (report.pledged != 0 || report.vouches_for(self_));
+  if (needs_proof && !links_.was_dialled(connection, report.mirror)) return;  // rule: calling the holder
+  if (incarnations_.consult(report, chance_() | 1)) save([this] { send_report(); });
   if (!incarnations_.started() || sender.nonce == 0 || sender != incarnations_.starts()[report.mirror])
     return;
   if (report.starts[self_] != incarnations_.own()) return;  // rule: fresh reports
@@ -99,6 +107,10 @@ void Mirror::on_report(ConnectionId connection, const Report& report, View body)
   if (std::ranges::any_of(others(self_), disputed)) return;
   addresses_[report.mirror] = address;
   startup_.hear(report);
+  if (!raft_ && report.vouches_for(self_)) {  // rule: taking up the pledge
+    pledges_.bind_to(report.mirror);
+    links_.shun(pledges_.shunned());
+  }
   founding_.hear(report.mirror, last_write);
   heard_at_[report.mirror] = ticks_;
   if (raft_) in_term(report.term);
@@ -107,12 +119,13 @@ void Mirror::on_report(ConnectionId connection, const Report& report, View body)
 
 void Mirror::begin_if_answered() {
   const bool on_disk = replica_.stored() == replica_.tail().last();
-  if (raft_ || !stopped_.empty() || recovery_.salvaging() || !startup_.answered() || !on_disk) return;
+  if (raft_ || !stopped_.empty() || recovery_.salvaging() || !startup_.may_begin() || !on_disk) return;
   refused_.clear();
   const GroupReports all = group_reports();
   if (founding_.rivals(all)) return;  // rule: waiting for the operator
   if (founding_.counts_as_empty(all) && replica_.has_log()) replica_.disown();
   rebuild_raft(startup_.adopt(report(), std::max(ballot_.term, founding_.least_term(group_reports()))));
+  has_taken_part_ = true;
   // Give a leader the time to be heard.
   timer_.hear_leader();
   bid_at_ = ticks_ + options_.tuning.bid / 4;

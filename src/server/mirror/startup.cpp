@@ -7,11 +7,22 @@ namespace fablock::detail::server::mirror {
 void Startup::hear(const Report& report) {
   reports_[report.mirror] = report;
   latest_[report.mirror] = report;
+  // The holder may yet give up its log for a copy, and the floor must not fall with it.
+  const Number absent = third(self_, report.mirror);
+  const bool stands_in = report.vouches_for(self_) && !reports_[absent];
+  if (stands_in) latest_[absent].last = report.last;  // rule: the floor of a pledge
 }
 
 bool Startup::answered() const {
   const auto [one, other] = others(self_);
   return reports_[one] && reports_[other];  // rule: hearing both
+}
+
+bool Startup::may_begin() const {
+  const auto vouches = [this](const std::optional<Report>& report) {
+    return report && report->vouches_for(self_);
+  };
+  return answered() || std::ranges::any_of(reports_, vouches);
 }
 
 bool Startup::others_upgraded() const {

@@ -1,7 +1,8 @@
 // The rules that let Raft survive a disk that has gone back in time, with the votes and entries that it held.
 // No mirror can tell whether its own disk has, so every start follows them. spec/mirror.pml models them.
 //
-//   1. Ask.    Take no part until both others have reported to this very start.
+//   1. Ask.    Take no part until both others have reported to this very start, or one has that
+//              holds your pledge (pledges.hpp).
 //   2. Adopt.  Take the highest of the three terms, as if you had voted in it. If another has just lost its
 //              disk as well, the two may have forgotten a later leader, so take the next.
 //   3. Floor.  Vote for no log that is behind the latest report of either, and do not campaign with one.
@@ -28,7 +29,9 @@ class Startup {
   const std::optional<Report>& report(Number mirror) const { return reports_[mirror]; }
   Position last_log(Number mirror) const { return latest_[mirror].last; }
 
+  // By both others.
   bool answered() const;
+  bool may_begin() const;
   // Whether neither of them is of a release before format 4.
   bool others_upgraded() const;
   GroupReports group_reports(const Report& own) const;

@@ -41,6 +41,10 @@ struct Tuning {
   Ticks office_is_left = 30;  // By then the successor's steward has taken it.
   Ticks longest_leave = 200;  // A mirror that is told to stop waits no longer for the others.
 
+  // A mirror pledges once another's port has refused it for so long, or that one has been silent for so long.
+  Ticks ended = 20;
+  Ticks long_silence = 3000;
+
   // While any is out, entries leave this many times in the time that one takes to commit, and so do rounds.
   // Each costs all three mirrors some packets and wake-ups, however little it carries.
   int in_a_commit = 4;

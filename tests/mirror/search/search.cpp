@@ -46,7 +46,48 @@ class Search {
     calm("with one gone");
   }
 
+  // One mirror is away while the others restart in turn, and comes back at any moment.
+  void run_with_absences() {
+    stripe_.start_all();
+    calm("at first");
+    for (int round = 0; round < 3; ++round) {
+      const Number absent = victim();
+      stop_or_kill(absent);
+      const auto either = [&] { return mirror::others(absent)[world_.below(2)]; };
+      for (std::uint64_t turns = 1 + world_.below(3); turns > 0; --turns) restart_beside_one(either());
+      // It comes back in a storm, in which nothing waits for a pledge.
+      down_until_[absent] = world_.now() + world_.up_to(3s);
+      held_down_ = absent;
+      storm(500ms + world_.up_to(4s), true);
+      held_down_.reset();
+      stripe_.start_all();
+      calm("with all three");
+      compare();
+    }
+    tally_["writes"] += stripe_.judge().writes();
+  }
+
  private:
+  void stop_or_kill(Number number) { world_.percent(50) ? stripe_.stop(number) : stripe_.kill(number); }
+
+  void restart_beside_one(Number number) {
+    storm(world_.up_to(1s), false);
+    calm("with one away");
+    const auto vouches = [&](Number other) {
+      return stripe_.host(other).up() && stripe_.host(other).report().vouches_for(number);
+    };
+    for (const Time end = world_.now() + 35s; std::ranges::none_of(mirror::others(number), vouches);) {
+      if (world_.now() > end) throw Violation("no pledge is held");
+      world_.run_for(1ms);
+    }
+    count("restarted beside one");
+    stop_or_kill(number);
+    bring_back(number, /*may_damage=*/false);
+    storm(world_.up_to(500ms), false);
+    calm("after a restart beside one");
+    for (Number each = 0; each < kMirrors; ++each) copies_[each].push_back(stripe_.host(each).disk);
+  }
+
   Number any() { return static_cast<Number>(world_.below(kMirrors)); }
   Number victim() { return world_.percent(40) ? stripe_.leader().value_or(any()) : any(); }
   void count(const std::string& what) { ++tally_[what]; }
@@ -128,6 +169,7 @@ class Search {
   static constexpr std::uint64_t kCrashes = 7;
   void crash(std::uint64_t kind) {
     const Number number = victim();
+    if (number == held_down_ && !stripe_.host(number).up()) return;
     if (kind == 0 && world_.percent(40)) {
       count("all three down");
       for (Number each = 0; each < kMirrors; ++each) take_down(each);
@@ -156,7 +198,7 @@ class Search {
     if (world_.percent(15)) copies_[number].push_back(stripe_.host(number).disk);
   }
 
-  void bring_back(Number number) {
+  void bring_back(Number number, bool may_damage = true) {
     Host& host = stripe_.host(number);
     if (may_spoil(number) && world_.percent(spoil_percent_)) {
       spoilt_ = number;
@@ -164,7 +206,7 @@ class Search {
         count("old disk");
         stripe_.note(text("mirror ", number, " gets an old disk"));
         host.disk = copies[world_.percent(60) ? copies.size() - 1 : world_.below(copies.size())];
-      } else if (world_.percent(70)) {
+      } else if (world_.percent(70) || !may_damage) {
         count("empty disk");
         stripe_.empty_disk(number);
       } else {
@@ -220,21 +262,27 @@ class Search {
   Tally& tally_;
   Duration length_{};
   std::uint64_t spoil_percent_ = 0;
-  std::optional<Number> spoilt_;
+  std::optional<Number> spoilt_, held_down_;
   bool damaged_ = false, founding_ = false;
   std::array<Time, kMirrors> down_until_{};
   std::array<std::vector<MemoryDisk>, kMirrors> copies_;
 };
 
+std::string violation_in(const std::function<void()>& run) try {
+  run();
+  return {};
+} catch (const std::exception& failure) {
+  return failure.what();
+}
+
 }  // namespace
 
 std::string search_seed(std::uint64_t seed, Tally& tally, bool trace) {
-  try {
-    Search(seed, tally, trace).run();
-    return {};
-  } catch (const std::exception& failure) {
-    return failure.what();
-  }
+  return violation_in([&] { Search(seed, tally, trace).run(); });
+}
+
+std::string search_absences(std::uint64_t seed, Tally& tally, bool trace) {
+  return violation_in([&] { Search(seed, tally, trace).run_with_absences(); });
 }
 
 }  // namespace fablock::detail::server::search

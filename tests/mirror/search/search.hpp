@@ -21,4 +21,7 @@ std::string search_seed(std::uint64_t seed, Tally& tally, bool trace = false);
 // Then the stripe may refuse everybody, but no answer may be wrong.
 std::string search_losses(std::uint64_t seed, Tally& tally, bool trace = false);
 
+// As search_seed(), but the others restart while one mirror is away, and must go on without it.
+std::string search_absences(std::uint64_t seed, Tally& tally, bool trace = false);
+
 }  // namespace fablock::detail::server::search

@@ -126,6 +126,17 @@ void Stripe::kill(Number number) {
   it.mirror.reset();
 }
 
+void Stripe::stop(Number number) {
+  Host& it = host(number);
+  note(text("mirror ", number, " is told to stop"));
+  bool left = false;
+  it.process->post([&] { it.mirror->leave([&] { left = true; }); });
+  for (const Time deadline = world_.now() + kLongestRecovery; !left; world_.run_for(1ms)) {
+    if (world_.now() > deadline) throw Violation("a mirror does not stop");
+  }
+  kill(number);
+}
+
 void Stripe::cut_power(Number number) {
   Host& it = host(number);
   note(text("mirror ", number, " loses power"));

@@ -51,6 +51,8 @@ class Stripe {
   void start(Number number);
   void start_all();
   void kill(Number number);
+  // As at SIGTERM. It runs until the mirror has gone.
+  void stop(Number number);
   void cut_power(Number number);
   // These are for a mirror that is down.
   void empty_disk(Number number);

@@ -90,6 +90,7 @@ ConnectionId Process::connect(const std::string& address, Handler& handler) {
     server->sockets_[theirs->id] = theirs;
     ours->other = theirs;
   } else {
+    ours->refused = true;
     ours->incoming.emplace_back();
     post_at(now() + world_.up_to(2 * world_.latency), [this, ours] { receive(ours); });
   }
@@ -185,7 +186,8 @@ void Process::receive(const std::shared_ptr<Socket>& socket) {
     }
     close(socket->id);
     if (socket->known)
-      socket->handler->on_closed(socket->id, Error(Errc::unavailable, "the connection ended"));
+      socket->handler->on_closed(
+          socket->id, Error(socket->refused ? Errc::not_found : Errc::unavailable, "the connection ended"));
   }
 }
 

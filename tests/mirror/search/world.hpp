@@ -87,7 +87,7 @@ class Process : public EventLoop, public Network, public std::enable_shared_from
     Machine machine = 0;
     ConnectionId id = 0;
     Handler* handler = nullptr;
-    bool open = true, paused = false, known = true;
+    bool open = true, paused = false, known = true, refused = false;
     std::weak_ptr<Socket> other{};
     std::deque<std::optional<Bytes>> outgoing{}, incoming{};  // Nothing stands for the end.
     std::size_t unsent_bytes = 0;
