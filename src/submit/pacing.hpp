@@ -83,6 +83,10 @@ inline Duration send_again_for(const Costs& costs) { return std::max<Duration>(1
 inline Duration wait_for_steward(Duration usual_wait) { return std::max<Duration>(10ms, 2 * usual_wait); }
 // It goes on looking for this long after it last needed to.
 inline constexpr Duration kWatchOfficeFor = 20ms;
+// However many senders there are, about so many begin to watch an office.
+inline constexpr std::uint32_t kFirstWatchers = 8;
+// The others leave the one that has been chosen to take it this long.
+inline constexpr Duration kTimeForANominee = 100ms;
 // If the last steward was no sender, its successor has this long to come first.
 inline constexpr Duration kHeadStart = 30ms;
 // Where a stripe has none that can be used. Its mirrors may yet be upgraded.

@@ -12,6 +12,7 @@ void OfficeLink::receive(Packets& packets) {
       if (signs.size != 0) {
         mailbox->signs.see(sender.outbox.map(), packet.batch.result(signs), packet.sent, context_.platform);
         tick_.note_senders(mailbox->signs.senders().value_or(tenure_->member->roster.live_count()));
+        tick_.note_answer(now - packet.sent);
       }
       for (std::span<const RunVerdict> verdicts;
            !(verdicts = sender.outbox.decide(packet.batch, poll, now)).empty();) {

@@ -4,11 +4,11 @@
 
 #include "lock/office/load.hpp"
 #include "lock/office/seal.hpp"
+#include "submit/pacing.hpp"
 
 namespace fablock::detail {
 namespace {
 
-constexpr std::uint64_t kFirstWatchers = 8;
 constexpr std::chrono::milliseconds kWatchersDoubleIn{25};
 
 }  // namespace
@@ -27,7 +27,7 @@ void StewardSigns::see(const OfficeMap& map, std::span<const std::byte> bytes, T
     look_from_ = kNever;
   } else if (look_from_ == kNever) {
     const std::uint64_t place = platform.random() % senders_.value_or(1);
-    look_from_ = asked + static_cast<int>(std::bit_width(place / kFirstWatchers)) * kWatchersDoubleIn;
+    look_from_ = asked + static_cast<int>(std::bit_width(place / pacing::kFirstWatchers)) * kWatchersDoubleIn;
   }
 }
 

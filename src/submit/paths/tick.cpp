@@ -11,6 +11,10 @@ constexpr Duration kShortest = 20us, kLongest = 50ms;
 // Beyond twice this, the wait is likely a queue at the server, and the tick grows faster.
 constexpr Duration kQuickWait = 6ms;
 constexpr Duration kLongestInAStall = 8ms;
+constexpr int kSharesInAStall = 4;
+// A packet waits for no disk and no steward, so a late answer shows a shortage of cores or of bandwidth.
+constexpr int kTimesTheDelay = 4;
+constexpr Duration kLongestShare = 100ms;
 // A packet that comes alone has a server's threads woken for it. In a crowd they share that cost.
 constexpr Duration kServerTimeForALonePacket = 94us, kShareInACrowd = 177us;
 constexpr double kGrowthOfTheShare = 0.75;
@@ -40,11 +44,20 @@ void Tick::note_verdict(Time sent, Time asked, Time heard) {
   average(until_heard_, heard - sent);
 }
 
+void Tick::note_answer(Duration round_trip) {
+  quickest_answer_ = std::min(quickest_answer_, round_trip);
+  usual_delay_ += (std::min(round_trip - quickest_answer_, 2 * share()) - usual_delay_) / 8;
+}
+
+Duration Tick::share() const {
+  return std::max(fair_share_, std::min(kTimesTheDelay * usual_delay_, kLongestShare));
+}
+
 void Tick::note_packet(Time now, bool has_rows, SharedDeparture& others) {
   last_packet_ = now;
-  allowed_at_ = std::max(allowed_at_, now - kSharesSaved * share_) + share_;
+  allowed_at_ = std::max(allowed_at_, now - kSharesSaved * fair_share_) + share();
   if (allowed_at_ > now + pace()) {
-    allowed_at_ = others.near(allowed_at_, share_ / 2, now);
+    allowed_at_ = others.near(allowed_at_, share() / 2, now);
   } else if (has_rows) {
     next_rows_ = others.near(now + pace(), pace() / 2, now);
   }
@@ -56,7 +69,9 @@ Duration Tick::pace() const {
 
 Time Tick::next_packet(Time sent) const {
   const Duration overdue = last_packet_ - sent - until_sealed_;
-  return std::max(allowed_at_, last_packet_ + std::max(pace() / 2, std::min(overdue / 4, kLongestInAStall)));
+  const Duration in_a_stall =
+      std::min(overdue / 4, std::max(kLongestInAStall, kSharesInAStall * fair_share_));
+  return std::max(allowed_at_, last_packet_ + std::max(pace() / 2, in_a_stall));
 }
 
 }  // namespace fablock::detail

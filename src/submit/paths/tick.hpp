@@ -1,7 +1,7 @@
 // When a sender's next packet leaves for a stripe. Packets, not rows, fill a server. So each link has a share
-// of them, and a busy one sends only a few in the time that a parcel takes. A server that falls behind makes
-// that time longer, and so gets fewer packets. None of it bears on safety. journal/tick.md has the
-// measurements.
+// of them, which shrinks when their answers come late, and a busy one sends only a few in the time that a
+// parcel takes. A server that falls behind makes that time longer, and so gets fewer packets. None of it
+// bears on safety. journal/tick.md has the measurements.
 #pragma once
 
 #include <atomic>
@@ -29,13 +29,15 @@ class Tick {
 
   // A poll that left at `asked` has brought the verdicts of a parcel.
   void note_verdict(Time sent, Time asked, Time heard);
+  // Any packet has been answered.
+  void note_answer(Duration round_trip);
   void note_packet(Time now, bool has_rows, SharedDeparture& others);
-  void note_senders(std::uint32_t senders) { share_ = share_among(senders); }
+  void note_senders(std::uint32_t senders) { fair_share_ = share_among(senders); }
 
   // The usual time from a parcel's departure to its receipts.
   Duration usual_wait() const { return until_heard_; }
   // Between the parcels of a busy link.
-  Duration length() const { return std::max(pace(), share_); }
+  Duration length() const { return std::max(pace(), share()); }
 
   // For a link with no undecided parcel. It has passed, unless the link has used up its share.
   Time next_send() const { return allowed_at_; }
@@ -46,11 +48,13 @@ class Tick {
 
  private:
   Duration pace() const;
+  Duration share() const;
   Time next_packet(Time sent) const;
 
   Duration until_sealed_;
   Duration until_heard_;
-  Duration share_{};
+  Duration fair_share_{};
+  Duration quickest_answer_ = Duration::max(), usual_delay_{};
   Time last_packet_{}, next_rows_{}, allowed_at_{};
 };
 

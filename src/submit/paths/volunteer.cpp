@@ -6,7 +6,7 @@ namespace fablock::detail {
 
 void Volunteer::find_steward(Lock& lock, const std::shared_ptr<Tenure>& tenure, Time now) {
   asked_at_ = now;
-  if (task_ || context_.stopping()) return;
+  if (task_ || now < resting_until_ || context_.stopping()) return;
   const auto body = [this, tenure, stop = task_.emplace().get_token()] {
     std::ignore = attempt_in_memory([&] { run(*tenure->member, stop); });
     const Lock lock(context_.mutex);
@@ -29,7 +29,7 @@ void Volunteer::resign(Lock& lock) {
 bool Volunteer::is_asked() {
   const Time now = context_.platform.now();
   const Lock lock(context_.mutex);
-  return now - asked_at_ < pacing::kWatchOfficeFor;
+  return now - asked_at_ < pacing::kWatchOfficeFor && now >= resting_until_;
 }
 
 // Whatever fails, the next look shows who has the office.
@@ -38,6 +38,9 @@ void Volunteer::run(Member& member, const std::stop_token& stop) {
   Candidacy candidacy(platform, member.pool, member.fabric, map_, Rank::sender);
   Nomination nomination(member, map_);
   vacant_since_ = kNever;
+  // The chance doubles with each rest, since the other peers may be idle.
+  watches_nominee_ =
+      platform.random() % std::max(member.roster.live_count() >> rests_, 1U) < pacing::kFirstWatchers;
   while (!stop.stop_requested() && !member.over && is_asked()) {
     if (!attempt_in_memory([&] { watch(candidacy, nomination, member, stop); })) vacant_since_ = kNever;
     if (!stop.stop_requested()) platform.sleep_until(platform.now() + OfficeWatch::kInterval);
@@ -53,11 +56,22 @@ void Volunteer::watch(Candidacy& candidacy, Nomination& nomination, Member& memb
     const OfficeState office = candidacy.watch().look();
     const Time now = context_.platform.now();
     if (const Lock lock(context_.mutex); office.served()) seen_served_ = now;
+    if (office.served()) rests_ = 0;
     vacant_since_ = office.held ? kNever : std::min(vacant_since_, now);
     if (office.held || (office.term.rank > Rank::sender && now - vacant_since_ < pacing::kHeadStart)) return;
-    if (nomination.try_win(office.term.id)) held = candidacy.try_take();
+    if (!nomination.try_win(office.term.id)) return rest();
+    held = candidacy.try_take();
   }
   if (held) serve(held->term(), stop);
+}
+
+// A few go on watching, in case the nominee dies. A crowd's looks would hold it up.
+void Volunteer::rest() {
+  if (watches_nominee_) return;
+  const Time until = context_.platform.now() + pacing::kTimeForANominee;
+  const Lock lock(context_.mutex);
+  resting_until_ = until;
+  ++rests_;
 }
 
 void Volunteer::serve(Term& term, const std::stop_token& stop) {

@@ -29,16 +29,22 @@ class Volunteer {
   void run(Member& member, const std::stop_token& stop);
   bool is_asked();
   void watch(Candidacy& candidacy, Nomination& nomination, Member& member, const std::stop_token& stop);
+  void rest();
   void serve(Term& term, const std::stop_token& stop);
 
   SubmitContext& context_;
   const OfficeMap map_;
   std::optional<std::stop_source> task_;  // While it has one.
   Time asked_at_{};
+  Time resting_until_ = Time::min();  // While another sender is taking the office.
   Time seen_served_ = Time::min();
   const Steward* steward_ = nullptr;
   std::uint64_t rows_counted_ = 0;
-  Time vacant_since_ = kNever;  // Only the task uses it.
+
+  // Only the task uses these.
+  Time vacant_since_ = kNever;
+  bool watches_nominee_ = true;
+  std::uint32_t rests_ = 0;
 };
 
 }  // namespace fablock::detail
