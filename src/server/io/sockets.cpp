@@ -15,11 +15,13 @@ constexpr Duration kAcceptRetry = 10ms;
 constexpr std::size_t kMaxMirrorMessageBytes = 8 << 20;
 // Up to here, writing takes the core less time than waking the sockets' threads.
 constexpr std::size_t kFewConnections = 2, kFewBytes = 16 << 10, kFewBytesToMirror = 32 << 10;
+constexpr std::size_t kCallersInATurn = 32;
 
 tcp::acceptor bind(asio::io_context& context, const tcp::endpoint& address) {
   try {
     tcp::acceptor acceptor(context, address);
     fcntl(acceptor.native_handle(), F_SETFD, FD_CLOEXEC);
+    acceptor.non_blocking(true);
     return acceptor;
   } catch (const std::system_error& error) {
     fail(Errc::system, "cannot listen on ", address, ": ", error.code().message());
@@ -89,7 +91,11 @@ void Sockets::listen(Handler& handler) {
 void Sockets::accept() {
   acceptor_.async_accept(next_context(), [this](const std::error_code& code, tcp::socket socket) {
     loop_.dispatch([this, code, accepted = std::make_shared<tcp::socket>(std::move(socket))] {
-      if (!code) return take_in(std::move(*accepted));
+      if (!code) {
+        take_in(std::move(*accepted));
+        take_in_those_waiting();
+        return accept_once_there_is_room();
+      }
       // The usual cause is a lack of descriptors.
       drop_strangers(loop_.now() - kPatrolEvery);
       if (code.value() == EMFILE || code.value() == ENFILE) listener_->on_shortage();
@@ -103,7 +109,17 @@ void Sockets::take_in(tcp::socket socket) {
   const ConnectionId id = add(std::move(socket), word::Side::server, *listener_);
   strangers_[id] = loop_.now();
   find(id)->channel->accept(screen_);
-  accept_once_there_is_room();
+}
+
+// A busy server's turns are long. With one caller a turn, a new steward would wait for seconds behind a
+// crowd.
+void Sockets::take_in_those_waiting() {
+  for (std::size_t taken = 1; taken < kCallersInATurn && strangers_.size() < kMaxStrangers; ++taken) {
+    std::error_code none_waits;
+    tcp::socket socket = acceptor_.accept(next_context(), none_waits);
+    if (none_waits) return;
+    take_in(std::move(socket));
+  }
 }
 
 // A caller that was dropped in its handshake would only call again. So the next waits in the kernel's queue.

@@ -48,6 +48,7 @@ class Sockets : public Network {
   ConnectionId add(tcp::socket socket, word::Side side, Handler& handler);
   asio::io_context& next_context();
   void accept();
+  void take_in_those_waiting();
   void accept_once_there_is_room();
   void take_in(tcp::socket socket);
   void patrol();
