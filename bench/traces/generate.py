@@ -102,6 +102,36 @@ def mixed_sizes(load: Load) -> Iterator[Row]:
         yield replace(row, size=round(8 * 2 ** load.chance.uniform(0, 13)))
 
 
+def whale(load: Load) -> Iterator[Row]:
+    """One peer sends half of all rows."""
+    for row in load.rows():
+        yield replace(row, peer=0) if load.chance.random() < 0.5 else row
+
+
+def large_among_small(load: Load) -> Iterator[Row]:
+    """One row in 1,000 has 8 to 60 KB."""
+    for row in load.rows():
+        yield replace(row, size=load.chance.randint(8_000, 60_000)) if load.chance.random() < 1e-3 else row
+
+
+def locks_on_busy(load: Load) -> Iterator[Row]:
+    """Twenty times a second, a peer locks a popular column to append to it."""
+    return iter(heapq.merge(load.rows(), (replace(row, hold_us=100) for row in load.rows(20 / load.rate))))
+
+
+def truncations_on_busy(load: Load) -> Iterator[Row]:
+    """Twenty times a second, a peer truncates a popular column."""
+    truncations = (replace(row, op="truncate", size=0) for row in load.rows(20 / load.rate))
+    return iter(heapq.merge(load.rows(), truncations))
+
+
+def burst_after_stall(load: Load) -> Iterator[Row]:
+    """The rows of a tenth of the run all come at that tenth's end."""
+    start, end = 0.4 * load.length_us, 0.5 * load.length_us
+    for row in load.rows():
+        yield replace(row, at_us=end) if start < row.at_us < end else row
+
+
 def faults_at_peak(load: Load) -> Iterator[Row]:
     """At twice the rate, in the middle half, one holder of the hottest domain is killed and one paused."""
     faults = []
@@ -117,6 +147,7 @@ def faults_at_peak(load: Load) -> Iterator[Row]:
 KINDS: dict[str, Callable[[Load], Iterator[Row]]] = {
     kind.__name__: kind
     for kind in (moving_hot_set, bursts, flash_crowd, host_affine, spanning_rows, long_holds, mixed_sizes,
+                 whale, large_among_small, locks_on_busy, truncations_on_busy, burst_after_stall,
                  faults_at_peak)
 }
 
