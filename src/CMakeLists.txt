@@ -14,6 +14,8 @@ target_link_libraries(fablock INTERFACE "$<$<LINK_LANGUAGE:C>:stdc++;m>")
 target_include_directories(fablock PUBLIC $<BUILD_INTERFACE:${PROJECT_SOURCE_DIR}/include>
                            PRIVATE ${CMAKE_CURRENT_SOURCE_DIR} ${XXHASH_INCLUDE_DIR} ${ASIO_INCLUDE_DIR})
 target_link_libraries(fablock PRIVATE Threads::Threads boost_context ssl crypto)
+# Without it, position-independent code inlines no function that another file could call.
+target_compile_options(fablock PRIVATE -fno-semantic-interposition)
 if(CMAKE_SYSTEM_PROCESSOR STREQUAL x86_64)
   set_source_files_properties(platform/hash_avx2.cpp PROPERTIES COMPILE_OPTIONS -mavx2)
   set_source_files_properties(platform/hash_avx512.cpp PROPERTIES COMPILE_OPTIONS -mavx512f)
