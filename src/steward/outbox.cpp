@@ -160,7 +160,7 @@ void OfficeOutbox::add_reads(AccessBatch& batch, OutboxPoll& poll) const {
     const Kept& parcel = kept(oldest_ + i);
     if (i >= sealed_ - oldest_ && !poll.is_strict()) {
       if (ahead >= kVerdictsReadAhead) break;
-      ahead += parcel.runs;
+      if (!keeps_up_) ahead += parcel.runs;
     }
     poll.verdicts[i] =
         read_verdicts(verdict_ring(map_, limits_, seat_), parcel.first_verdict, parcel.runs, read);
@@ -193,6 +193,7 @@ bool OfficeOutbox::find_verdicts(AccessBatch& batch, const OutboxPoll& poll) {
 
 std::span<const RunVerdict> OfficeOutbox::decide(AccessBatch& batch, const OutboxPoll& poll, Time now) {
   if (!find_verdicts(batch, poll)) {
+    keeps_up_ = oldest_ != poll.first;
     while (seal_in(batch, poll, sealed_)) ++sealed_;
     poll.is_strict() ? void(strict_poll_is_out_ = false) : void(--polls_);
     return {};

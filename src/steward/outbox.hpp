@@ -111,6 +111,7 @@ class OfficeOutbox {
   std::uint32_t resends_ = 0;  // Since a parcel was last decided.
   std::uint32_t polls_ = 0;
   bool strict_poll_is_due_ = false, strict_poll_is_out_ = false;
+  bool keeps_up_ = true;  // A parcel was decided while the last poll was out.
   bool repeats_oldest_ = false;
   bool dismissed_ = false;
   std::vector<RunVerdict> verdicts_;

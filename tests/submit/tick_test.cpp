@@ -1,0 +1,98 @@
+// How often senders send, and when they watch an office.
+#include "submit/paths/tick.hpp"
+
+#include <set>
+
+#include "submit/paths/steward_signs.hpp"
+#include "tests/steward/steward_scene.hpp"
+
+namespace fablock::test {
+namespace {
+
+using detail::Duration;
+using detail::Tick;
+using detail::Time;
+
+constexpr Time kStart = Time{} + 10s;
+
+// A link that always has rows, and whose answers all take that long.
+int packets_in_a_second(Tick& tick, Duration round_trip, Time from = kStart) {
+  detail::SharedDeparture departure;
+  int packets = 0;
+  for (Time now = from; now < from + 1s; now = tick.next_send(now), ++packets) {
+    tick.note_packet(now, /*has_rows=*/true, departure);
+    tick.note_answer(round_trip);
+  }
+  return packets;
+}
+
+TEST(SendersTick, AServerGetsAboutAsManyPacketsFromAnyCrowd) {
+  for (const std::uint32_t senders : {8, 64, 256, 1024}) {
+    Tick tick(100us);
+    tick.note_senders(senders);
+    const std::uint32_t in_all = senders * packets_in_a_second(tick, 100us);
+    EXPECT_GT(in_all, 10'000) << senders;
+    EXPECT_LT(in_all, 40'000) << senders;
+  }
+}
+
+TEST(SendersTick, AQuietLinkInACrowdSendsAndPollsWithNoWait) {
+  detail::SharedDeparture departure;
+  Tick tick(1ms);
+  tick.note_senders(1024);
+  EXPECT_LE(tick.next_send(), kStart);
+  tick.note_packet(kStart, /*has_rows=*/true, departure);
+  EXPECT_LE(tick.next_poll(kStart), kStart + 1ms);
+}
+
+TEST(SendersTick, LateAnswersSlowALinkDownUntilTheyEndButDistanceDoesNot) {
+  Tick tick(100us);
+  tick.note_senders(64);
+  EXPECT_GT(packets_in_a_second(tick, 20ms), 240);
+  EXPECT_LT(packets_in_a_second(tick, 40ms, kStart + 1s), 60);
+  packets_in_a_second(tick, 20ms, kStart + 2s);
+  EXPECT_GT(packets_in_a_second(tick, 20ms, kStart + 3s), 240);
+}
+
+TEST(SendersTick, APeersLinksComeToSendTogether) {
+  detail::SharedDeparture departure;
+  std::array<Tick, 4> ticks;
+  std::multimap<Time, Tick*> due;
+  for (int link = 0; Tick & tick : ticks) {
+    tick.note_senders(60 + link);
+    due.emplace(kStart + link++ * 1ms, &tick);
+  }
+  std::set<Time> wake_ups;
+  for (int packet = 0; packet < 1000; ++packet) {
+    const auto [now, tick] = *due.begin();
+    due.erase(due.begin());
+    wake_ups.insert(now);
+    tick->note_packet(now, /*has_rows=*/true, departure);
+    due.emplace(tick->next_send(now), tick);
+  }
+  EXPECT_LT(wake_ups.size(), 300);
+}
+
+TEST(SendersTick, NobodyWatchesAStewardThatBeatsAndACrowdComesSlowlyToOneThatStops) {
+  StewardScene scene{{.servers = sim::ServerOptions{}}, {.peers = 64, .domains = 4, .size = 256 << 20}};
+  std::vector<detail::StewardSigns> senders(64);
+  const auto watchers_after_poll = [&](Duration time, std::uint32_t beats) {
+    const std::array lines{detail::encode_heartbeat(scene.map, {.life = 16, .count = beats, .lease = 50ms}),
+                           detail::Line{0, 0, 0, 0, 0, senders.size()}};
+    scene.world.run_for(time);
+    return std::ranges::count_if(senders, [&](detail::StewardSigns& signs) {
+      signs.see(scene.map, std::as_bytes(std::span(lines)), scene.world.now(), scene.owner.process.platform());
+      return signs.call_for_a_look(scene.world.now());
+    });
+  };
+  EXPECT_EQ(watchers_after_poll(1ms, 1), 0);
+  EXPECT_EQ(watchers_after_poll(1s, 2), 0);
+  const auto first = watchers_after_poll(25ms, 2);
+  EXPECT_GT(first, 0);
+  EXPECT_LT(first, 20);
+  EXPECT_EQ(watchers_after_poll(75ms, 2), 64);
+  EXPECT_EQ(watchers_after_poll(1ms, 3), 0);
+}
+
+}  // namespace
+}  // namespace fablock::test
