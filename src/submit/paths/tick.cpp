@@ -11,7 +11,7 @@ constexpr Duration kShortest = 20us, kLongest = 50ms;
 // Beyond twice this, the wait is likely a queue at the server, and the tick grows faster.
 constexpr Duration kQuickWait = 6ms;
 constexpr Duration kLongestInAStall = 8ms;
-constexpr int kSharesInAStall = 4;
+constexpr int kSharesInAStall = 4, kWaitsOfAStall = 4;
 // A packet waits for no disk and no steward, so a late answer shows a shortage of cores or of bandwidth.
 constexpr int kTimesTheDelay = 4;
 constexpr Duration kLongestShare = 100ms;
@@ -40,6 +40,9 @@ Duration Tick::share_among(std::uint32_t senders) {
 }
 
 void Tick::note_verdict(Time sent, Time asked, Time heard) {
+  // All the parcels that one stall has held up count as one.
+  if (sent < stall_ended_) return;
+  if (heard - sent > kWaitsOfAStall * until_heard_ + kLongestInAStall) stall_ended_ = heard;
   average(until_sealed_, asked - sent);
   average(until_heard_, heard - sent);
 }

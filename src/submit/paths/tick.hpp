@@ -55,7 +55,7 @@ class Tick {
   Duration until_heard_;
   Duration fair_share_{};
   Duration quickest_answer_ = Duration::max(), usual_delay_{};
-  Time last_packet_{}, next_rows_{}, allowed_at_{};
+  Time last_packet_{}, next_rows_{}, allowed_at_{}, stall_ended_{};
 };
 
 }  // namespace fablock::detail
