@@ -106,6 +106,7 @@ TEST_F(Pledged, AHolderThatHasBeenReplacedVouchesForNobody) {
   stripe_->replace(1);
   stripe_->await_progress("after the replacement");
   for (const Number number : {0, 1, 2}) stripe_->cut_power(number);
+  world_.run_for(3s);  // The old holder drops its connections, and the news that was held up in them.
   stripe_->empty_disk(0);
   stripe_->start(0);
   world_.heal();

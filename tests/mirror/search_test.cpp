@@ -42,6 +42,11 @@ TEST_P(MirrorSearch, FindsNoViolationWhileOneMirrorIsAway) {
   EXPECT_GT(tally["restarted beside one"], 0);
 }
 
+TEST(MirrorSearchSeed, TwoCandidatesDoNotFallIntoStep) {
+  Tally tally;
+  EXPECT_EQ(search_absences(1087, tally), "");
+}
+
 INSTANTIATE_TEST_SUITE_P(Seeds, MirrorSearch, testing::Range(0, 4));
 
 }  // namespace

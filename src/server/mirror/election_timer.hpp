@@ -9,13 +9,15 @@ namespace fablock::detail::server::mirror {
 
 class ElectionTimer {
  public:
-  ElectionTimer(const Tuning& tuning, unsigned turn) : tuning_(tuning) {
-    set_turn(turn);
+  // The mirror of rank 0 goes first.
+  ElectionTimer(const Tuning& tuning, unsigned rank) : tuning_(tuning), stagger_(rank * tuning.stagger) {
     lose_leader();
   }
 
-  // So many mirrors campaign before this one.
-  void set_turn(unsigned turn) { stagger_ = turn * tuning_.stagger; }
+  // A leader does not stand against itself, so the mirrors behind it move up for their first try.
+  void note_leader(unsigned rank) {
+    first_stagger_ = stagger_ > rank * tuning_.stagger ? stagger_ - tuning_.stagger : stagger_;
+  }
 
   // Whether it is time to campaign.
   bool tick() { return ++now_ >= due_; }
@@ -23,13 +25,13 @@ class ElectionTimer {
 
   void hear_leader() {
     silent_at_ = now_ + tuning_.leader_silent;
-    due_ = now_ + tuning_.election + stagger_;
+    due_ = now_ + tuning_.election + first_stagger_;
     elections_ = 0;
   }
   // A closed connection says so long before the silence would.
   void lose_leader() {
     silent_at_ = now_;
-    due_ = now_ + 1 + stagger_;
+    due_ = now_ + 1 + first_stagger_;
   }
   // Each mirror's wait differs, so that two cannot keep getting in each other's way.
   void await_trial() { due_ = now_ + 3 * tuning_.stagger + stagger_; }
@@ -40,7 +42,8 @@ class ElectionTimer {
 
  private:
   const Tuning& tuning_;
-  Ticks stagger_ = 0;
+  const Ticks stagger_;
+  Ticks first_stagger_ = stagger_;
   Ticks now_ = 0, due_ = 0, silent_at_ = 0;
   unsigned elections_ = 0;
 };

@@ -22,9 +22,7 @@ bool Mirror::follow(Number leader, Term term) {
   if (follower_ && follower_->leader() != leader) word::Reader::malformed("two mirrors claim one term");
   note_founded();
   if (!follower_) follower_.emplace(leader, term, replica_, links_, options_.tuning);
-  // The leader will not stand against itself, so those behind it move up.
-  const unsigned leaders_rank = (rank_ + kMirrors + leader - self_) % kMirrors;
-  timer_.set_turn(rank_ > leaders_rank ? rank_ - 1 : rank_);
+  timer_.note_leader((rank_ + kMirrors + leader - self_) % kMirrors);
   timer_.hear_leader();
   return true;
 }
@@ -77,7 +75,6 @@ void Mirror::check_role() {
   links_.set_leading(true);
   leader_.emplace(self_, *raft_, replica_, links_, startup_, options_.tuning, chance_());
   if (leaving_) leader_->resign();
-  timer_.set_turn(kMirrors - 1);
   work_soon();
 }
 
