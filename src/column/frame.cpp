@@ -45,6 +45,7 @@ struct StoredHeader {
   bool offered = false;
   std::uint32_t names_high = 0;
   std::uint32_t size = 0;
+  bool stamped = false;
   std::uint32_t names_low = 0;
 
   static void fields(auto& self, auto&& field) {
@@ -52,13 +53,16 @@ struct StoredHeader {
     field(self.promises, 1);
     field(self.offered, 1);
     field(self.names_high, 14);
-    field(self.size, 32);
+    field(self.size, 31);
+    field(self.stamped, 1);
     field(self.names_low, 32);
   }
 };
 
 constexpr unsigned kDeciderBits = 21;
 constexpr std::uint32_t kLinked = 1U << 31;  // In the trailer's size.
+constexpr std::uint32_t kStamped =
+    3U << 29;  // The same. No size has both bits, and a stamped row's has neither.
 
 HeaderWords encode(const FrameHeader& header) {
   const std::uint64_t names =
@@ -68,22 +72,25 @@ HeaderWords encode(const FrameHeader& header) {
                            .offered = header.offer != 0,
                            .names_high = static_cast<std::uint32_t>(names >> 32),
                            .size = header.size,
+                           .stamped = header.stamped,
                            .names_low = static_cast<std::uint32_t>(names)});
 }
 
 FrameHeader decode(const HeaderWords& words) {
   const auto header = unpack<StoredHeader>(words);
   const std::uint64_t names = std::uint64_t{header.names_high} << 32 | header.names_low;
-  if (header.offered) return {.epoch = header.epoch, .size = header.size, .offer = names};
+  if (header.offered)
+    return {.epoch = header.epoch, .size = header.size, .offer = names, .stamped = header.stamped};
   return {.epoch = header.epoch,
           .size = header.size,
           .decider = static_cast<DomainIndex>(names & low_bits(kDeciderBits)),
           .promises = header.promises,
-          .partner = static_cast<DomainIndex>(names >> kDeciderBits)};
+          .partner = static_cast<DomainIndex>(names >> kDeciderBits),
+          .stamped = header.stamped};
 }
 
 Trailer trailer_for(const FrameHeader& header, const HeaderWords& words, Bytes contents, Position link) {
-  return {header.size | (header.partner != 0 ? kLinked : 0),
+  return {header.size | (header.partner != 0 ? kLinked : 0) | (header.stamped ? kStamped : 0),
           static_cast<std::uint32_t>(hash(contents, words[2] + link))};
 }
 
@@ -139,6 +146,11 @@ std::optional<FrameBody> checked_body(const FrameHeader& header, Bytes frame) {
   }
   const Trailer expected =
       trailer_for(header, copy_from<HeaderWords>(frame), body.contents, body.link.value_or(0));
+  if (header.stamped) {
+    if (body.contents.size() < sizeof(SourceStamp)) return {};
+    body.stamp = SourceStamp::at_end_of(body.contents);
+    body.contents = body.contents.first(body.contents.size() - sizeof(SourceStamp));
+  }
   return copy_from<Trailer>(frame.last(kTrailerBytes)) == expected ? std::optional(body) : std::nullopt;
 }
 
@@ -207,6 +219,7 @@ void withdraw(std::span<std::byte> frame) {
 
 FrameEnd decode_trailer(Bytes lines) {
   const std::uint32_t size = copy_from<Trailer>(lines.last(kTrailerBytes)).size;
+  if ((size & kStamped) == kStamped) return {.size = size & ~kStamped, .stamped = true};
   return {size & ~kLinked, (size & kLinked) != 0};
 }
 

@@ -3,6 +3,8 @@
 // for a row.
 #pragma once
 
+#include <cstring>
+
 #include "column/ring.hpp"
 #include "offer/name.hpp"
 
@@ -16,6 +18,19 @@ constexpr std::uint64_t frame_lines(std::uint64_t size) {
   return (kHeaderBytes + size + kTrailerBytes + kLineBytes - 1) / kLineBytes;
 }
 
+// It ends each row that came through a source, and readers do not see it. See source_table.hpp.
+struct SourceStamp {
+  std::uint64_t opening = 0;
+  std::uint64_t offset = 0;  // 0 in all but the last row of a submission.
+
+  // `row` is at least as long as a stamp.
+  static SourceStamp at_end_of(Bytes row) {
+    SourceStamp stamp;
+    std::memcpy(&stamp, row.last<sizeof stamp>().data(), sizeof stamp);
+    return stamp;
+  }
+};
+
 struct FrameHeader {
   Epoch epoch = 0;
   std::uint32_t size = 0;   // Of the contents and the link.
@@ -24,12 +39,14 @@ struct FrameHeader {
   OfferName offer = 0;      // Set in the first row of an offer.
   // The columns of one row name each other in a circle, so that a restore can tell if one has lost it.
   DomainIndex partner = 0;
+  bool stamped = false;  // The contents end with a SourceStamp. Such a row has no partner.
 };
 
 struct FrameBody {
   Bytes contents;
   // Where the row ends in the partner. It follows the contents. A restore withdraws the row by making it 0.
   std::optional<Position> link{};
+  SourceStamp stamp{};  // It has been cut off the contents.
 
   bool withdrawn() const { return link == Position{0}; }
 };
@@ -64,6 +81,7 @@ void withdraw(std::span<std::byte> frame);
 struct FrameEnd {
   std::uint32_t size = 0;
   bool linked = false;
+  bool stamped = false;
 };
 FrameEnd decode_trailer(Bytes lines);
 

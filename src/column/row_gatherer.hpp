@@ -11,14 +11,15 @@ class RowGatherer {
   explicit RowGatherer(Owner& owner) : owner_(owner) {}
 
   // As Owner::store(), but it may wait for store(). Until then each row must start where the last ended.
-  Position add(Position at, Bytes row) {
+  Position add(Position at, Bytes row, bool stamped = false) {
     const std::uint64_t lines = frame_lines(row.size());
     if (used_ + lines * kLineBytes > frames_.size()) store();
-    if (lines * kLineBytes > frames_.size()) return owner_.store(at, {}, row);
+    if (lines * kLineBytes > frames_.size()) return owner_.store(at, {.stamped = stamped}, row);
     if (used_ == 0) first_ = at;
     const Ring& ring = owner_.ring;
     encode_frame({ring.layout.salt(), ring.entry.index, ring.entry.generation}, at,
-                 {.epoch = owner_.grant().epoch}, row, std::span(frames_).subspan(used_, lines * kLineBytes));
+                 {.epoch = owner_.grant().epoch, .stamped = stamped}, row,
+                 std::span(frames_).subspan(used_, lines * kLineBytes));
     used_ += lines * kLineBytes;
     return at + lines;
   }

@@ -256,18 +256,18 @@ std::size_t read_backwards(const Ring& ring, const Bounds& bounds, std::span<std
   std::size_t missing = into.size();
   for (Position end = places.tail; missing != 0 && end > places.head;) {
     const FrameEnd frame = decode_trailer(suffix.lines(end - 1, end, frame_lines(missing)));
-    const std::size_t link_bytes = frame.linked ? kLinkBytes : 0;
-    if (frame_lines(frame.size) > end - places.head || frame.size < link_bytes)
+    const std::size_t hidden_bytes = frame.linked ? kLinkBytes : frame.stamped ? sizeof(SourceStamp) : 0;
+    if (frame_lines(frame.size) > end - places.head || frame.size < hidden_bytes)
       fail_damaged(ring, "ends", end);
     const Position start = end - frame_lines(frame.size);
-    const std::size_t size = frame.size - link_bytes;
+    const std::size_t size = frame.size - hidden_bytes;
     const std::size_t taken = std::min(size, missing);
     const std::size_t offset = kHeaderBytes + size - taken;
     const Bytes lines = suffix.lines(start + offset / kLineBytes, end, 0);
     if (offset < kLineBytes &&
         !decode_body(ring, identify(ring, start, bounds.tail, lines).value_or(start), lines))
       fail_damaged(ring, "ends", end);
-    const Bytes wanted = lines.subspan(offset % kLineBytes, taken + link_bytes);
+    const Bytes wanted = lines.subspan(offset % kLineBytes, taken + hidden_bytes);
     const bool withdrawn =
         frame.linked && std::ranges::count(wanted.last(kLinkBytes), std::byte{0}) == kLinkBytes;
     if (!withdrawn) std::ranges::copy(wanted.first(taken), into.subspan(missing -= taken).begin());

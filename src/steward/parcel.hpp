@@ -20,6 +20,7 @@ struct RunHeader {
   bool fresh = false;
   bool marks_clean = false;
   bool fenced = false;       // It is bound to a guard of the sender's life.
+  bool stamped = false;      // Each row ends with a SourceStamp.
   std::uint8_t unknown = 0;  // Flags of later releases, which may put fields of their own before the rows.
   std::uint32_t bytes = 0;   // Of the packed rows.
 
@@ -34,7 +35,8 @@ struct RunHeader {
     field(self.marks_clean, 1);
     field(self.fenced, 1);
     field(self.has_origin, 1);
-    field(self.unknown, 4);
+    field(self.stamped, 1);
+    field(self.unknown, 3);
     field(self.bytes, 24);
   }
 

@@ -63,7 +63,7 @@ RunVerdict StewardPass::place(ServedColumn& column, const RunHeader& run, Packed
   if (at + lines > column.limit) return {RunVerdict::full};  // [run-room]
 
   const auto placed = static_cast<std::uint32_t>(runs_.size());
-  runs_.push_back({rows, name});
+  runs_.push_back({rows, name, run.stamped});
   if (has_grown) {
     runs_[std::exchange(grown_[column.place_in_pass].last_run, placed)].next = placed;
   } else {
@@ -92,7 +92,8 @@ void StewardPass::write_frames(AccessBatch& batch, const GrownColumn& grown, Pos
 
   const FrameHome home{map_.salt(), column.index, column.generation};
   for (std::uint32_t next = grown.first_run; next != kNoRun; next = runs_[next].next) {
-    FrameHeader header{.epoch = column.held->epoch(), .offer = runs_[next].name};
+    FrameHeader header{
+        .epoch = column.held->epoch(), .offer = runs_[next].name, .stamped = runs_[next].stamped};
     for_each_row(runs_[next].rows, [&](Bytes row) {
       const std::uint64_t lines = frame_lines(row.size());
       encode_frame(home, at, header, row, frames.first(lines * kLineBytes));

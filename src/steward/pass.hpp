@@ -40,6 +40,7 @@ class StewardPass {
   struct PlacedRun {
     PackedRows rows;
     OfferName name;
+    bool stamped;
     std::uint32_t next = kNoRun;  // In the same column.
   };
   struct GrownColumn {
