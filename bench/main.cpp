@@ -78,6 +78,7 @@ void declare_load(CLI::App& app, Settings& settings) {
       ->check(between(0, 50));
   app.add_flag("--consume", settings.consume,
                "Truncate columns under --api submit too, however short the run");
+  app.add_flag("--sources", settings.sources, "Submit through a source for each worker and column");
   add("--trace", settings.trace, "Replay this CSV file instead of generating a load");
   add("--dead-after-ms", settings.dead_after_ms, "Silence that revokes a peer")->check(between(1, 3'600'000));
   add("--timeout-ms", settings.timeout_ms, "Deadline of each call")->check(between(1, 3'600'000));
@@ -199,6 +200,8 @@ void complete(const CLI::App& app, Command& command) {
   }
   if (settings.followers != 0 && settings.fabric == "sim")
     throw CLI::ValidationError("--followers needs real processes: give --fabric shm or tcp");
+  if (settings.sources && (settings.api != Api::submit || settings.atomic()))
+    throw CLI::ValidationError("--sources needs --api submit, and a real lock");
   complete_servers(app, settings);
   complete_region(app, settings);
   if (settings.makes_region()) settings.room_bytes = spare_bytes_in(settings.directory) / settings.mirrors;

@@ -47,6 +47,7 @@ struct Settings {
   // no speed, and is off so that a short run times appends alone. Turn it on to time them beside a consumer.
   // See journal/switches.md.
   bool consume = false;
+  bool sources = false;  // Each worker submits through a source of its own in each column.
 
   std::uint32_t followers = 0;
   std::uint32_t busy = 0;    // Other programs, each of which wants a whole core.

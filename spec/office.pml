@@ -1,8 +1,9 @@
 /* A column and its office, on the real lock. journal/office-model.md says what this model leaves out.
  *
  * Every peer of lock.pml can also hold the office, and then take the column, commit a sender's parcels, keep the
- * column up, and let go of it. The office's own lock is taken to be correct. The library has no sources and no
- * upkeep by a steward yet. All of lock.pml's checks and options apply, and these are added:
+ * column up, and let go of it. The office's own lock is taken to be correct. Here an owner works out a source's
+ * offset, to show that it is right under any hold; source.pml has who really checks what. All of lock.pml's checks
+ * and options apply, and these are added:
  *
  *   J1  A parcel is decided once, by a whole journal, and a seal only repeats that.
  *   J2  A committed row's frame is there until the head passes it, and the tail covers only committed rows.

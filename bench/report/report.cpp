@@ -67,6 +67,7 @@ Json speed(const Settings& settings, const Results& results) {
                {"commit_p999_us", microseconds(figures.commit.quantile(0.999))},
                {"commit_max_us", microseconds(figures.commit.max())},
                {"first_second_p99_us", microseconds(figures.first_second.quantile(0.99))},
+               {"sources", settings.sources},
                {"followers", settings.followers},
                {"visible_p50_us", microseconds(figures.visible.quantile(0.5))},
                {"visible_p99_us", microseconds(figures.visible.quantile(0.99))},

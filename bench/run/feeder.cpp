@@ -17,7 +17,7 @@ Feeder::Feeder(Peer& peer, std::uint32_t worker)
       tally_(board_.tally(peer.number, worker)),
       stream_(board_.accounts().open_stream(peer.number)),
       timeout_(std::chrono::milliseconds(board_.settings.timeout_ms)),
-      sink_(make_sink(peer)) {}
+      sink_(make_sink(peer, worker)) {}
 
 Duration Feeder::wait_until(Duration time) {
   // A worker that is behind submits a few rows between two looks for receipts.

@@ -105,11 +105,20 @@ void Peer::open_columns() {
       const std::size_t place = (done + number) % batch.size();  // So that peers do not go in step.
       if (start != kLastStart) host.warm(domains[place]);
       columns[batch[place]].emplace(domains[place]);
+      if (!board.settings.sources || start == kLastStart) continue;
+      for (std::uint32_t worker = 0; worker < board.settings.workers; ++worker)
+        open_feed(worker, batch[place]);
     }
     note_set_up("map_ns", opened);
     opened_ += batch.size();
   }
   await([&] { return opened_ == used.size(); });
+}
+
+void Peer::open_feed(std::uint32_t worker, std::uint32_t domain) {
+  const std::string name = detail::text(number, "/", worker);
+  const Column::Source source = persist(host, [&] { return columns[domain]->source(name); });
+  feed(worker, domain) = {source, source.offset()};
 }
 
 Time Peer::note_set_up(std::string_view phase, Time began) const {

@@ -3,7 +3,7 @@
 
 #include <mutex>
 
-#include "fablock/column.hpp"
+#include "fablock/source.hpp"
 #include "run/meter.hpp"
 
 namespace fablock::bench {
@@ -47,6 +47,16 @@ class Peer {
   void await(const std::function<bool()>& condition) const;
   bool loading() const;
 
+  struct Feed {
+    Column::Source source;
+    std::uint64_t offset;  // The last that was submitted.
+  };
+  // With Settings::sources.
+  std::optional<Feed>& feed(std::uint32_t worker, std::uint32_t domain) {
+    return feeds_[std::size_t{worker} * columns.size() + domain];
+  }
+  void open_feed(std::uint32_t worker, std::uint32_t domain);
+
   // A committed row starts at `position` of the first of these columns.
   void note_row(std::span<const std::uint32_t> domains, Position position);
   // Kept only if the load has reads.
@@ -66,6 +76,8 @@ class Peer {
   // Counts the time since `began`, unless this is a restart. It gives the time.
   Time note_set_up(std::string_view phase, Time began) const;
 
+  std::vector<std::optional<Feed>> feeds_{board.settings.sources ? board.settings.workers * columns.size()
+                                                                 : 0};
   std::atomic<std::size_t> next_to_open_ = 0;
   std::atomic<std::size_t> opened_ = 0;
   std::vector<std::atomic<Position>> past_newest_;  // One more than the position, or 0.

@@ -5,14 +5,13 @@ namespace {
 
 class LibrarySink final : public Sink {
  public:
-  explicit LibrarySink(const Peer& peer)
-      : peer_(peer), timeout_(peer.board.settings.timeout_ms), receipts_(peer.table) {}
+  LibrarySink(Peer& peer, std::uint32_t worker)
+      : peer_(peer), worker_(worker), timeout_(peer.board.settings.timeout_ms), receipts_(peer.table) {}
 
   Result<> submit(std::span<const std::uint32_t> domains, Bytes row, std::uint64_t tag) override {
     const SubmitOptions options{.room = timeout_, .receipts = &receipts_, .tag = tag};
-    const Result<Submission> taken = domains.size() == 1
-                                         ? peer_.columns[domains.front()]->submit(row, options)
-                                         : submit_to_several(domains, row, options);
+    const Result<Submission> taken = domains.size() == 1 ? submit_to(domains.front(), row, options)
+                                                         : submit_to_several(domains, row, options);
     return taken ? Result<>() : taken.error();
   }
 
@@ -23,6 +22,16 @@ class LibrarySink final : public Sink {
   }
 
  private:
+  Result<Submission> submit_to(std::uint32_t domain, Bytes row, const SubmitOptions& options) const {
+    if (!peer_.board.settings.sources) return peer_.columns[domain]->submit(row, options);
+    for (;; peer_.open_feed(worker_, domain)) {
+      auto& [source, offset] = peer_.feed(worker_, domain).value();
+      Result<Submission> taken = source.submit(row, offset + 1, options);
+      if (taken) ++offset;
+      if (!taken.is(Errc::source_closed)) return taken;
+    }
+  }
+
   Result<Submission> submit_to_several(std::span<const std::uint32_t> domains, Bytes row,
                                        const SubmitOptions& options) const {
     std::vector<Column> columns;
@@ -30,7 +39,8 @@ class LibrarySink final : public Sink {
     return submit_all(columns, std::vector<Bytes>(domains.size(), row), options);
   }
 
-  const Peer& peer_;
+  Peer& peer_;
+  const std::uint32_t worker_;
   const std::chrono::milliseconds timeout_;
   const Receipts receipts_;
 };
@@ -55,10 +65,10 @@ class AtomicSink final : public Sink {
 
 }  // namespace
 
-std::unique_ptr<Sink> make_sink(const Peer& peer) {
+std::unique_ptr<Sink> make_sink(Peer& peer, std::uint32_t worker) {
   if (const AtomicColumns* columns = peer.board.atomic_columns())
     return std::make_unique<AtomicSink>(*columns);
-  return std::make_unique<LibrarySink>(peer);
+  return std::make_unique<LibrarySink>(peer, worker);
 }
 
 }  // namespace fablock::bench

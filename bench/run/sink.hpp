@@ -17,6 +17,6 @@ class Sink {
 };
 
 // The library, unless the board has atomic columns.
-std::unique_ptr<Sink> make_sink(const Peer& peer);
+std::unique_ptr<Sink> make_sink(Peer& peer, std::uint32_t worker);
 
 }  // namespace fablock::bench

@@ -40,6 +40,10 @@ using Position = std::uint64_t;
 
 inline constexpr std::size_t kMaxRowBytes = std::size_t{1} << 30;
 inline constexpr std::size_t kMaxColumnsPerRow = 256;
+inline constexpr std::size_t kMaxSources =
+    4096;  // Of one column or dataset. A small region has room for fewer.
+inline constexpr std::size_t kMaxSourceNameBytes = 96;
+inline constexpr std::size_t kMaxSourceRowBytes = std::size_t{256} << 20;
 
 // Names one attempt to append. It is plain data, and any peer of the table can settle it. Its fields mean
 // nothing to a caller: the receipt has the row's epoch and position.
@@ -125,8 +129,17 @@ enum class OnDirty : std::uint8_t {
   mark_clean,  // The lock guards only the rows.
 };
 
+struct SourceInfo {
+  std::string name;
+  std::uint64_t offset = 0;
+
+  bool operator==(const SourceInfo&) const = default;
+};
+
 class Column {
  public:
+  class Source;
+
   explicit Column(Domain domain, OnDirty on_dirty = OnDirty::keep)
       : domain_(std::move(domain)), on_dirty_(on_dirty) {}
 
@@ -158,6 +171,13 @@ class Column {
   // The same for rows that are committed side by side, or not at all. The receipt has the first's position.
   Result<Submission> submit(std::span<const Bytes> rows) const;
   Result<Submission> submit(std::span<const Bytes> rows, const SubmitOptions& options) const;
+
+  // Opens a source, creating it if need be, and shuts out its earlier openings. See fablock/source.hpp.
+  Result<Source> source(std::string_view name, Deadline deadline = Deadline::never()) const;
+  // All of them in order of name, with their committed offsets. It takes no lock, and closes none.
+  Result<std::vector<SourceInfo>> sources(Deadline deadline = Deadline::never()) const;
+  // Closes one and forgets its offset, or fails with Errc::not_found. Its rows stay.
+  Result<> remove_source(std::string_view name, Deadline deadline = Deadline::never()) const;
 
   // These take no lock and never delay a writer. They see committed rows only.
   Result<Bounds> bounds(Deadline deadline = Deadline::never()) const;

@@ -95,7 +95,7 @@ class DatasetReader {
 
  protected:
   explicit DatasetReader(std::shared_ptr<detail::DatasetSource> source) : source_(std::move(source)) {}
-  const std::shared_ptr<detail::DatasetSource>& source() const noexcept { return source_; }
+  const std::shared_ptr<detail::DatasetSource>& contents() const noexcept { return source_; }
 
  private:
   std::shared_ptr<detail::DatasetSource> source_;
@@ -107,6 +107,8 @@ class DatasetInput;
 
 class Dataset : public DatasetReader {
  public:
+  class Source;
+
   // Opens the dataset, creating it if need be, as Table::domain() does. If it exists with another schema, it
   // fails with Errc::invalid_argument and names the column.
   static Result<Dataset> open(const Table& table, std::string_view name, const Schema& schema,
@@ -135,6 +137,11 @@ class Dataset : public DatasetReader {
   Result<Submission> submit(const ArrowSchema& schema, const ArrowArray& batch,
                             const SubmitOptions& options = {}) const;
   Result<Submission> submit(ArrowArrayStream& batches, const SubmitOptions& options = {}) const;
+
+  // As those of Column. See fablock/source.hpp.
+  Result<Source> source(std::string_view name, Deadline deadline = Deadline::never()) const;
+  Result<std::vector<SourceInfo>> sources(Deadline deadline = Deadline::never()) const;
+  Result<> remove_source(std::string_view name, Deadline deadline = Deadline::never()) const;
 
   // Drops every row before that one from every column, or drops nothing. It may be repeated after a failure.
   // The space of a block of rows is erased and reused once all of them have been dropped.

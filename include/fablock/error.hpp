@@ -34,6 +34,7 @@ enum class Errc {
   refused,           // A word server and this peer do not accept each other.
   system,            // The operating system refused; the message has its reason.
   cancelled,         // A stop ended the wait, or a tied row's guard was unlocked first.
+  source_closed,     // The source was opened again or removed, or an earlier row of it failed.
 };
 
 // The enumerator's own spelling, such as "table_full".

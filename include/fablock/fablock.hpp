@@ -8,6 +8,7 @@
 #include "fablock/mutex.hpp"
 #include "fablock/options.hpp"
 #include "fablock/raw.hpp"
+#include "fablock/source.hpp"
 #include "fablock/stop.hpp"
 #include "fablock/submit.hpp"
 #include "fablock/table.hpp"

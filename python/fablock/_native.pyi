@@ -227,7 +227,62 @@ class Receipts:
         """It is readable while receipts are ready. Do not read or close it."""
 
 
-class Column:
+class _HasSources:
+    def sources(self, timeout: float | None = ...) -> dict[str, int]:
+        """Each source's committed offset, in order of name. It takes no lock, and closes none."""
+
+    def remove_source(self, name: str, timeout: float | None = ...) -> None:
+        """Closes a source and forgets its offset, or raises NotFound. Its rows stay."""
+
+
+class _SourceHandle:
+    @property
+    def name(self) -> str: ...
+    @property
+    def domain(self) -> Domain: ...
+
+    @property
+    def offset(self) -> int:
+        """The last that is known to be committed, or 0. It moves as this opening's receipts become ready."""
+
+    def _expect(self, offset: int, /) -> None: ...
+
+
+class Source(_SourceHandle):
+    """One opening of a column's source. Each call's offset is committed with its rows, and must rise.
+
+    Once a row has been refused, or the source has been opened again, later rows raise SourceClosed.
+    """
+
+    def append(self, row: ReadableBuffer, offset: int, timeout: float | None = ...) -> Receipt: ...
+
+    def submit(
+        self, row: ReadableBuffer, offset: int, timeout: float | None = ..., *,
+        receipts: Receipts | None = ..., tag: int = ...,
+    ) -> Submission: ...
+
+    def submit_many(
+        self, rows: Sequence[ReadableBuffer], offset: int, timeout: float | None = ..., *,
+        receipts: Receipts | None = ..., tag: int = ...,
+    ) -> Submission: ...
+
+    def _place(self, caller: Caller, row: ReadableBuffer, offset: int, /) -> Submission: ...
+
+
+class DatasetSource(_SourceHandle):
+    """The same for a dataset. A batch with no rows only moves the offset."""
+
+    def append(self, rows: DatasetRows, offset: int, timeout: float | None = ...) -> Receipt: ...
+
+    def submit(
+        self, rows: DatasetRows, offset: int, timeout: float | None = ..., *,
+        receipts: Receipts | None = ..., tag: int = ...,
+    ) -> Submission: ...
+
+    def _place(self, caller: Caller, rows: DatasetRows, offset: int, /) -> Submission: ...
+
+
+class Column(_HasSources):
     """Append-only rows that take the whole extent of a domain.
 
     An append repairs what a crashed writer left. With `mark_clean` it then clears the dirty notice too.
@@ -242,6 +297,9 @@ class Column:
 
         Nothing lands through it once another owner has that domain. The unlock cancels what is still waiting.
         """
+
+    def source(self, name: str, timeout: float | None = ...) -> Source:
+        """Opens a source, creating it if need be. No row of an earlier opening lands after this."""
 
     def independent(self) -> Column:
         """The same column, for work that relies on no lock.
@@ -428,7 +486,7 @@ class DatasetReader(_DatasetReading):
     def __init__(self, region: _Path, name: str, *, secret_file: _Path = "") -> None: ...
 
 
-class Dataset(_DatasetReading):
+class Dataset(_HasSources, _DatasetReading):
     """Typed columns with one row numbering. All the rows of one call are committed, or none."""
 
     @property
@@ -436,6 +494,9 @@ class Dataset(_DatasetReading):
 
     def under(self, guard: Guard) -> Dataset:
         """As Column.under()."""
+
+    def source(self, name: str, timeout: float | None = ...) -> DatasetSource:
+        """As Column.source()."""
 
     def independent(self) -> Dataset:
         """As Column.independent()."""
@@ -499,6 +560,7 @@ class Errand:
     def ended(self) -> bool: ...
     def cancel(self) -> None: ...
     def take(self, block: Block | None, /) -> tuple[Guard, ...]: ...
+    def value(self) -> Any: ...
     def discard(self) -> None: ...
 
 
@@ -511,6 +573,9 @@ def require_not_held(domains: list[Domain], /) -> None: ...
 def check_flush(peer: Peer, /) -> None: ...
 def flushing(caller: Caller, peer: Peer, /) -> Errand: ...
 def waiting(caller: Caller, dataset: Dataset | DatasetReader, row: int, /) -> Errand: ...
+def opening_source(caller: Caller, of: Column | Dataset, name: str, /) -> Errand: ...
+def listing_sources(caller: Caller, of: Column | Dataset, /) -> Errand: ...
+def removing_source(caller: Caller, of: Column | Dataset, name: str, /) -> Errand: ...
 def dropping(caller: Caller, dataset: Dataset, row: int, /) -> Errand: ...
 def flush_every_table() -> list[Error]: ...
 def lock_all(domains: list[Domain], timeout: float | None, /) -> list[Guard]: ...

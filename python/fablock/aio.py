@@ -11,13 +11,13 @@ import functools
 import sys
 from collections.abc import AsyncIterator, Awaitable, Callable, Coroutine, Iterable
 from contextlib import AbstractAsyncContextManager, AsyncExitStack, asynccontextmanager, suppress
-from typing import Any, TypeVar
+from typing import Any, TypeVar, Union, overload
 
 from fablock import _native
 from fablock._listener import Listener, listening
 from fablock._native import (
-    Bell, Block, Caller, Column, Dataset, DatasetReader, Domain, Errand, FlushMark, Follower, Guard, Receipt,
-    Receipts, Rows, Snapshot, Submission,
+    Bell, Block, Caller, Column, Dataset, DatasetReader, DatasetSource, Domain, Errand, FlushMark, Follower,
+    Guard, Receipt, Receipts, Rows, Snapshot, Source, Submission,
 )
 from fablock._tasks import inside, require_free_to_wait, waiting
 from fablock.errors import Error, InvalidArgument, Pending, Timeout
@@ -26,6 +26,8 @@ from fablock.table import Table
 R = TypeVar("R")
 T = TypeVar("T")
 _Check = Callable[[], object]  # It refuses a wait for the present caller's own lock.
+_Target = Union[Column, Dataset, Source, DatasetSource]
+_Place = Callable[[], Submission]  # It takes the rows' place in the queue, and never waits.
 
 _LOOK_AGAIN_EVERY = 0.002
 _LOOK_FOR_A_STOP_EVERY = 0.05
@@ -94,8 +96,19 @@ def _cancel_later(task: asyncio.Task[Any], cancellation: BaseException) -> None:
     task.get_loop().call_soon(again)
 
 
-async def _submit(caller: Caller, column: Column | Dataset, row: Any, under: Guard | None) -> Submission:
-    submission = column._place(caller, row, under)
+def _placing(column: _Target, row: Any, under: Guard | None, offset: int | None) -> _Place:
+    if not isinstance(column, (Source, DatasetSource)):
+        if offset is not None:
+            raise InvalidArgument("only a source takes an offset")
+        return functools.partial(column._place, Caller(), row, under)
+    if offset is None or under is not None:
+        raise InvalidArgument("a source needs an offset, and is tied only by opening it through under()")
+    column._expect(offset)  # Already, in case the task is cancelled before it starts.
+    return functools.partial(column._place, Caller(), row, offset)
+
+
+async def _submit(place: _Place) -> Submission:
+    submission = place()
     try:
         if not submission._has_room():
             with waiting():
@@ -118,18 +131,18 @@ async def _submit(caller: Caller, column: Column | Dataset, row: Any, under: Gua
 
 
 def submit(
-    column: Column | Dataset, row: Any, *, under: Guard | None = None
+    column: _Target, row: Any, *, under: Guard | None = None, offset: int | None = None
 ) -> Coroutine[Any, Any, Submission]:
-    """Column.submit() or Dataset.submit(), which lets the loop run while the queue is full."""
-    return _submit(Caller(), column, row, under)
+    """The submit() of a column, a dataset or a source, which lets the loop run while the queue is full."""
+    return _submit(_placing(column, row, under, offset))
 
 
-async def _append(caller: Caller, column: Column | Dataset, row: Any, under: Guard | None) -> Receipt:
+async def _append(column: _Target, place: _Place) -> Receipt:
     peer = _native.PeerName(column.domain)
     check = functools.partial(_native.require_not_held, [column.domain])
     require_free_to_wait(check)
     with listening(peer, peer.receipts) as listener:
-        submission = await _submit(caller, column, row, under)
+        submission = await _submit(place)
         try:
             await _until_done(submission, listener, check)
         except InvalidArgument as refusal:
@@ -145,9 +158,11 @@ async def _append(caller: Caller, column: Column | Dataset, row: Any, under: Gua
     return submission.wait()
 
 
-def append(column: Column | Dataset, row: Any, *, under: Guard | None = None) -> Coroutine[Any, Any, Receipt]:
+def append(
+    column: _Target, row: Any, *, under: Guard | None = None, offset: int | None = None
+) -> Coroutine[Any, Any, Receipt]:
     """Submits the row and waits for its receipt. If it is cancelled, the row may still be committed."""
-    return _append(Caller(), column, row, under)
+    return _append(column, _placing(column, row, under, offset))
 
 
 async def _result_of(
@@ -264,6 +279,36 @@ async def _drop_before(caller: Caller, dataset: Dataset, row: int) -> None:
 def drop_before(dataset: Dataset, row: int) -> Coroutine[Any, Any, None]:
     """Dataset.drop_before(). If it is cancelled, the rows are all dropped or all kept."""
     return _drop_before(Caller(), dataset, row)
+
+
+async def _value_of(errand: Errand) -> Any:
+    await _result_of(errand)
+    return errand.value()
+
+
+@overload
+def source(column: Column, name: str) -> Coroutine[Any, Any, Source]: ...
+@overload
+def source(column: Dataset, name: str) -> Coroutine[Any, Any, DatasetSource]: ...
+
+
+def source(column: Column | Dataset, name: str) -> Coroutine[Any, Any, Source | DatasetSource]:
+    """Column.source() or Dataset.source(). If it is cancelled, earlier openings may have been shut out."""
+    return _value_of(_native.opening_source(Caller(), column, name))
+
+
+def sources(column: Column | Dataset) -> Coroutine[Any, Any, dict[str, int]]:
+    """Column.sources() or Dataset.sources()."""
+    return _value_of(_native.listing_sources(Caller(), column))
+
+
+async def _finish(errand: Errand) -> None:
+    await _result_of(errand)
+
+
+def remove_source(column: Column | Dataset, name: str) -> Coroutine[Any, Any, None]:
+    """Column.remove_source() or Dataset.remove_source(). If it is cancelled, the source may be gone."""
+    return _finish(_native.removing_source(Caller(), column, name))
 
 
 async def read(follower: Follower) -> dict[str, Rows | Snapshot]:

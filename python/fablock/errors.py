@@ -119,5 +119,9 @@ class Cancelled(Error):
     """A Stop ended the wait, or a tied row's guard was unlocked first."""
 
 
+class SourceClosed(Error):
+    """The source was opened again or removed, or an earlier row of it failed."""
+
+
 class System(Error):
     """The operating system refused; the message has its reason."""

@@ -10,6 +10,7 @@
 #include "fablock/dataset.hpp"
 #include "fablock/follow.hpp"
 #include "fablock/raw.hpp"
+#include "fablock/source.hpp"
 #include "fablock/submit.hpp"
 #include "interpreter.hpp"
 
@@ -163,6 +164,8 @@ struct SharedFollower {
   std::vector<Update> untold{};  // An exception came first. Guarded by the interpreter's lock.
 };
 
+py::dict offsets_by_name(const std::vector<SourceInfo>& sources);
+
 class Bell;
 class Errand;
 class SharedMoment;
@@ -172,10 +175,10 @@ class LossWatch;
 template <class T, class... Classes>
 concept one_of = (std::same_as<T, Classes> || ...);
 template <class T>
-concept bound =
-    one_of<T, Table, Domain, SharedGuard, Column, ColumnReader, Receipt, Rows, SharedSubmission,
-           SharedReceipts, DomainReader, SharedMoment, SharedTransaction, Errand, LossWatch, std::stop_source,
-           Dataset, DatasetReader, Snapshot, PeerName, FlushMark, SharedCaller, Block, Bell, SharedFollower>;
+concept bound = one_of<T, Table, Domain, SharedGuard, Column, ColumnReader, Receipt, Rows, SharedSubmission,
+                       SharedReceipts, DomainReader, SharedMoment, SharedTransaction, Errand, LossWatch,
+                       std::stop_source, Dataset, DatasetReader, Snapshot, PeerName, FlushMark, SharedCaller,
+                       Block, Bell, SharedFollower, Column::Source, Dataset::Source>;
 
 void bind_callers(py::module_& module);
 void bind_blocks(py::module_& module);
@@ -187,6 +190,7 @@ void bind_raw(py::module_& module, py::class_<SharedGuard>& guard);
 void bind_errand(py::module_& module);
 void bind_submit(py::module_& module, HandleClass<Column>& column);
 void bind_dataset(py::module_& module);
+void bind_source(py::module_& module);
 void bind_follow(py::module_& module);
 
 }  // namespace fablock::python

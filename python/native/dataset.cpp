@@ -12,32 +12,17 @@ Dataset tied(const Dataset& dataset, Under guard) {
 }
 
 Receipt append_rows(const Dataset& dataset, py::handle rows, Timeout timeout) {
-  deadline_for(timeout);  // Refuses a bad one, before a stream is used up.
-  const detail::EarlierGuardsScope before_reading(detail::system_platform());
-  PreparedRows prepared(dataset, rows, timeout);
-  return append_by(dataset.domain(), prepared.input().bytes(), timeout,
-                   [&](Deadline deadline) { return prepared.outcome_of(prepared.input().append(deadline)); });
+  return append_to(dataset, {}, rows, timeout);
 }
 
 SharedSubmission submit_rows(const Dataset& dataset, py::handle rows, Timeout timeout,
                              OptionalReceipts receipts, std::uint64_t tag) {
-  deadline_for(timeout);
-  const detail::EarlierGuardsScope before_reading(detail::system_platform());
-  PreparedRows prepared(dataset, rows);
-  SharedSubmission shared = submit_by(
-      dataset.domain(), prepared.input().bytes(), timeout, receipts, tag,
-      [&](const SubmitOptions& options) { return prepared.outcome_of(prepared.input().submit(options)); });
-  shared.used_stream = prepared.used_stream();
-  return shared;
+  return submit_to(dataset, {}, rows, timeout, receipts, tag);
 }
 
 SharedSubmission place_rows(const Dataset& dataset, const SharedCaller& caller, py::handle rows,
                             Under under) {
-  const Dataset target = tied(dataset, under);
-  PreparedRows prepared(target, rows);
-  const Acting acting(caller);
-  return {prepared.outcome_of(prepared.input().place()).value(), PeerName(dataset.domain()),
-          prepared.used_stream()};
+  return place_in(tied(dataset, under), {}, caller, rows);
 }
 
 void drop_before(const Dataset& dataset, RowNumber row, Timeout timeout) {
@@ -93,6 +78,37 @@ void define_reading(HandleClass<Reader>& scope) {
 }
 
 }  // namespace
+
+Receipt append_to(const Dataset& dataset, const detail::SourceStep& step, py::handle rows, Timeout timeout) {
+  deadline_for(timeout);  // Refuses a bad one, before a stream is used up.
+  const detail::EarlierGuardsScope before_reading(detail::system_platform());
+  PreparedRows prepared(dataset, rows, timeout);
+  prepared.input().step = step;
+  return append_by(dataset.domain(), prepared.input().bytes(), timeout,
+                   [&](Deadline deadline) { return prepared.outcome_of(prepared.input().append(deadline)); });
+}
+
+SharedSubmission submit_to(const Dataset& dataset, const detail::SourceStep& step, py::handle rows,
+                           Timeout timeout, OptionalReceipts receipts, std::uint64_t tag) {
+  deadline_for(timeout);
+  const detail::EarlierGuardsScope before_reading(detail::system_platform());
+  PreparedRows prepared(dataset, rows);
+  prepared.input().step = step;
+  SharedSubmission shared = submit_by(
+      dataset.domain(), prepared.input().bytes(), timeout, receipts, tag,
+      [&](const SubmitOptions& options) { return prepared.outcome_of(prepared.input().submit(options)); });
+  shared.used_stream = prepared.used_stream();
+  return shared;
+}
+
+SharedSubmission place_in(const Dataset& dataset, const detail::SourceStep& step, const SharedCaller& caller,
+                          py::handle rows) {
+  PreparedRows prepared(dataset, rows);
+  prepared.input().step = step;
+  const Acting acting(caller);
+  return {prepared.outcome_of(prepared.input().place()).value(), PeerName(dataset.domain()),
+          prepared.used_stream()};
+}
 
 void bind_dataset(py::module_& module) {
   prepare_rows();

@@ -75,6 +75,8 @@ class Errand {
     const std::optional<Result<std::vector<Guard>>> untaken = std::exchange(result_, {});
   }
 
+  std::function<py::object()> value;  // Of a call that has one, once take() has succeeded.
+
  private:
   void run(Deadline deadline) {
     const Acting acting(caller_);
@@ -174,6 +176,31 @@ Owned dropping(const SharedCaller& caller, const Dataset& dataset, RowNumber row
                         [dataset, row](Deadline deadline) { return dataset.drop_before(row, deadline); });
 }
 
+template <class Body, class Convert>
+Owned with_value(const SharedCaller& caller, Body body, Convert convert) {
+  const auto made = std::make_shared<std::optional<decltype(body(Deadline::never()))>>();
+  Owned errand =
+      with_no_result(caller, [made, body](Deadline deadline) { return made->emplace(body(deadline)); });
+  errand->value = [made, convert] { return convert(made->value().value()); };
+  return errand;
+}
+
+template <class Target>
+void define_sources(py::module_& module) {
+  module.def("opening_source", [](const SharedCaller& caller, const Target& of, const std::string& name) {
+    return with_value(
+        caller, [of, name](Deadline deadline) { return of.source(name, deadline); },
+        [](const auto& source) { return py::cast(source); });
+  });
+  module.def("listing_sources", [](const SharedCaller& caller, const Target& of) {
+    return with_value(
+        caller, [of](Deadline deadline) { return of.sources(deadline); }, offsets_by_name);
+  });
+  module.def("removing_source", [](const SharedCaller& caller, const Target& of, const std::string& name) {
+    return with_no_result(caller, [of, name](Deadline deadline) { return of.remove_source(name, deadline); });
+  });
+}
+
 }  // namespace
 
 void bind_errand(py::module_& module) {
@@ -189,6 +216,7 @@ void bind_errand(py::module_& module) {
       .def("cancel", &Errand::cancel)
       .def("take",
            [](Errand& errand, std::optional<Block*> block) { return errand.take(block.value_or(nullptr)); })
+      .def("value", [](const Errand& errand) { return errand.ended() ? errand.value() : py::none(); })
       .def("discard", &Errand::discard);
   module.def("locking", locking);
   module.def("has_pins", [] { return detail::has_pins(detail::system_platform()); });
@@ -199,6 +227,8 @@ void bind_errand(py::module_& module) {
   module.def("waiting", waiting<DatasetReader>);
   module.def("waiting", waiting<Dataset>);
   module.def("dropping", dropping);
+  define_sources<Column>(module);
+  define_sources<Dataset>(module);
 }
 
 }  // namespace fablock::python

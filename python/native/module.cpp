@@ -49,6 +49,7 @@ PYBIND11_MODULE(_native, module) {
   auto column = bind_column(module, guard);
   bind_submit(module, column);
   bind_dataset(module);
+  bind_source(module);
   bind_follow(module);
   bind_leader(module, guard, column);
   bind_raw(module, guard);

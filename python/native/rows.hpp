@@ -33,6 +33,13 @@ class PreparedRows {
   std::optional<detail::DatasetInput> input_;
 };
 
+// A dataset's calls, and those of its sources. The last is for asyncio.
+Receipt append_to(const Dataset& dataset, const detail::SourceStep& step, py::handle rows, Timeout timeout);
+SharedSubmission submit_to(const Dataset& dataset, const detail::SourceStep& step, py::handle rows,
+                           Timeout timeout, std::optional<const SharedReceipts*> receipts, std::uint64_t tag);
+SharedSubmission place_in(const Dataset& dataset, const detail::SourceStep& step, const SharedCaller& caller,
+                          py::handle rows);
+
 // From an object that has __arrow_c_schema__, or a mapping of names to types.
 Schema schema_from(py::handle schema);
 py::dict schema_as_dict(const Schema& schema);

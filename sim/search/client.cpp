@@ -279,6 +279,7 @@ void Client::audit() {
   }
   stage_.rows.audit();
   if (stage_.setting.dataset) audit_dataset();
+  stage_.sources.audit();
   stage_.witness.audit();
   stage_.reigns.audit(stage_.rows);
   audit_registers();

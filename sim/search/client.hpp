@@ -2,11 +2,12 @@
 // An act gives up at an error that faults can explain, and reports any other.
 #pragma once
 
-#include "fablock/submit.hpp"
+#include "fablock/source.hpp"
 #include "sim/check/excuses.hpp"
 #include "sim/search/dataset_book.hpp"
 #include "sim/search/registers.hpp"
 #include "sim/search/reigns.hpp"
+#include "sim/search/source_book.hpp"
 
 namespace fablock::sim {
 
@@ -80,6 +81,11 @@ class Client {
   void hold_dataset();
   void grow_dataset();
 
+  // Sources, of the dataset if there is one.
+  void feed_source();
+  void list_sources();
+  void remove_source();
+
   // Leaders.
   void lead();  // Holds a plain domain for a while, and has other threads write rows that are tied to it.
   void lead_helpers();  // The same with no tie, so that only the process's fence binds their rows.
@@ -96,11 +102,27 @@ class Client {
   void audit();
 
  private:
+  struct Feed {
+    SourceBook::Key key;
+    SourceBook::Tick began, opened;
+    RowBook::ColumnId column;
+    std::uint64_t offset;  // The last that was given.
+    std::variant<Column::Source, Dataset::Source> source;
+    bool failed = false;  // One of its calls has, and was not made again.
+  };
+  struct Fed {
+    std::uint64_t offset;
+    std::function<void(const Receipt&)> conclude;
+    std::variant<Receipt, Result<Submission>> outcome{};
+
+    Receipt receipt() const;
+  };
   struct Session {
     Table table;
     std::map<std::string, Domain> domains;
     std::uint32_t number;
     std::optional<Dataset> dataset{};
+    std::deque<Feed> feeds{};  // That no thread is using.
   };
   struct Pending {
     std::vector<RowBook::RowId> rows;
@@ -160,6 +182,12 @@ class Client {
   void conclude_samples(DatasetBook::AppendId append, const Receipt& receipt);
   std::optional<RowRange> read_samples_from(std::optional<RowNumber> from);
   void audit_dataset();
+  std::uint64_t pick_source();
+  template <class Body>
+  void with_source_target(Body&& body);
+  std::optional<Feed> open_feed();
+  Fed feed_with(const Column::Source& source, const Feed& feed, bool waits);
+  Fed feed_with(const Dataset::Source& source, const Feed& feed, bool waits);
   void conclude(RowBook::RowId row, const Receipt& receipt);
   std::optional<Rows> read_all(ColumnId column, Guard& guard);
   Register open_register(Register::Number number);

@@ -1,5 +1,6 @@
 #include "capacity/backup.hpp"
-#include "column/scan.hpp"
+#include "column/annex.hpp"
+#include "column/offsets.hpp"
 #include "fabric/lines.hpp"
 #include "sim/search/stage.hpp"
 #include "table/assemble.hpp"
@@ -51,6 +52,21 @@ class Image final : public detail::Pool {
   Lines lines_;
 };
 
+std::vector<SourceInfo> sources_in(const detail::Ring& ring) {
+  std::vector<SourceInfo> found;
+  if (!ring.read_head_line().has_annex) return found;
+  const detail::SourceTable table(ring, annex_of(ring).sources);
+  const detail::SourceRecords records = table.read_records();
+  const std::vector<std::string> names = table.verified_names(records);
+  const Bounds bounds = bounds_unlocked(ring);
+  const detail::LastStamps stamps = find_last_stamps(ring, bounds, bounds.tail, records);
+  for (detail::SourceSlot slot = 0; slot < records.size(); ++slot) {
+    const detail::SourceRecord record = stamps.advance(slot, records[slot].value());
+    if (record.in_use()) found.push_back({names[slot], record.offset});
+  }
+  return found;
+}
+
 void judge_backup(Stage& stage, Fabric& copy, const BackedUp& done, std::span<const Position> known_tails,
                   std::size_t since) {
   const detail::Layout& layout = stage.world.layout();
@@ -60,6 +76,7 @@ void judge_backup(Stage& stage, Fabric& copy, const BackedUp& done, std::span<co
     const detail::DomainEntry entry = find_domain(copy, layout, Stage::column_name(column)).value();
     columns.push_back(detail::read_unlocked({copy, layout, entry}, {}));
     stage.rows.observe(column, columns.back(), known_tails[column]);
+    stage.sources.backed_up(entry.name, sources_in({copy, layout, entry}), columns.back().next);
   }
   stage.rows.backed_up(columns);
   for (std::uint32_t plain = 0; plain < stage.setting.plain_domains; ++plain) {

@@ -5,7 +5,7 @@ namespace fablock::sim {
 void Client::conclude(RowBook::RowId row, const Receipt& receipt) {
   process_.stop_if_dead();
   stage_.rows.acknowledge(row, receipt);
-  if (receipt.error) explain(*receipt.error, {Errc::timeout, Errc::column_full});
+  if (receipt.error) explain(*receipt.error, {Errc::timeout, Errc::column_full, Errc::source_closed});
   // A token that is in no doubt must settle as its receipt said.
   if (receipt.outcome == Outcome::unknown || (receipt && world_.random(16) == 0)) {
     Result<Outcome> outcome = Error(Errc::revoked, "");

@@ -34,6 +34,8 @@ class DatasetBook {
   void observe_rows(RowRange range, const NumberedSamples& samples);
   // Once the dataset has been read to its end, with nobody appending. Rows are dropped only after a read.
   void audit();
+  // After that.
+  std::optional<RowNumber> first_row(AppendId append) const { return appends_[append].first_row; }
 
  private:
   struct Append {

@@ -26,7 +26,7 @@ FormatOptions sized(const Setting& setting) {
   format.domains = setting.plain_domains + setting.columns + setting.registers + (setting.dataset ? 1 : 0) +
                    std::max(setting.passing_names, 2U) - 1;
   format.size = (format.domains + 16) * (format.peers + 512) * std::uint64_t{4} * kLineBytes * format.stripes;
-  if (setting.offices) format.size *= 4;  // Even their smallest rings need more.
+  if (setting.offices || setting.sources != 0) format.size *= 4;  // Even their smallest parts need more.
   return format;
 }
 

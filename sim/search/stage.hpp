@@ -20,6 +20,7 @@ struct Setting {
   std::uint32_t passing_names = 0;  // Of domains that are made and removed.
   std::uint32_t registers = 0;
   bool dataset = false;
+  std::uint32_t sources = 0;   // Names in use at one time, in each column or the dataset.
   bool offices = false;        // Every row that can goes to an office, with no wait for a demand.
   std::uint32_t stewards = 0;  // Processes that are no peers. With none, senders serve.
   bool patient = false;        // No append has a deadline.
@@ -81,6 +82,7 @@ class Stage {
   ReignBook reigns{world, checker};
   RegisterBook registers{checker};
   DatasetBook samples{checker};
+  SourceBook sources{checker};
 
  private:
   Duration at_least_round_trips(Duration limit, int count) const;

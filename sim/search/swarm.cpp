@@ -17,7 +17,23 @@ T one_of(Chance& chance, std::initializer_list<T> choices) {
 
 bool is_of_offers(std::string_view mix) { return mix == "offers" || mix == "mailboxes"; }
 
+// The mix to which `sources` adds its own calls.
+std::string base_of_sources(std::uint64_t seed) {
+  constexpr std::array kBases{"stewards",  "offers",   "datasets", "stewards",
+                              "mailboxes", "capacity", "datasets"};
+  return kBases.at(seed % kBases.size());
+}
+
 Setting draw_setting(Chance& chance, const Trial& trial, std::uint32_t peers) {
+  if (trial.scenario == "sources") {
+    Trial base = trial;
+    base.scenario = base_of_sources(trial.seed);
+    Setting setting = draw_setting(chance, base, peers);
+    setting.sources = one_of(chance, {1U, 3U, 12U});
+    setting.patient = false;  // A closed source's rows give up, as cancelled ones do.
+    setting.offices |= setting.dataset && chance.one_in(2);
+    return setting;
+  }
   Setting setting{
       .world = {.seed = trial.seed, .timeline_events = trial.timeline_events}, .format = {}, .peers = peers};
   setting.world.wild_starts = trial.seed % 3 == 0;
@@ -116,6 +132,15 @@ Script draw_acts(Chance& chance, const Setting& setting, unsigned threads, bool 
 
 // A leader's other threads outlast its act, so it must not leave its seat under them.
 Script draw_acts(Chance& chance, const Setting& setting, unsigned threads, const std::string& mix) {
+  if (mix == "sources") {
+    Script acts = draw_acts(chance, setting, threads, base_of_sources(setting.world.seed));
+    const std::size_t others = acts.size();
+    acts.insert(acts.end(), one_of<std::size_t>(chance, {others / 8, others, 8 * others}),
+                &Client::feed_source);
+    for (const Act act : {&Client::list_sources, &Client::remove_source})
+      acts.insert(acts.end(), one_of<std::size_t>(chance, {0, 1, 1 + others / 16}), act);
+    return acts;
+  }
   if (mix == "capacity") {
     Script acts = draw_acts(chance, setting, threads, false);
     for (const Act act : {&Client::grow_plain, &Client::grow_column})

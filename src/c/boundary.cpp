@@ -39,6 +39,7 @@ int errno_for(Errc code) {
     case Errc::refused:          return EACCES;
     case Errc::system:           return EIO;
     case Errc::cancelled:        return ECANCELED;
+    case Errc::source_closed:    return EPIPE;
   }
   // clang-format on
   return EIO;

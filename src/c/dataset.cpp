@@ -2,7 +2,7 @@
 #include "fablock/dataset.h"
 
 #include "c/boundary.hpp"
-#include "fablock/dataset.hpp"
+#include "c/dataset.hpp"
 #include "platform/fail.hpp"
 
 using namespace fablock;
@@ -17,12 +17,6 @@ namespace {
 const DatasetReader& reader(const fablock_dataset* dataset) {
   return std::visit([](const DatasetReader& any) -> const DatasetReader& { return any; },
                     required(dataset, "dataset")->handle);
-}
-
-const Dataset& writer(const fablock_dataset* dataset) {
-  const Dataset* const seated = std::get_if<Dataset>(&required(dataset, "dataset")->handle);
-  if (seated == nullptr) detail::fail(Errc::invalid_argument, "the dataset was opened only for reading");
-  return *seated;
 }
 
 Value value_of(const fablock_value& value) {
@@ -47,12 +41,6 @@ Value value_of(const fablock_value& value) {
   }
 }
 
-std::vector<Value> row_at(const fablock_value* values, std::size_t count) {
-  std::vector<Value> row(count);
-  std::ranges::transform(array(values, count, "values"), row.begin(), value_of);
-  return row;
-}
-
 Selection selection_at(const fablock_selection* given) {
   Selection selection;
   if (given == nullptr) return selection;
@@ -70,6 +58,18 @@ int give(RowRange found, fablock_row_range* range) {
 }
 
 }  // namespace
+
+const Dataset& c::writer(const fablock_dataset* dataset) {
+  const Dataset* const seated = std::get_if<Dataset>(&required(dataset, "dataset")->handle);
+  if (seated == nullptr) detail::fail(Errc::invalid_argument, "the dataset was opened only for reading");
+  return *seated;
+}
+
+std::vector<Value> c::row_at(const fablock_value* values, std::size_t count) {
+  std::vector<Value> row(count);
+  std::ranges::transform(array(values, count, "values"), row.begin(), value_of);
+  return row;
+}
 
 int fablock_dataset_open(const fablock_table* table, const char* name, const fablock_field* fields,
                          size_t count, uint64_t size, int64_t timeout, fablock_dataset** dataset) {

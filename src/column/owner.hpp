@@ -90,6 +90,8 @@ class Owner {
   // The head that a truncation at that position leaves, unless it drops no row. It stops short of a restore's
   // gap, so that a reader who waits there is not told of a loss. Fails unless the position is valid.
   std::optional<Position> head_for(Position position);
+  // Comes before a truncation is decided anywhere but in the head line (U3 in source_table.hpp).
+  void prepare_to_drop(Position head);
   // Truncates at a position that has been checked. It also finishes an erasure that was cut short.
   void drop_and_erase(Position head);
   // Only that, for a column, as a chore: the release takes turns with the waiters until it is done.

@@ -3,6 +3,7 @@
 #include "column/commit.hpp"
 #include "column/erasure.hpp"
 #include "column/gaps.hpp"
+#include "column/offsets.hpp"
 #include "column/owner.hpp"
 #include "table/doubt.hpp"
 
@@ -25,6 +26,12 @@ std::optional<Position> Owner::head_for(Position position) {
   ring.fabric.complete();  // A read that a revocation overtook may have seen the next owner's rows.
   fail(Errc::invalid_argument, "no row starts at position ", position, " of the column '", ring.entry.name,
        "'");
+}
+
+void Owner::prepare_to_drop(Position head) {
+  const Result<HeadLine> line = attempt([&] { return ring.read_head_line(); });
+  if (line.is(Errc::corrupt) ? has_labelled_annex(ring) : line->has_annex)
+    keep_offsets(ring, annex().sources, bounds(), head);  // [offsets-before-decision]
 }
 
 void Owner::drop_and_erase(Position head) {
@@ -53,6 +60,8 @@ std::optional<Erasure> Owner::move_head(Position head) {
   head = start_of_gap(ring, {line.head, tail()}, head);
   if (head <= line.head && !line.erasing) return {};
   head = std::max(head, line.head);
+  const Bounds before{cure ? ring.entry.origin : line.head, tail()};
+  if (line.has_annex) keep_offsets(ring, annex().sources, before, head);  // [offsets-before-head]
 
   const std::uint64_t kept = std::min(lines_used(ring, {head, tail()}), ring.capacity());
   const std::uint64_t free = std::min(ring.capacity() - kept, head - ring.entry.origin);
@@ -85,6 +94,7 @@ void drop_together(std::span<Holding* const> columns, std::span<const Position> 
   if (columns.size() > 1) {
     std::vector<DomainEntry> entries;
     for (const Holding* column : columns) entries.push_back(column->entry());
+    for (std::size_t i = 0; i < columns.size(); ++i) Owner(*columns[i]).prepare_to_drop(heads[i]);
     Tenure& tenure = columns.front()->tenure();
     with_catalogue(tenure.locks, deadline, [&](Hold& catalogue) {
       make_catalogue_whole(*tenure.member, catalogue);

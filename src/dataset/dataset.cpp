@@ -45,18 +45,6 @@ Result<> with_lock(const Column& log, Deadline deadline, Body&& body) {
   });
 }
 
-template <class... Rows>
-Receipt append_rows(const Dataset& dataset, Deadline deadline, Rows&&... rows) {
-  Result<Receipt> receipt = attempt([&] { return DatasetInput(dataset, rows...).append(deadline); });
-  return receipt ? *std::move(receipt) : Receipt{.error = receipt.error()};
-}
-
-template <class... Rows>
-Result<Submission> submit_rows(const Dataset& dataset, const SubmitOptions& options, Rows&&... rows) {
-  Result<DatasetInput> input = attempt([&] { return DatasetInput(dataset, rows...); });
-  return input ? input->submit(options) : input.error();
-}
-
 }  // namespace
 
 Result<Dataset> Dataset::open(const Table& table, std::string_view name, const Schema& schema,
@@ -109,7 +97,7 @@ Dataset Dataset::independent() const {
 }
 
 Receipt Dataset::append(std::span<const Value> row, Deadline deadline) const {
-  return append_rows(*this, deadline, row);
+  return append_input(*this, {}, deadline, row);
 }
 
 Receipt Dataset::append(std::initializer_list<Value> row, Deadline deadline) const {
@@ -117,17 +105,15 @@ Receipt Dataset::append(std::initializer_list<Value> row, Deadline deadline) con
 }
 
 Receipt Dataset::append(const ArrowSchema& schema, const ArrowArray& batch, Deadline deadline) const {
-  return append_rows(*this, deadline, schema, batch);
+  return append_input(*this, {}, deadline, schema, batch);
 }
 
 Receipt Dataset::append(ArrowArrayStream& batches, Deadline deadline) const {
-  const detail::EarlierGuardsScope before_reading(source()->platform);
-  const Result<DatasetInput> input = attempt([&] { return DatasetInput(*this, batches, deadline); });
-  return input ? with_stream_used(input->append(deadline)) : Receipt{.error = input.error()};
+  return append_stream(*this, {}, deadline, batches);
 }
 
 Result<Submission> Dataset::submit(std::span<const Value> row, const SubmitOptions& options) const {
-  return submit_rows(*this, options, row);
+  return submit_input(*this, {}, options, row);
 }
 
 Result<Submission> Dataset::submit(std::initializer_list<Value> row, const SubmitOptions& options) const {
@@ -136,19 +122,18 @@ Result<Submission> Dataset::submit(std::initializer_list<Value> row, const Submi
 
 Result<Submission> Dataset::submit(const ArrowSchema& schema, const ArrowArray& batch,
                                    const SubmitOptions& options) const {
-  return submit_rows(*this, options, schema, batch);
+  return submit_input(*this, {}, options, schema, batch);
 }
 
 Result<Submission> Dataset::submit(ArrowArrayStream& batches, const SubmitOptions& options) const {
-  const detail::EarlierGuardsScope before_reading(source()->platform);
-  Result<DatasetInput> input = attempt([&] { return DatasetInput(*this, batches); });
-  return input ? with_stream_used(input->submit(options)) : input.error();
+  return submit_stream(*this, {}, options, batches);
 }
 
 Result<> Dataset::drop_before(RowNumber row, Deadline deadline) const {
   CallDoubt doubt;
-  return doubt.judge(with_lock(
-      log_, deadline, [&](Holding& holding) { Packer(source()->stored).drop_before(holding, row, doubt); }));
+  return doubt.judge(with_lock(log_, deadline, [&](Holding& holding) {
+    Packer(contents()->stored).drop_before(holding, row, doubt);
+  }));
 }
 
 }  // namespace fablock

@@ -16,8 +16,9 @@ constexpr std::uint64_t kFewestBulkRows = 4096;
 
 OpenDomain& open_of(const Dataset& dataset) { return *Access::open(dataset.domain()); }
 
+// With a stamp, if they turn out to have one.
 bool fits_log(const Dataset& dataset, std::size_t bytes) {
-  return frame_lines(bytes) <= most_loose_lines(open_of(dataset).entry());
+  return frame_lines(bytes + sizeof(SourceStamp)) <= most_loose_lines(open_of(dataset).entry());
 }
 
 std::vector<std::byte> frame_of(const Bulk& bulk) {
@@ -40,13 +41,13 @@ Bulk bulk_of(const std::shared_ptr<const Shape>& shape, Bytes frame) {
 
 }  // namespace
 
-const Shape& DatasetInput::shape_of(const Dataset& dataset) { return dataset.source()->stored->shape; }
+const Shape& DatasetInput::shape_of(const Dataset& dataset) { return dataset.contents()->stored->shape; }
 
 DatasetInput::DatasetInput(const Dataset& dataset, std::span<const Value> row)
     : dataset_(dataset), frame_(encode_row(shape_of(dataset), row)) {
   if (fits_log(dataset, frame_.size())) return;
   bulk_ = std::make_shared<Bulk>(
-      bulk_of({dataset.source()->stored, &shape_of(dataset)}, std::exchange(frame_, {})));
+      bulk_of({dataset.contents()->stored, &shape_of(dataset)}, std::exchange(frame_, {})));
 }
 
 DatasetInput::DatasetInput(const Dataset& dataset, const ArrowSchema& schema, const ArrowArray& batch)
@@ -66,7 +67,7 @@ DatasetInput::DatasetInput(const Dataset& dataset, const std::function<std::vect
 }
 
 void DatasetInput::take_stream(const std::function<std::vector<Slice>()>& read, Deadline deadline) {
-  auto& reading = dataset_.source()->platform.locals().get<StreamReading>();
+  auto& reading = dataset_.contents()->platform.locals().get<StreamReading>();
   StreamReading outer = std::exchange(reading, {deadline});
   const Result<> was_read = attempt_in_memory([&] {
     std::vector<Slice> slices = read();
@@ -96,8 +97,8 @@ void DatasetInput::Release::operator()(ArrowArray* batch) const {
 }
 
 void DatasetInput::take(std::vector<Slice> slices) {
-  bulk_ = std::make_shared<Bulk>(std::shared_ptr<const Shape>(dataset_.source()->stored, &shape_of(dataset_)),
-                                 std::move(slices));
+  bulk_ = std::make_shared<Bulk>(
+      std::shared_ptr<const Shape>(dataset_.contents()->stored, &shape_of(dataset_)), std::move(slices));
   if (bulk_->rows >= kFewestBulkRows || !fits_log(dataset_, bulk_->bytes)) return;
   frame_ = frame_of(*bulk_);
   if (fits_log(dataset_, frame_.size())) bulk_.reset();
@@ -105,6 +106,7 @@ void DatasetInput::take(std::vector<Slice> slices) {
 
 Receipt DatasetInput::append(Deadline deadline) const {
   return append_job(dataset_.log_, deadline, [&](Job& job) {
+    job.step = step;
     if (bulk_) return job.lend_bulk(bulk_);
     job.add_row(frame_);
     // An offer that its caller has left can be settled only from its frame, which the log soon overwrites.
@@ -113,9 +115,10 @@ Receipt DatasetInput::append(Deadline deadline) const {
 }
 
 void DatasetInput::copy_into(Job& job) {
+  job.step = step;
   if (bulk_ && bulk_->owned.empty()) bulk_ = std::make_shared<Bulk>(bulk_->copy());
   if (bulk_) return job.add_bulk(bulk_);
-  job.rows.reserve(sizeof(RowSize) + frame_.size());
+  job.rows.reserve(job.packed_size(frame_));
   job.add_row(frame_);
 }
 
@@ -125,6 +128,23 @@ Result<Submission> DatasetInput::submit(const SubmitOptions& options) {
 
 Result<Submission> DatasetInput::place() {
   return place_job(dataset_.log_, {}, [&](Job& job) { copy_into(job); });
+}
+
+Receipt append_stream(const Dataset& dataset, SourceStep step, Deadline deadline, ArrowArrayStream& batches) {
+  const EarlierGuardsScope before_reading(open_of(dataset).peer().platform());
+  Result<DatasetInput> input = attempt([&] { return DatasetInput(dataset, batches, deadline); });
+  if (!input) return {.error = input.error()};
+  input->step = std::move(step);
+  return with_stream_used(input->append(deadline));
+}
+
+Result<Submission> submit_stream(const Dataset& dataset, SourceStep step, const SubmitOptions& options,
+                                 ArrowArrayStream& batches) {
+  const EarlierGuardsScope before_reading(open_of(dataset).peer().platform());
+  Result<DatasetInput> input = attempt([&] { return DatasetInput(dataset, batches); });
+  if (!input) return input.error();
+  input->step = std::move(step);
+  return with_stream_used(input->submit(options));
 }
 
 Error with_stream_used(const Error& error) {

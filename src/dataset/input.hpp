@@ -6,6 +6,7 @@
 
 #include "fablock/dataset.hpp"
 #include "packed/bulk.hpp"
+#include "submit/open_source.hpp"
 
 namespace fablock::detail {
 
@@ -31,6 +32,8 @@ class DatasetInput {
   // As place_job().
   Result<Submission> place();
 
+  SourceStep step;  // If the rows come through a source.
+
  private:
   struct Release {
     void operator()(ArrowArray* batch) const;
@@ -47,6 +50,26 @@ class DatasetInput {
   std::shared_ptr<const Bulk> bulk_;
   bool had_batches_ = false;
 };
+
+// The public calls. `rows` are as for DatasetInput.
+template <class... Rows>
+Receipt append_input(const Dataset& dataset, SourceStep step, Deadline deadline, Rows&&... rows) {
+  Result<DatasetInput> input = attempt([&] { return DatasetInput(dataset, rows...); });
+  if (!input) return {.error = input.error()};
+  input->step = std::move(step);
+  return input->append(deadline);
+}
+template <class... Rows>
+Result<Submission> submit_input(const Dataset& dataset, SourceStep step, const SubmitOptions& options,
+                                Rows&&... rows) {
+  Result<DatasetInput> input = attempt([&] { return DatasetInput(dataset, rows...); });
+  if (!input) return input.error();
+  input->step = std::move(step);
+  return input->submit(options);
+}
+Receipt append_stream(const Dataset& dataset, SourceStep step, Deadline deadline, ArrowArrayStream& batches);
+Result<Submission> submit_stream(const Dataset& dataset, SourceStep step, const SubmitOptions& options,
+                                 ArrowArrayStream& batches);
 
 // For a call that has read its stream. The same call would now find no rows and succeed, so no failure is
 // transient.

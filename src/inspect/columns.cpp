@@ -1,9 +1,11 @@
 #include "inspect/columns.hpp"
 
 #include "catalogue/latest_entry.hpp"
+#include "column/annex.hpp"
 #include "column/gaps.hpp"
 #include "column/promise.hpp"
 #include "column/scan.hpp"
+#include "column/source_table.hpp"
 #include "fabric/bulk.hpp"
 #include "packed/upkeep.hpp"
 #include "platform/fail.hpp"
@@ -39,8 +41,9 @@ std::optional<Bounds> short_bounds(const Ring& ring, const Cargo& cargo) {
   const Result<Bounds> bounds = attempt([&] { return Bounds{ring.read_head(), tail_of(cargo)}; });
   const Result<Position> promised =
       attempt([&] { return ring.read_head_line(), ring.read_deliveries().tail; });
-  if (ring.entry.dataset || !bounds || !promised || *promised > bounds->tail ||
-      phase_of(cargo) >= Phase::promising || (cargo.value & Cargo::kCutShort) != 0)
+  if (ring.entry.dataset || !bounds || !promised || ring.read_head_line().has_annex ||
+      *promised > bounds->tail || phase_of(cargo) >= Phase::promising ||
+      (cargo.value & Cargo::kCutShort) != 0)
     return std::nullopt;
   const bool is_short = bounds->tail - bounds->head <= std::min(kShortColumnLines, ring.capacity());
   return is_short ? std::optional(*bounds) : std::nullopt;
@@ -54,9 +57,16 @@ bool verify_short(const Ring& ring, const Bounds& bounds, Verdict& verdict) {
   return true;
 }
 
+// A writer may be in the middle of a change, so damage must show several times.
+void verify_sources(const Ring& ring) {
+  const SourceTable table(ring, annex_of(ring).sources);
+  const auto look = [&] { return table.verified_names(table.read_records()); };
+  if (!attempt(look) && !attempt(look)) look();
+}
+
 // Up to the tail as it is at the start. Overtaken by a truncation, it goes on from the new head.
 void read_to_tail(const Ring& ring, Verdict& verdict) {
-  ring.read_head_line();
+  if (ring.read_head_line().has_annex) verify_sources(ring);
   ring.read_deliveries();
   read_promises(ring, ring.read_cargo());  // Or its redo.
   if (ring.entry.dataset) {

@@ -32,10 +32,11 @@ std::size_t Outbox::room() const {
   return std::min(map_.ring_bytes() - std::min<std::size_t>(taken, map_.ring_bytes()), max_row_bytes(map_));
 }
 
-Stub Outbox::put(const Addressee& to, std::uint64_t floor, PackedRows rows) {
+Stub Outbox::put(const Addressee& to, std::uint64_t floor, PackedRows rows, bool stamped) {
   ParcelHeader header{.epoch = to.epoch,
                       .generation = to.generation,
                       .index = to.index,
+                      .stamped = stamped,
                       .life = life_,
                       .number = next_number_++,
                       .row_bytes = static_cast<std::uint16_t>(rows.size()),

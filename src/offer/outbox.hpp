@@ -28,7 +28,7 @@ class Outbox {
   std::size_t room() const;
 
   // Adds a parcel. `floor` is a tail that the column has reached.
-  Stub put(const Addressee& to, std::uint64_t floor, PackedRows rows);
+  Stub put(const Addressee& to, std::uint64_t floor, PackedRows rows, bool stamped = false);
   // These start the writes of the parcels that were put. The head must land after them.
   void post_parcels(Fabric& fabric);
   void post_head(Fabric& fabric) const;

@@ -43,8 +43,9 @@ struct ParcelHeader {
   std::uint64_t checksum = 0;  // Of the rest, the rows and the ring's address. It also names the parcel.
   std::uint64_t epoch = 0;
   std::uint64_t generation = 0;
-  std::uint32_t index : 24 = 0;
-  std::uint32_t twist : 8 = 0;  // Only changes the checksum.
+  std::uint32_t index : 23 = 0;
+  std::uint32_t stamped : 1 = 0;  // Each row ends with a source's stamp.
+  std::uint32_t twist : 8 = 0;    // Only changes the checksum.
   Life life = 0;
   std::uint32_t number = 0;  // Counts the life's parcels in this mailbox, and wraps.
   std::uint16_t row_bytes = 0;

@@ -178,9 +178,11 @@ std::uint64_t lines_for(std::span<const Array> columns) {
   return round_up(bytes, kLineBytes) / kLineBytes;
 }
 
-BlockHeader post_block(const Store& store, const BlockHeader& header, std::span<const Array> columns) {
+BlockHeader post_block(const Store& store, const BlockHeader& header, std::span<const Array> columns,
+                       Bytes stamps) {
   Block block{header, {}};
-  block.lines = narrow(store, lines_for(columns));
+  block.lines = narrow(store, lines_for(columns) + stamps.size() / kLineBytes);
+  block.stamped = !stamps.empty();
   block.rows = columns.front().rows;
   LineWriter writer(store, block.position + header_bytes(columns.size()) / kLineBytes);
   for (const Array& column : columns) {
@@ -193,8 +195,16 @@ BlockHeader post_block(const Store& store, const BlockHeader& header, std::span<
     }
   }
   writer.pad_to(kLineBytes);
+  if (block.stamped) writer.add(stamps);
   post_header(store, block);
   return static_cast<const BlockHeader&>(block);
+}
+
+Position end_of_chunks(const Shape& shape, const Block& block) {
+  std::uint64_t bytes = header_bytes(block.chunks.size());
+  for (std::size_t column = 0; column < block.chunks.size(); ++column)
+    bytes += chunk_bytes(shape, block, column);
+  return block.position + round_up(bytes, kLineBytes) / kLineBytes;
 }
 
 std::uint64_t bytes_of_chunks(const Shape& shape, const Block& block, std::span<const std::size_t> columns) {

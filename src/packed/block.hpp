@@ -24,7 +24,8 @@ struct BlockHeader {
   RowNumber first_row = 0;
   Position commit = 0;      // Where in the log its manifest goes.
   std::uint32_t lines = 0;  // From here to the next block.
-  std::uint32_t rows : 30 = 0;
+  std::uint32_t rows : 29 = 0;
+  std::uint32_t stamped : 1 = 0;    // Stamps follow its chunks. See block_stamps.hpp.
   std::uint32_t continued : 1 = 0;  // The next block has more of the same append.
   std::uint32_t continues : 1 = 0;  // So has the last.
   Links links{};
@@ -63,7 +64,9 @@ void extend(Manifest& manifest, const BlockHeader& block);
 
 std::uint64_t lines_for(std::span<const Array> columns);
 // Starts the write of a block. `header` has all but its checksum and its sizes. It gives the whole of it.
-BlockHeader post_block(const Store& store, const BlockHeader& header, std::span<const Array> columns);
+BlockHeader post_block(const Store& store, const BlockHeader& header, std::span<const Array> columns,
+                       Bytes stamps = {});
+Position end_of_chunks(const Shape& shape, const Block& block);
 
 // Adds those columns of the blocks to `into`, with one wait for the memory. It fails with Errc::corrupt if a
 // chunk is not intact.

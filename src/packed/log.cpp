@@ -148,8 +148,9 @@ void Log::unpack(const Shape& shape, std::size_t first, std::size_t count,
 Log read_log(const Ring& log, const Bounds& bounds, const LogCursor& known) {
   const bool goes_on = known.manifest_at && known.next >= bounds.head && known.next <= bounds.tail;
   Log read{goes_on ? known : LogCursor{.next = bounds.head}};
+  const FrameVisitor note_stamps = known.manifest_at ? nullptr : read.stamps.visitor();
   for (read.frames.next = read.next; read.frames.next < bounds.tail;)
-    add_rows(read.frames, read_owned(log, bounds, {.from = read.frames.next}));
+    add_rows(read.frames, read_owned(log, bounds, {.from = read.frames.next}, note_stamps));
   read.loose.reserve(read.frames.rows.size());
   for (std::size_t index = 0; index < read.frames.rows.size(); ++index) read.note(log.entry, index);
   if (!read.manifest_at) fail(Errc::corrupt, "the dataset '", log.entry.name, "' has lost its manifest");

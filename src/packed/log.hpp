@@ -6,13 +6,14 @@
 // values. A restore covers damage with a patch, whose count is one less than a manifest's.
 #pragma once
 
-#include "column/frame.hpp"
+#include "column/offsets.hpp"
 #include "packed/block.hpp"
 
 namespace fablock::detail {
 
 using RowCount = std::uint16_t;
 inline constexpr std::uint64_t kManifestLines = frame_lines(sizeof(RowCount) + sizeof(Manifest));
+static_assert(kManifestLines == frame_lines(sizeof(RowCount) + sizeof(Manifest) + sizeof(SourceStamp)));
 
 // The largest frame of rows that a log always has room for once it has been packed.
 inline std::uint64_t most_loose_lines(const DomainEntry& entry) {
@@ -72,6 +73,7 @@ struct Log : LogCursor {
 
   Rows frames{};
   std::vector<LooseFrame> loose{};  // Those that were read, and come after the last manifest.
+  LastStamps stamps{};              // Only if it was read with no cursor.
 };
 
 // A restore makes the log's positions jump past a multiple of kGapGrid that is above every row's number. Rows

@@ -2,6 +2,7 @@
 
 #include "catalogue/erase.hpp"
 #include "column/gaps.hpp"
+#include "packed/block_stamps.hpp"
 #include "packed/seek.hpp"
 
 namespace fablock::detail {
@@ -34,9 +35,11 @@ std::uint64_t lines_in_log(Owner& owner, std::uint64_t enough) {
 }
 
 // The frames before it are not erased until rows are dropped, so tokens can be settled for longer.
-void move_log_head(Owner& owner, Position head) {
+void move_log_head(Owner& owner, const Log& log, Position head) {
   HeadLine line = owner.ring.read_head_line();
   if (head <= line.head) return;
+  if (line.has_annex)
+    keep_offsets(owner.ring, owner.annex().sources, log.stamps);  // [offsets-before-log-head]
   if (!std::exchange(line.erasing, true)) owner.ring.write_head_line(line);
   line.head = head;
   owner.ring.write_head_line(line);
@@ -148,12 +151,13 @@ void BlockWriter::add(const Log& log) {
     // As one append, so that a restore never takes the first blocks of a packing that failed for all of it.
     const bool continued =
         first < log.loose.size() && log.loose[first].first_row == log.loose[first - 1].end_row();
-    add(columns, first_row, std::exchange(continues, continued), continued);
+    add(columns, first_row, std::exchange(continues, continued), continued,
+        first < log.loose.size() ? LastStamps() : log.stamps);
   }
   manifest_.next_row = log.end;
 }
 
-void BlockWriter::add(const Bulk& bulk) {
+void BlockWriter::add(const Bulk& bulk, const LastStamps& stamps) {
   const auto require_size = [&](std::uint64_t lines) {
     if (lines <= store_.capacity()) return;
     fail(Errc::invalid_argument, "the rows need at least ", lines * kLineBytes, " bytes, and the dataset '",
@@ -169,12 +173,14 @@ void BlockWriter::add(const Bulk& bulk) {
   bulk.for_each_part(std::min(kBlockBytes, store_.capacity() * kLineBytes / kFewestBlocks),
                      [&](std::vector<Array>& columns, bool last) {
                        require_size(manifest_.tail - start + lines_for(columns));
-                       add(columns, manifest_.next_row, std::exchange(continues, true), !last);
+                       add(columns, manifest_.next_row, std::exchange(continues, true), !last, stamps);
                      });
 }
 
-void BlockWriter::add(std::span<const Array> columns, RowNumber first_row, bool continues, bool continued) {
-  const std::uint64_t lines = lines_for(columns);
+void BlockWriter::add(std::span<const Array> columns, RowNumber first_row, bool continues, bool continued,
+                      const LastStamps& stamps) {
+  const auto encoded = continued ? std::vector<std::byte>() : encode_stamps(store_, manifest_.tail, stamps);
+  const std::uint64_t lines = lines_for(columns) + encoded.size() / kLineBytes;
   require_room(lines);
   announce_(manifest_.tail + lines);
   extend(manifest_, post_block(store_,
@@ -184,7 +190,7 @@ void BlockWriter::add(std::span<const Array> columns, RowNumber first_row, bool 
                                 .continued = continued,
                                 .continues = continues,
                                 .links = manifest_.links},
-                               columns));
+                               columns, encoded));
 }
 
 void BlockWriter::require_room(std::uint64_t lines) const {
@@ -241,11 +247,11 @@ std::uint64_t Packer::make_room(Holding& holding) {
 
 void Packer::pack(Holding& holding, const Store& store, const Log& log) {
   Owner owner(holding);
-  move_log_head(owner, *log.manifest_at);
+  move_log_head(owner, log, *log.manifest_at);
   if (*log.manifest_at + kManifestLines == owner.tail()) return;
   holding.peer().platform().mark("dataset.pack", owner.ring.entry.index);
   const Manifest manifest = write_blocks(holding, store, log, [&](BlockWriter& writer) { writer.add(log); });
-  move_log_head(owner, commit_manifest(holding, manifest));
+  move_log_head(owner, log, commit_manifest(holding, manifest));
 }
 
 void Packer::require_room(Owner& owner, Position at, std::uint64_t lines) const {
@@ -255,19 +261,24 @@ void Packer::require_room(Owner& owner, Position at, std::uint64_t lines) const 
   room.value();
 }
 
-void Packer::store(Holding& holding, const Bulk& bulk) {
+void Packer::store(Holding& holding, const Bulk& bulk, const SourceStamp& stamp) {
   Owner owner(holding);
   attempt_as_owner(owner, [&] {
     const Store store = store_of(owner);
     const Bounds bounds = owner.bounds();
     const Log log = read_log(owner.ring, bounds);
-    if (*log.manifest_at - bounds.head >= kStaleLines) move_log_head(owner, *log.manifest_at);
+    if (*log.manifest_at - bounds.head >= kStaleLines) move_log_head(owner, log, *log.manifest_at);
     holding.peer().platform().mark("dataset.bulk", owner.ring.entry.index);
+    LastStamps stamps = log.loose.empty() ? log.stamps : LastStamps();
+    stamps.note(owner.tail(), stamp);
     const Manifest manifest = write_blocks(holding, store, log, [&](BlockWriter& writer) {
       writer.add(log);
-      writer.add(bulk);
+      writer.add(bulk, stamps);
     });
-    owner.store(owner.tail(), {}, encode_manifest(manifest));
+    std::vector<std::byte> frame = encode_manifest(manifest);
+    const bool stamped = stamp.offset != 0;
+    if (stamped) std::ranges::copy(bytes_of(stamp), std::back_inserter(frame));
+    owner.store(owner.tail(), {.stamped = stamped}, frame);
   }).value();
 }
 
@@ -300,7 +311,7 @@ void Packer::drop_before(Holding& holding, RowNumber row, CallDoubt& doubt) {
     }
     pass_dropped_blocks(store, heads, log.manifest);
     erase_past_tail(holding, store, log.manifest);
-    move_log_head(owner, *log.manifest_at);
+    move_log_head(owner, log, *log.manifest_at);
     if (!log.loose.empty() && log.loose.front().end_row() <= heads.first_row) {
       resume_erasure(holding);  // On a full disk, the packing needs their pages.
       // It only clears the log of dropped rows. If the others do not fit yet, a later drop or append does

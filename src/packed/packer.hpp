@@ -21,11 +21,13 @@ class BlockWriter {
 
   // The log's loose rows, but for frames that have been dropped. Later rows are numbered from the log's end.
   void add(const Log& log);
-  void add(const Bulk& bulk);
+  void add(const Bulk& bulk, const LastStamps& stamps = {});
   const Manifest& manifest() const { return manifest_; }
 
  private:
-  void add(std::span<const Array> columns, RowNumber first_row, bool continues, bool continued);
+  // The stamps go with the last block of an append.
+  void add(std::span<const Array> columns, RowNumber first_row, bool continues, bool continued,
+           const LastStamps& stamps);
   void require_room(std::uint64_t lines) const;
 
   const Store& store_;
@@ -48,8 +50,8 @@ class Packer {
   std::uint64_t make_room(Holding& holding);
   // Fails unless that many lines of rows fit at `at`, and a manifest after them.
   void require_room(Owner& owner, Position at, std::uint64_t lines) const;
-  // Writes the blocks, and stores their manifest at the tail without flushing it.
-  void store(Holding& holding, const Bulk& bulk);
+  // Writes the blocks, and stores their manifest at the tail without flushing it. That carries any stamp.
+  void store(Holding& holding, const Bulk& bulk, const SourceStamp& stamp = {});
   void drop_before(Holding& holding, RowNumber row, CallDoubt& doubt);
   // Erases the blocks that a drop has left, all in this hold.
   void resume_erasure(Holding& holding);

@@ -8,11 +8,11 @@ namespace fablock {
 
 std::string_view name(Errc code) noexcept {
   static constexpr auto kNames = std::to_array<std::string_view>(
-      {"timeout",      "busy",        "revoked",        "not_held",   "forked",   "invalid_argument",
-       "out_of_range", "not_found",   "already_exists", "deleted",    "no_seat",  "table_full",
-       "pool_full",    "column_full", "truncated",      "bad_region", "corrupt",  "exhausted",
-       "no_space",     "unavailable", "refused",        "system",     "cancelled"});
-  static_assert(kNames.size() == static_cast<std::size_t>(Errc::cancelled));
+      {"timeout",      "busy",        "revoked",        "not_held",   "forked",    "invalid_argument",
+       "out_of_range", "not_found",   "already_exists", "deleted",    "no_seat",   "table_full",
+       "pool_full",    "column_full", "truncated",      "bad_region", "corrupt",   "exhausted",
+       "no_space",     "unavailable", "refused",        "system",     "cancelled", "source_closed"});
+  static_assert(kNames.size() == static_cast<std::size_t>(Errc::source_closed));
   const auto index = static_cast<std::size_t>(code) - 1;
   return index < kNames.size() ? kNames[index] : "unknown";
 }

@@ -128,6 +128,7 @@ class Commit {
       share.rows.empty() ? owner.repair() : owner.prepare_for_rows();
       party.redo.bounds.head = share.head ? owner.head_for(*share.head).value_or(0) : 0;
       party.has_redo = party.redo.bounds.head != 0;
+      if (party.has_redo) owner.prepare_to_drop(party.redo.bounds.head);
     }
     return party.has_redo || !share.rows.empty();
   }

@@ -72,8 +72,12 @@ class Mender {
 
  private:
   void read_what_is_left_of_log() {
+    const auto note_stamp = [&](Position at, const FrameHeader&, const FrameBody& body) {
+      if (body.stamp.offset != 0) stamps_.push_back({body.stamp, at});
+    };
     for (log_.frames.next = bounds_.head; log_.frames.next < bounds_.tail;) {
-      Rows more = read_owned(store_.log, bounds_, {.from = log_.frames.next, .skip_damage = true});
+      Rows more =
+          read_owned(store_.log, bounds_, {.from = log_.frames.next, .skip_damage = true}, note_stamp);
       damage_.insert(damage_.end(), more.skipped.begin(), more.skipped.end());
       add_rows(log_.frames, std::move(more));
     }
@@ -235,6 +239,9 @@ class Mender {
 
   // Gives the blocks' new tail, unless there is no room.
   std::optional<Position> pack_loose_rows(const Heads& heads, const Manifest& manifest) {
+    for (const LastStamps::Placed& stamp : stamps_) {
+      if (stamp.at > std::max(log_.manifest_at.value_or(0), last_commit())) log_.stamps.note(stamp.at, stamp);
+    }
     BlockWriter writer(store_, heads, manifest, bounds_.tail, [](Position) {});  // run() writes the heads.
     const Result<> packed = attempt([&] { writer.add(log_); });
     if (packed.is(Errc::column_full)) return {};
@@ -306,6 +313,8 @@ class Mender {
   std::optional<Heads> old_heads_;
   Log log_;
   std::vector<Bounds> damage_;  // In the log, after its last intact manifest.
+  std::vector<LastStamps::Placed>
+      stamps_;  // All of the log's. Those up to its manifest may be of lost blocks.
   std::vector<Block> kept_;
   RowNumber unseen_ = 0;  // No row has had this number, or a higher one.
 };

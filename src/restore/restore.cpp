@@ -98,6 +98,7 @@ class Restorer {
     renew_offices();
     jump();
     pass([&](RestoredColumn& column) { column.mend_if_dataset(floors_.epoch); });
+    pass([&](RestoredColumn& column) { column.close_sources(floors_.epoch); });
     return {floors_, columns_.size(), std::move(losses_).all(), layout_.salt()};
   }
 

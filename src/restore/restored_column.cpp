@@ -193,6 +193,7 @@ void RestoredColumn::scan(SplitRows& split) {
     split_[at] = {header, {body.contents.begin(), body.contents.end()}};
   };
   const auto visit = [&](Position at, const FrameHeader& header, const FrameBody& body) {
+    stamps_.note(at, body.stamp);
     if (!body.link) return;
     partners_.insert(header.partner);
     if (body.withdrawn()) return split.add_gone(entry().index, at + frame_lines(header.size));
@@ -322,6 +323,13 @@ void RestoredColumn::mend_if_dataset(Epoch epoch) {
     ring_.write_head_line(line_);
     make_durable(pool_, ring_.fabric);
   });
+}
+
+void RestoredColumn::close_sources(Epoch epoch) const {
+  if (!line_.has_annex) return;
+  restore_sources(ring_,
+                  entry().dataset ? stamps_of_dataset(ring_, bounds()) : KeptStamps{stamps_, line_.head},
+                  epoch, losses_);
 }
 
 }  // namespace fablock::detail

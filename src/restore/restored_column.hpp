@@ -7,6 +7,7 @@
 #include "column/scan.hpp"
 #include "restore/entries.hpp"
 #include "restore/orphans.hpp"
+#include "restore/sources.hpp"
 #include "restore/split_rows.hpp"
 
 namespace fablock::detail {
@@ -38,6 +39,7 @@ class RestoredColumn {
   void take_out_rows(Epoch epoch) const;
   void jump(const Floors& floors);
   void mend_if_dataset(Epoch epoch);
+  void close_sources(Epoch epoch) const;
 
  private:
   struct SplitRow {
@@ -66,6 +68,7 @@ class RestoredColumn {
   bool scanned_ = false;
   bool has_misplaced_frames_ = false;
   std::vector<Bounds> damaged_;
+  LastStamps stamps_;
   std::set<DomainIndex> partners_;
   std::map<Position, SplitRow> split_;
   std::vector<Bounds> strays_;  // Runs of the rows that were out of bounds.

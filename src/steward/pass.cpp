@@ -47,6 +47,7 @@ RunVerdict::Kind StewardPass::obstacle(ServedColumn& column, Seat sender, const 
 
 RunVerdict StewardPass::place(ServedColumn& column, const RunHeader& run, PackedRows rows, OfferName name,
                               Time now) {
+  if (run.stamped && !column.openings.admit(rows)) return {RunVerdict::take_lock};  // [run-openings]
   std::uint64_t count = 0, lines = 0;
   for_each_row(rows, [&](Bytes row) { ++count, lines += frame_lines(row.size()); });
   const HeldColumn& held = *column.held;

@@ -1,5 +1,6 @@
 #include "steward/served_columns.hpp"
 
+#include "column/annex.hpp"
 #include "column/gaps.hpp"
 #include "column/promise.hpp"
 #include "packed/log.hpp"
@@ -59,7 +60,7 @@ ServedColumns::Standing ServedColumns::take(ServedColumn& column, const RunHeade
     }
     if (state == TakeState::held) move_in(column, now);
   }
-  if (column.state == State::ready) return Standing::ready;
+  if (column.state == State::ready) return standing_of_held(column, run);
   if (now < column.refused_until) return Standing::refused;
   return now < column.contested_until ? Standing::busy : Standing::coming;
 }
@@ -98,6 +99,7 @@ void ServedColumns::move_in(ServedColumn& column, Time now) {
   column.capacity = entry.ring_bytes() / kLineBytes;
   column.limit = std::min(
       held.tail() + column.capacity - most_lines_used({*head, held.tail()}, column.capacity), kMaxPosition);
+  column.openings = {};  // [openings-of-this-hold]
   column.pack_at.reset();
   column.awaits_packer_until = Time::min();
   if (entry.dataset) {
@@ -140,17 +142,32 @@ bool ServedColumns::advance(Time now) {
 void ServedColumns::post_checks() {
   batch_.clear();
   for (ServedColumn* const column : std::exchange(to_check_, {})) {
-    if (column->state != State::checking) continue;
+    if (column->state == State::absent) continue;
     const HeldColumn& held = *column->held;
-    checks_.push_back({column, held.epoch(), batch_.read(column->address_of(held.tail()), kLineBytes)});
+    const bool of_openings = column->openings.state == ServedOpenings::State::wanted;
+    if (!of_openings && column->state == State::ready) continue;
+    const Extent wanted = of_openings ? column->openings.next_read(source_map(*column))
+                                      : Extent{column->address_of(held.tail()), kLineBytes};
+    checks_.push_back({column, held.epoch(), batch_.read(wanted.address, wanted.size), of_openings});
   }
   if (!checks_.empty()) checked_ = stream_->post(batch_);
 }
 
+SourceMap ServedColumns::source_map(const ServedColumn& column) const {
+  return SourceMap(annex_in(map_.layout(), map_.space(), column.index).sources);
+}
+
+void ServedColumns::see_openings(ServedColumn& column, Bytes read) {
+  column.openings.see(source_map(column), read);
+  if (column.openings.state == ServedOpenings::State::wanted) to_check_.push_back(&column);
+}
+
 // Past a dirty column's tail may lie a row that another column has committed. See column/promise.hpp.
 void ServedColumns::see_checks(Time now) {
-  for (const auto& [column, epoch, read] : std::exchange(checks_, {})) {
-    if (column->state != State::checking || column->held->epoch() != epoch) continue;
+  for (const auto& [column, epoch, read, of_openings] : std::exchange(checks_, {})) {
+    if (column->state == State::absent || column->held->epoch() != epoch) continue;
+    if (of_openings) see_openings(*column, batch_.result(read));
+    if (of_openings || column->state != State::checking) continue;
     const Line line = line_of(batch_, read);
     const FrameHome home{map_.salt(), column->index, column->generation};
     if (line == Line{} || decider_named_by(home, column->held->tail(), line) == 0) {

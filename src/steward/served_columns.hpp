@@ -8,6 +8,7 @@
 #include "column/frame.hpp"
 #include "lock/office/columns.hpp"
 #include "lock/office/term.hpp"
+#include "steward/served_openings.hpp"
 #include "steward/verdict.hpp"
 
 namespace fablock::detail {
@@ -45,6 +46,7 @@ struct ServedColumn {
   std::optional<Position> pack_at{};
   Time awaits_packer_until = Time::min();
 
+  ServedOpenings openings;
   std::uint32_t place_in_pass = 0;
   boost::container::small_vector<std::uint64_t, 4> senders;
   // Until then, no parcel waits for it.
@@ -72,7 +74,8 @@ class ServedColumns {
   // Sets about taking the run's column if need be. A higher floor than any before ends its being ready, so
   // call this for each run as it arrives, and not first in a pass.
   Standing want(ServedColumn& column, const RunHeader& run, Epoch floor, Time now) {
-    if (column.state == ServedColumn::State::ready && floor <= column.floor) return Standing::ready;
+    if (column.state == ServedColumn::State::ready && floor <= column.floor)
+      return standing_of_held(column, run);
     return take(column, run, floor, now);
   }
   void lend(DomainIndex index, Time now);
@@ -89,8 +92,19 @@ class ServedColumns {
   struct Check {
     ServedColumn* column;
     Epoch epoch;
-    ReadSlot line;
+    ReadSlot read;
+    bool of_openings;  // And not of the line at its tail.
   };
+
+  Standing standing_of_held(ServedColumn& column, const RunHeader& run) {
+    using Openings = ServedOpenings::State;
+    if (!run.stamped || column.openings.state == Openings::known) return Standing::ready;
+    if (std::exchange(column.openings.state, Openings::wanted) == Openings::unread)
+      to_check_.push_back(&column);
+    return Standing::coming;
+  }
+  SourceMap source_map(const ServedColumn& column) const;
+  void see_openings(ServedColumn& column, Bytes read);
 
   ServedColumn* add(DomainIndex index);
   Standing take(ServedColumn& column, const RunHeader& run, Epoch floor, Time now);

@@ -42,14 +42,17 @@ NewJob job_for(Submitter& submitter, const Column& column, const TiedCall& tied)
   return made;
 }
 
-void add_rows(Job& job, std::span<const Bytes> rows) {
+void copy_rows(Job& job, std::span<const Bytes> rows) {
   std::size_t bytes = 0;
   for (const Bytes row : rows) {
     require_size(row);
-    bytes += sizeof(RowSize) + row.size();
+    if (job.step && row.size() > kMaxSourceRowBytes)
+      fail(Errc::invalid_argument, "a source's row has at most ", kMaxSourceRowBytes, " bytes, not ",
+           row.size());
+    bytes += job.packed_size(row);
   }
   job.rows.reserve(bytes);
-  for (const Bytes row : rows) job.add_row(row);
+  for (const Bytes& row : rows) job.add_row(row, &row == &rows.back());
 }
 
 // Runs `body(queue, job)` as a public call.
@@ -92,13 +95,13 @@ Result<Submission> queue_for(const Column& column, const SubmitOptions& options,
   });
 }
 
-void fill_with(Job& job, const Column& column, std::span<const Bytes> rows) {
+}  // namespace
+
+void detail::fill_with(Job& job, const Column& column, std::span<const Bytes> rows) {
   require_column(column);
   if (rows.empty()) fail(Errc::invalid_argument, "a submission needs at least one row");
-  add_rows(job, rows);
+  copy_rows(job, rows);
 }
-
-}  // namespace
 
 Receipt detail::append_job(const Column& column, Deadline deadline, const FillJob& fill) {
   Result<Receipt> receipt = peer_of(column).call([&] {
@@ -112,6 +115,9 @@ Receipt detail::append_job(const Column& column, Deadline deadline, const FillJo
     Receipt ended = tied.wait([&] {
       std::optional<Receipt> queued = submitter.queue.append(made, until);
       if (queued) return *std::move(queued);
+      if (job->step)
+        fail(Errc::busy,
+             "a source's row cannot pass a submit_all() that may be waiting for this caller's guard");
       job->for_each_row([&](Bytes row) { queued = append_all({&column, 1}, row, until); });
       return *std::move(queued);
     });
@@ -175,7 +181,7 @@ Result<std::optional<Receipt>> detail::abandon(const Submission& submission, boo
 Receipt Column::append(Bytes row, Deadline deadline) const {
   return append_job(*this, deadline, [&](Job& job) {
     require_column(*this);
-    if (row.size() <= kMaxCopiedBytes) return add_rows(job, {&row, 1});
+    if (row.size() <= kMaxCopiedBytes) return copy_rows(job, {&row, 1});
     require_size(row);
     job.lend_row(row);
   });
@@ -219,7 +225,7 @@ Result<Submission> submit_all(std::span<const Column> columns, std::span<const B
       }
     }
     if (job->joint()) job->may_offer = false;
-    add_rows(*job, rows);
+    copy_rows(*job, rows);
     return queue_job(submitter, made, options, tied, Room::await);
   });
 }

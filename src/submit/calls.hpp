@@ -6,6 +6,8 @@
 namespace fablock::detail {
 
 using FillJob = std::function<void(Job&)>;
+// The usual way, for a column's rows. It checks them.
+void fill_with(Job& job, const Column& column, std::span<const Bytes> rows);
 
 Receipt append_job(const Column& column, Deadline deadline, const FillJob& fill);
 Result<Submission> submit_job(const Column& column, const SubmitOptions& options, const FillJob& fill);

@@ -1,6 +1,7 @@
 // One column of a peer, as its paths and the router see it.
 #pragma once
 
+#include "column/openings.hpp"
 #include "packed/packer.hpp"
 #include "submit/context.hpp"
 #include "submit/router.hpp"
@@ -21,6 +22,7 @@ class ColumnState {
 
   const std::shared_ptr<OpenDomain> open;
   Packer packer;  // For a dataset. The holder of its lock uses it.
+  KnownOpenings openings;
 
   // What this peer has learnt of the column's lock.
   Tries tries;

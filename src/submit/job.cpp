@@ -2,12 +2,16 @@
 
 namespace fablock::detail {
 
-void Job::add_row(Bytes row) {
-  const auto size = static_cast<RowSize>(row.size());
+void Job::add_row(Bytes row, bool last) {
+  const auto size = static_cast<RowSize>(packed_size(row) - sizeof(RowSize));
   const std::size_t before = rows.size();
   rows.resize(before + sizeof size + size, boost::container::default_init);
   std::ranges::copy(row, std::ranges::copy(std::as_bytes(std::span(&size, 1)), rows.data() + before).out);
-  lines += frame_lines(row.size());
+  if (step) {
+    const SourceStamp stamped{stamp().opening, last ? step.offset : 0};
+    std::memcpy(rows.data() + rows.size() - sizeof stamped, &stamped, sizeof stamped);
+  }
+  lines += frame_lines(size);
   ++row_count;
 }
 

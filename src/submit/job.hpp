@@ -10,6 +10,7 @@
 #include "offer/parcel.hpp"
 #include "packed/packer.hpp"
 #include "submit/losses.hpp"
+#include "submit/open_source.hpp"
 #include "table/fence.hpp"
 
 namespace fablock::detail {
@@ -26,7 +27,14 @@ struct Job {
     OnDirty on_dirty;
   };
 
-  void add_row(Bytes row);
+  // A job that has a `step` stamps each row, and gives the last its offset.
+  void add_row(Bytes row, bool last = true);
+  std::size_t packed_size(Bytes row) const {
+    return sizeof(RowSize) + row.size() + (step ? sizeof(SourceStamp) : 0);
+  }
+  SourceStamp stamp() const {
+    return step ? SourceStamp{step.source->opening(), step.offset} : SourceStamp{};
+  }
   void lend_row(Bytes row);
   void add_bulk(std::shared_ptr<const Bulk> rows);
   void lend_bulk(std::shared_ptr<const Bulk> rows);
@@ -65,6 +73,7 @@ struct Job {
   std::vector<Part> other_parts;
   bool blocking = false;  // Its caller waits in append().
   bool may_offer = true;
+  SourceStep step;  // The queue's mutex guards what changes in it.
   Fence fence;
   Time queued_at{};
   Time deadline = kNever;  // Of a caller that waits.

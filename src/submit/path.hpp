@@ -10,6 +10,8 @@
 // P2  It answers for every run before it hands the column back, and in that order.
 // P3  It answers `committed` only once that is so, and `not_committed` only once the run can never land.
 // P4  It writes a job only where the job's Fence allows, and offers only one that `may_offer`.
+// P5  It takes a job that has a source only if whoever commits it checks its opening, and marks it as
+// stamped.
 //
 // tests/submit/conformance_test.cpp holds every path to these. journal/submit-seam.md has the reasons.
 #pragma once
@@ -61,7 +63,8 @@ class RowSource {
   virtual ~RowSource() = default;
 
   // The column's first jobs that `accept` takes, up to `max_bytes`, for that place. A first that is larger is
-  // written alone, and never offered. A job for several columns ends the run.
+  // written alone, and never offered. A job for several columns ends the run. One that is offered is all
+  // stamped, or all plain.
   virtual JobRun take(Lock& lock, ColumnState& column, Job::Place place, std::size_t max_bytes,
                       JobTest accept) = 0;
   virtual void answer(Lock& lock, ColumnState& column, JobRun run, const RunAnswer& answer) = 0;

@@ -1,5 +1,6 @@
 // Each public call keeps the rules of monitor.hpp, and so does the recovery from a crash at any step of it.
 #include "fablock/raw.hpp"
+#include "fablock/source.hpp"
 #include "tests/discipline/watched_scene.hpp"
 
 namespace fablock::test {
@@ -57,6 +58,12 @@ const auto kCalls = std::to_array<Call>({
     {"TruncateAll",
      [](const Domains& in) {
        fablock::truncate_all(std::array{in.a, in.b}).value();
+     }},
+    {"Source",
+     [](const Domains& in) {
+       in.a.source("feed")->append(kRow, 1).value();
+       truncate_all(in.a);
+       in.a.remove_source("feed").value();
      }},
     {"Write",
      [](const Domains& in) {

@@ -35,6 +35,7 @@ SEARCHES = [
     "swarm --runs 100 --mix capacity",
     "swarm --runs 100 --mix raw",
     "swarm --runs 100 --mix datasets",
+    "swarm --runs 70 --calls 300 --mix sources",
     "swarm --runs 200 --peers 3 --calls 3000 --mix network",
     "swarm --runs 30 --calls 500 --mix servers",
     "swarm --runs 2 --peers 64 --calls 2000",
@@ -52,6 +53,7 @@ elif SANITIZED:
         "swarm --runs 30",
         "swarm --runs 10 --mix raw",
         "swarm --runs 10 --mix stewards",
+        "swarm --runs 7 --calls 300 --mix sources",
     ]
 
 

@@ -7,7 +7,7 @@ CHECKOUT = Path(__file__).parents[2]
 
 LIBRARY = ["platform", "fabric", "region", "membership", "lock", "reclaim", "catalogue", "offer", "migrate",
            "table", "column", "raw", "packed", "restore", "capacity", "steward", "submit", "dataset",
-           "follow"]
+           "source", "follow"]
 # The folders under src/ whose headers each folder may include, besides its own.
 BELOW = {layer: LIBRARY[:height] for height, layer in enumerate(LIBRARY)} | {
     "c": ["platform"],
@@ -20,7 +20,7 @@ BELOW = {layer: LIBRARY[:height] for height, layer in enumerate(LIBRARY)} | {
 }
 # The lowest layer that may include each public header.
 PUBLIC = {"error.hpp": "platform", "options.hpp": "fabric", "table.hpp": "table", "mutex.hpp": "table",
-          "stop.hpp": "platform", "raw.hpp": "raw",
+          "stop.hpp": "platform", "raw.hpp": "raw", "source.hpp": "source",
           "column.hpp": "column", "submit.hpp": "submit", "schema.hpp": "packed",
           "dataset.hpp": "dataset", "follow.hpp": "follow", "fablock.hpp": "follow", "fablock.h": "follow"}
 

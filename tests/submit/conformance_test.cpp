@@ -1,5 +1,6 @@
 // What every path must do, as submit/path.hpp says. Each test sets a scene in which a peer's rows take one
 // path, and checks that they did. To add a path, add its scene to Rig.
+#include "fablock/source.hpp"
 #include "sim/net/servers.hpp"
 #include "submit/submitter.hpp"
 #include "tests/column/scene.hpp"
@@ -25,7 +26,9 @@ void PrintTo(const Setting& setting, std::ostream* out) {
 
 class Rig {
  public:
-  explicit Rig(const Setting& setting) : setting_(setting), world(options_for(setting)) {
+  explicit Rig(const Setting& setting, bool with_sources = false)
+      : setting_(setting), world(options_for(setting)) {
+    while (with_sources && sources.size() < 2) sources.push_back(column->source("a").value());
     if (setting.kind == Kind::row_by_row) {
       detail::Submitter& submitter = detail::Submitter::of(detail::Access::peer(*table));
       auto path = std::make_unique<RowByRowPath>(submitter.context, submitter.queue);
@@ -58,7 +61,7 @@ class Rig {
 
   bool took_its_path() const {
     const AppendCounts counts = append_counts(*table);
-    if (setting_.kind == Kind::row_by_row) return third_->committed != 0;
+    if (setting_.kind == Kind::row_by_row) return (third_->committed != 0) == sources.empty();  // P5
     return setting_.kind == Kind::visits ? counts.grants != 0 && counts.offered == 0 : counts.offered != 0;
   }
 
@@ -114,6 +117,7 @@ class Rig {
   std::optional<Table> table = sender.open({.lease = 1s}).value();
   std::optional<Column> column{table->domain("x", 32 * kPage).value()};
   Column watched{world.start_process().open()->find("x").value()};
+  std::vector<Column::Source> sources;  // Two openings of one name.
 
  private:
   std::optional<sim::Task<void>> pump_;
@@ -194,6 +198,44 @@ TEST_P(PathConformance, ARowThatDoesNotFitIsRefusedAndNeverLands) {
   EXPECT_TRUE(flush(*rig.table).is(Errc::column_full));
   EXPECT_TRUE(rig.took_its_path());
   EXPECT_EQ(rig.rows(), committed);
+}
+
+TEST_P(PathConformance, OnlyASourcesCurrentOpeningIsCommitted) {
+  Rig rig(GetParam(), /*with_sources=*/true);
+  const Column::Source &shut_out = rig.sources[0], &current = rig.sources[1];
+  current.submit(bytes("one"), 1)->wait()->value();
+  current.submit(bytes("two"), 2)->wait()->value();
+  EXPECT_TRUE(rig.took_its_path());
+  const Submission late = shut_out.submit(bytes("late"), 1).value();
+  rig.submit({"plain"});
+  current.submit(bytes("three"), 3)->wait()->value();
+  EXPECT_TRUE(late.wait()->is(Errc::source_closed));
+  rig.world.run_for(20ms);
+  current.submit(bytes("four"), 4)->wait()->value();
+
+  EXPECT_EQ(rig.watched.source("a")->offset(), 4U);
+  rig.world.run_for(20ms);
+  rig.submit({"again"}).front().wait()->value();
+  EXPECT_TRUE(current.submit(bytes("five"), 5)->wait()->is(Errc::source_closed));
+  EXPECT_EQ(rig.rows(), (Texts{"one", "two", "plain", "three", "four", "again"}));
+}
+
+TEST_P(PathConformance, NoRowOfASourceLandsBehindOneThatDidNotFit) {
+  Rig rig(GetParam(), /*with_sources=*/true);
+  const Column::Source& source = rig.sources[1];
+  std::vector<Submission> sent;
+  for (std::uint64_t offset = 1; offset <= 200; ++offset) {
+    const Result<Submission> row = source.submit(bytes(pattern(offset % 2 == 1 ? kPage : 1)), offset);
+    if (row) sent.push_back(*row);
+  }
+  EXPECT_TRUE(flush(*rig.table).is(Errc::column_full));
+  EXPECT_TRUE(rig.took_its_path());
+  const std::size_t landed = rig.rows().size();
+  EXPECT_EQ(source.offset(), landed);
+  EXPECT_TRUE(sent.at(landed).wait()->is(Errc::column_full));
+  for (const Submission& row : std::span(sent).subspan(landed + 1))
+    EXPECT_TRUE(row.wait()->is(Errc::source_closed));
+  EXPECT_EQ(rig.watched.source("a")->offset(), landed);
 }
 
 TEST_P(PathConformance, RowsOutlastTheirSendersRevocation) {

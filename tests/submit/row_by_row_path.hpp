@@ -15,7 +15,8 @@ class RowByRowPath final : public detail::Path {
   RowByRowPath(detail::SubmitContext& context, detail::RowSource& rows) : context_(context), rows_(rows) {}
 
   bool accepts(const ColumnState& column, const Job& job) const override {
-    return job.may_offer_to_peer() && !job.blocking && job.row_count == 1 && !column.entry().dataset;
+    return job.may_offer_to_peer() && !job.blocking && !job.step && job.row_count == 1 &&
+           !column.entry().dataset;
   }
 
   void take_column(Lock& lock, ColumnState& column, detail::Way /*way*/, detail::Time /*now*/) override {

@@ -140,8 +140,8 @@ bool MailboxSender::pack(Lock& lock, ColumnState& column, Member& member, const 
     packed_.clear();
     for (Job& job : run) packed_.insert(packed_.end(), job.rows.begin(), job.rows.end());
     const DomainEntry& entry = column.entry();
-    const Stub stub =
-        mailbox->outbox.put({entry.index, entry.generation, target.epoch}, target.floor, packed_);
+    const Stub stub = mailbox->outbox.put({entry.index, entry.generation, target.epoch}, target.floor,
+                                          packed_, bool(run.front().step));
     for (Job& job : run) {
       job.offer_token = token_of_offer(token_for(column, target.floor),
                                        {offer_name(stub.checksum), kept_->trail(), &job != &run.front()});

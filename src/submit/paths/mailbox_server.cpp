@@ -113,7 +113,11 @@ void MailboxServer::store_parcel(Served& served, Owner& owner, const Parcel& par
   for_each_row(parcel.rows, [&](Bytes row) { lines += frame_lines(row.size()); });
   const Result<> room = attempt([&] { require_lines(*served.column, owner, *served.end, lines); });
   if (room.is(Errc::revoked)) room.value();
-  if (!room || parcel.header.generation != owner.ring.entry.generation ||
+  const auto is_current = [&](const SourceStamp& stamp) {
+    return served.column->openings.is_current(owner, stamp.opening);
+  };
+  const bool shut_out = parcel.header.stamped && !all_stamps(parcel.rows, is_current);  // [offered-openings]
+  if (!room || shut_out || parcel.header.generation != owner.ring.entry.generation ||
       !parcel.header.reaches(*served.end)) {
     member_.platform.mark("offer.refused", parcel.header.index);
     served.closing = true;
@@ -124,7 +128,7 @@ void MailboxServer::store_parcel(Served& served, Owner& owner, const Parcel& par
   const Result<> stored = attempt([&] {
     OfferName name = offer_name(parcel.header.checksum);
     for_each_row(parcel.rows, [&](Bytes row) {
-      end = owner.store(end, {.offer = std::exchange(name, 0)}, row);
+      end = owner.store(end, {.offer = std::exchange(name, 0), .stamped = parcel.header.stamped != 0}, row);
       ++rows;
     });
   });

@@ -47,7 +47,8 @@ bool OfficeSender::pack_run(Lock& lock, ColumnState& column) {
                     .origin = entry.origin,
                     .fresh = column.undecided++ == 0,
                     .marks_clean = std::any_of(jobs.begin(), jobs.end(), marks_clean),
-                    .fenced = runs_.back().sending != nullptr});
+                    .fenced = runs_.back().sending != nullptr,
+                    .stamped = bool(jobs.front().step)});
   for (const Job& job : jobs) outbox.add_rows({job.rows.data(), job.rows.size()});
   return true;
 }

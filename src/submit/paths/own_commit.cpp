@@ -22,6 +22,20 @@ std::vector<std::optional<Error>> ask_other_tables(Holding& holding, const JobRu
   return refusals;
 }
 
+void prepare_sources(ColumnState& column, const Owner& owner, const JobRun& run) {
+  for (const Job& job : run) {
+    if (!job.step) continue;
+    job.step.source->stored = job.step.source->committed();
+    column.openings.request(owner, job.step.source->opening());
+  }
+}
+
+void require_next_of_source(ColumnState& column, const Owner& owner, const SourceStep& step) {
+  const OpenSource& source = *step.source;
+  if (!column.openings.is_current(owner, source.opening())) throw source.shut_out();  // [own-opening]
+  if (step.previous != source.stored) throw source.failed_at(step.previous);          // [previous-offset]
+}
+
 }  // namespace
 
 void require_lines(const ColumnState& column, Owner& owner, Position at, std::uint64_t lines) {
@@ -33,6 +47,7 @@ Position store_run(ColumnState& column, Holding& holding, Position at, const Job
   Owner owner(holding);
   const Token token = owner.token();
   const std::vector<std::optional<Error>> refusals = ask_other_tables(holding, run);
+  prepare_sources(column, owner, run);
   std::size_t next = 0;
   RowGatherer rows(owner);
   for (Job& job : run) {
@@ -40,8 +55,9 @@ Position store_run(ColumnState& column, Holding& holding, Position at, const Job
     if (!refusals.empty()) job.receipt.error = refusals[next++];
     if (job.receipt.error) continue;
     const Result<> room = attempt_in_memory([&] {
+      if (job.step) require_next_of_source(column, owner, job.step);
       require_lines(column, owner, at, job.lines);
-      if (job.bulk) column.packer.store(holding, *job.bulk);
+      if (job.bulk) column.packer.store(holding, *job.bulk, job.stamp());
     });
     if (!room && passes(room.error())) {
       std::ignore = attempt([&] { owner.ring.publish(owner.tail(), at); });  // See Owner::store().
@@ -57,10 +73,11 @@ Position store_run(ColumnState& column, Holding& holding, Position at, const Job
       job.receipt = {.error = Error(Errc::timeout, "the caller has left")};
       continue;
     }
+    if (job.step) job.step.source->stored = job.step.offset;
     if (job.bulk) {
       at += job.lines;
     } else {
-      job.for_each_row([&](Bytes row) { at = rows.add(at, row); });
+      job.for_each_row([&](Bytes row) { at = rows.add(at, row, bool(job.step)); });
       if (owner.ring.entry.dataset) rows.store();  // The next job may pack the log.
     }
   }

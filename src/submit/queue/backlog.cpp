@@ -131,6 +131,7 @@ void Backlog::finish(Lock& lock, Jobs& jobs) {
     job->part.column->charged -= job->charge;
     // A caller's giving up is no progress for the rows that still wait.
     if (!job->withdrawn && !job->abandoned) job->part.column->tries = {};
+    if (job->step) job->step.source->end(job->step, job->receipt, job->blocking || job->withdrawn);
     job->rows.clear();
     job->rows.shrink_to_fit();
     job->bulk.reset();

@@ -113,8 +113,11 @@ std::optional<Receipt> RowQueue::withdraw(Job& job, const std::string& trouble, 
   }
   job.abandoned = true;
   job.withdrawn = !job.blocking;
-  if (job.fate == Job::Fate::left_out)
-    return Receipt{.error = timeout("an earlier commit to domain '", column.entry().name, "' is under way")};
+  if (job.fate == Job::Fate::left_out) {
+    Receipt receipt{.error = timeout("an earlier commit to domain '", column.entry().name, "' is under way")};
+    if (job.step) job.step.source->end(job.step, receipt, /*caller_waited=*/true);
+    return receipt;
+  }
   if (job.place == Job::Place::written) {
     Receipt receipt = job.receipt;
     receipt.outcome = Outcome::unknown;

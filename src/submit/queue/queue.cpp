@@ -28,6 +28,7 @@ ColumnQueue& RowQueue::column_of(const Domain& domain) {
 }
 
 void RowQueue::enqueue(Lock& lock, NewJob& made, Time now) {
+  if (SourceStep& step = made.job->step) step.source->enter(step);
   made.job->queued_at = now;
   backlog.add(lock, made);
   made.job->for_each_part([&](const Job::Part& part) {
@@ -64,6 +65,13 @@ JobRun RowQueue::take(Lock& lock, ColumnState& state, Job::Place place, std::siz
                         [](const Job& each) { return each.fence.is_cancelled(); });
       continue;
     }
+    if (job.step && job.step.source->refuses(job.step)) {  // [closed-source]
+      const std::shared_ptr<OpenSource> closed = job.step.source;
+      backlog.refuse_if(lock, column, closed->refusal(),
+                        [&](const Job& each) { return each.step.source == closed; });
+      continue;
+    }
+    if (place == Job::Place::offered && !taken.empty() && bool(job.step) != bool(taken.front()->step)) break;
     if (column.waiting.size() > 1) prefetch(**std::next(column.waiting.begin()));
     bytes += job.bytes();
     if (bytes > max_bytes && (!taken.empty() || place == Job::Place::offered)) break;

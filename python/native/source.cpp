@@ -1,0 +1,113 @@
+#include "appending.hpp"
+#include "rows.hpp"
+#include "source/access.hpp"
+
+namespace fablock::python {
+namespace {
+
+using namespace py::literals;
+using detail::SourceAccess;
+using Offset = std::uint64_t;
+
+Receipt append_row(const Column::Source& source, py::handle row, Offset offset, Timeout timeout) {
+  SourceAccess::expect(source, offset);
+  const Buffer buffer(row);
+  return append_by(source.column().domain(), buffer.bytes().size(), timeout,
+                   [&](Deadline deadline) { return source.append(buffer.bytes(), offset, deadline); });
+}
+
+SharedSubmission submit_row(const Column::Source& source, py::handle row, Offset offset, Timeout timeout,
+                            OptionalReceipts receipts, std::uint64_t tag) {
+  SourceAccess::expect(source, offset);
+  const Buffer buffer(row);
+  return submit_by(
+      source.column().domain(), buffer.bytes().size(), timeout, receipts, tag,
+      [&](const SubmitOptions& options) { return source.submit(buffer.bytes(), offset, options); });
+}
+
+SharedSubmission submit_many(const Column::Source& source, const std::vector<py::object>& rows, Offset offset,
+                             Timeout timeout, OptionalReceipts receipts, std::uint64_t tag) {
+  SourceAccess::expect(source, offset);
+  const Buffers buffers(rows);
+  return submit_by(
+      source.column().domain(), buffers.size(), timeout, receipts, tag,
+      [&](const SubmitOptions& options) { return source.submit(buffers.bytes(), offset, options); });
+}
+
+SharedSubmission place_row(const Column::Source& source, const SharedCaller& caller, py::handle row,
+                           Offset offset) {
+  SourceAccess::expect(source, offset);
+  const Buffer buffer(row);
+  const std::array rows{buffer.bytes()};
+  const Acting acting(caller);
+  return {detail::place_job(source.column(), {}, detail::StampedRows(source, rows, offset)).value(),
+          PeerName(source.column().domain())};
+}
+
+Receipt append_typed(const Dataset::Source& source, py::handle rows, Offset offset, Timeout timeout) {
+  return append_to(source.dataset(), SourceAccess::step(source, offset), rows, timeout);
+}
+
+SharedSubmission submit_typed(const Dataset::Source& source, py::handle rows, Offset offset, Timeout timeout,
+                              OptionalReceipts receipts, std::uint64_t tag) {
+  return submit_to(source.dataset(), SourceAccess::step(source, offset), rows, timeout, receipts, tag);
+}
+
+SharedSubmission place_typed(const Dataset::Source& source, const SharedCaller& caller, py::handle rows,
+                             Offset offset) {
+  return place_in(source.dataset(), SourceAccess::step(source, offset), caller, rows);
+}
+
+// The class of a target's sources, and the target's own calls.
+template <class Target>
+HandleClass<typename Target::Source> define_sources(py::module_& module, const char* target,
+                                                    const char* name) {
+  using Source = typename Target::Source;
+  const auto open = [](const Target& of, const std::string& source, Timeout timeout) {
+    return wait_in_line(timeout, [&](Deadline deadline) { return of.source(source, deadline); }).value();
+  };
+  const auto list = [](const Target& of, Timeout timeout) {
+    return offsets_by_name(
+        wait_in_line(timeout, [&](Deadline deadline) { return of.sources(deadline); }).value());
+  };
+  const auto remove = [](const Target& of, const std::string& source, Timeout timeout) {
+    wait_in_line(timeout, [&](Deadline deadline) { return of.remove_source(source, deadline); }).value();
+  };
+  const py::arg_v timeout = "timeout"_a = py::none();
+  HandleClass<Target>(module.attr(target))
+      .def("source", open, "name"_a, timeout)
+      .def("sources", list, timeout)
+      .def("remove_source", remove, "name"_a, timeout);
+  return HandleClass<Source>(module, name)
+      .def_property_readonly("name", [](const Source& source) { return source.name(); })
+      .def_property_readonly("offset", [](const Source& source) { return source.offset(); })
+      .def("_expect", [](const Source& source, Offset offset) { SourceAccess::expect(source, offset); });
+}
+
+}  // namespace
+
+// A name that C has stored need not be UTF-8.
+py::dict offsets_by_name(const std::vector<SourceInfo>& sources) {
+  py::dict offsets;
+  for (const auto& [name, offset] : sources)
+    offsets[py::bytes(name).attr("decode")("utf-8", "backslashreplace")] = offset;
+  return offsets;
+}
+
+void bind_source(py::module_& module) {
+  const py::arg_v timeout = "timeout"_a = py::none(), receipts = "receipts"_a = py::none(), tag = "tag"_a = 0;
+  define_sources<Column>(module, "Column", "Source")
+      .def_property_readonly("domain", [](const Column::Source& source) { return source.column().domain(); })
+      .def("append", append_row, "row"_a, "offset"_a, timeout)
+      .def("submit", submit_row, "row"_a, "offset"_a, timeout, py::kw_only(), receipts, tag)
+      .def("submit_many", submit_many, "rows"_a, "offset"_a, timeout, py::kw_only(), receipts, tag)
+      .def("_place", place_row);
+  define_sources<Dataset>(module, "Dataset", "DatasetSource")
+      .def_property_readonly("domain",
+                             [](const Dataset::Source& source) { return source.dataset().domain(); })
+      .def("append", append_typed, "rows"_a, "offset"_a, timeout)
+      .def("submit", submit_typed, "rows"_a, "offset"_a, timeout, py::kw_only(), receipts, tag)
+      .def("_place", place_typed);
+}
+
+}  // namespace fablock::python

@@ -1,0 +1,110 @@
+#include "column/offsets.hpp"
+
+#include "column/gaps.hpp"
+
+namespace fablock::detail {
+namespace {
+
+// A busy source's last row is near the end.
+constexpr std::uint64_t kFirstWindowLines = 64, kLargestWindowLines = 16384;
+
+// Notes the intact rows with which so many lines before `end` finish, and gives the first one's position.
+Position note_window(const Ring& ring, Position end, std::uint64_t lines, LastStamps& stamps) {
+  std::vector<std::byte> window(lines * kLineBytes);
+  ring.read(end - lines, window);
+  for (Bytes rest = window; !rest.empty();) {
+    const std::size_t size = frame_lines(decode_trailer(rest).size) * kLineBytes;
+    const Position at = end - size / kLineBytes;
+    const auto body = size <= rest.size() ? decode_body(ring, at, rest.last(size)) : std::nullopt;
+    if (!body) break;
+    stamps.note(end = at, body->stamp);
+    rest = rest.first(rest.size() - size);
+  }
+  return end;
+}
+
+// Only a read from the head can find its way past damage.
+void note_from_head(const Ring& ring, Bounds bounds, Position end, LastStamps& stamps) {
+  for (Position from = bounds.head; from < end;) {
+    const Range range{from, kLargestWindowLines * kLineBytes, end, /*skip_damage=*/true};
+    const Result<Rows> rows = attempt([&] { return read_owned(ring, bounds, range, stamps.visitor()); });
+    if (rows.is(Errc::corrupt)) return;  // The head is damaged, so no reader can have those rows either.
+    if (!rows) bounds.head = ring.read_head();
+    from = bounds.head > from ? bounds.head : rows->next;
+  }
+}
+
+void advance_records(const SourceTable& table, const SourceRecords& records, const LastStamps& stamps) {
+  std::vector<SourceTable::Change> changes;
+  for (SourceSlot slot = 0; slot < records.size(); ++slot) {
+    const std::optional<SourceRecord>& record = records[slot];
+    if (record && stamps.advance(slot, *record) != *record)
+      changes.push_back({slot, stamps.advance(slot, *record)});
+  }
+  table.write_records(changes);
+}
+
+}  // namespace
+
+void LastStamps::note(Position at, const SourceStamp& stamp) {
+  if (stamp.offset == 0) return;
+  Placed& last = by_slot_[slot_of_opening(stamp.opening)];
+  if (at >= last.at) last = {stamp, at};
+}
+
+FrameVisitor LastStamps::visitor() {
+  return [this](Position at, const FrameHeader&, const FrameBody& body) { note(at, body.stamp); };
+}
+
+const LastStamps::Placed* LastStamps::of(SourceSlot slot) const {
+  const auto found = by_slot_.find(slot);
+  return found == by_slot_.end() ? nullptr : &found->second;
+}
+
+SourceRecord LastStamps::advance(SourceSlot slot, SourceRecord record) const {
+  const Placed* const last = of(slot);
+  if (last == nullptr || !record.in_use() || last->offset <= record.offset) return record;
+  if (!record.owns(last->opening)) return record;  // [own-stamps]
+  record.offset = last->offset;
+  record.at = last->at;
+  return record;
+}
+
+LastStamps find_last_stamps(const Ring& ring, const Bounds& bounds, Position end,
+                            const SourceRecords& records) {
+  std::vector<std::pair<Position, SourceSlot>> sought;  // With the place before which each has no news.
+  for (SourceSlot slot = 0; slot < records.size(); ++slot) {
+    const std::optional<SourceRecord>& record = records[slot];
+    if (record && record->in_use()) sought.emplace_back(std::max(record->at, bounds.head), slot);
+  }
+  std::ranges::sort(sought);
+  LastStamps stamps;
+  std::uint64_t window = kFirstWindowLines;
+  for (const auto& [floor, slot] : sought) {
+    for (; end > floor && stamps.of(slot) == nullptr; window = std::min(2 * window, kLargestWindowLines)) {
+      const std::uint64_t most = std::min(end - floor, ring.capacity());
+      Position next = note_window(ring, end, std::min(window, most), stamps);
+      if (next == end) next = start_of_gap(ring, bounds, end);
+      if (const auto large = next == end ? row_before(ring, bounds, end) : std::nullopt;
+          large && *large < end)
+        next = note_window(ring, end, std::min(end - *large, most), stamps);
+      if (next == end) return note_from_head(ring, bounds, end, stamps), stamps;
+      end = next;
+    }
+  }
+  return stamps;
+}
+
+void keep_offsets(const Ring& ring, const Extent& sources, const Bounds& now, Position head) {
+  if (head <= now.head) return;
+  const SourceTable table(ring, sources);
+  const SourceRecords records = table.read_records();
+  advance_records(table, records, find_last_stamps(ring, now, std::min(head, now.tail), records));
+}
+
+void keep_offsets(const Ring& ring, const Extent& sources, const LastStamps& stamps) {
+  const SourceTable table(ring, sources);
+  if (!stamps.all().empty()) advance_records(table, table.read_records(), stamps);
+}
+
+}  // namespace fablock::detail
