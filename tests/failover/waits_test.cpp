@@ -33,17 +33,17 @@ TEST_F(LongestWait, WhenTheLeaderIsKilled) {
 TEST_F(LongestWait, WhenTheStewardIsKilled) {
   stripe.steward(0).kill();
   stripe.start_steward(0);
-  EXPECT_LT(stripe.longest_wait_after(400ms), 85);
+  EXPECT_LT(stripe.longest_wait_after(400ms), 100);
   EXPECT_EQ(stripe.stewards_revoked, 1);
 }
 
 TEST_F(LongestWait, WhenTheLeaderIsStoppedAndWhenItTakesTheLeadBack) {
   stripe.stop(0);
   EXPECT_EQ(stripe.stewards_revoked, 1);
-  EXPECT_LT(stripe.longest_wait_after(200ms), 65);
+  EXPECT_LT(stripe.longest_wait_after(200ms), 75);
   stripe.start(0);
   ASSERT_TRUE(stripe.world.run_until([&] { return stripe.server(0).serving(); }));
-  EXPECT_LT(stripe.longest_wait_after(400ms), 65);
+  EXPECT_LT(stripe.longest_wait_after(400ms), 75);
   EXPECT_EQ(stripe.stewards_revoked, 2);
 }
 

@@ -98,22 +98,6 @@ TEST_F(Pledged, AStartIsBoundByThePledgeThatItUses) {
   EXPECT_TRUE(host(1).report().pledged);
 }
 
-TEST_F(Pledged, AHolderThatHasBeenReplacedVouchesForNobody) {
-  begin_without_the_third();
-  cut(1, 0), cut(1, 2);
-  world_.run_for(3s);
-  stripe_->start(2);
-  stripe_->replace(1);
-  stripe_->await_progress("after the replacement");
-  for (const Number number : {0, 1, 2}) stripe_->cut_power(number);
-  world_.run_for(3s);  // The old holder drops its connections, and the news that was held up in them.
-  stripe_->empty_disk(0);
-  stripe_->start(0);
-  world_.heal();
-  expect_that_it_waits(0);
-  EXPECT_TRUE(stripe_->last_replaced().report().vouches_for(0));
-}
-
 // Mirror 0 pledges to mirror 1.
 class PledgeMessages : public testing::Test {
  protected:

@@ -31,6 +31,13 @@ class Puppet : private Network::Handler {
     say(report_);
   }
 
+  // For mirror 1. It names that start, and then whichever the mirror has made.
+  void vouch_for(const Start& start) {
+    report_.vouches_for_previous = 1;
+    report_.starts[0] = start;
+    for (int turn = 0; turn < 2; ++turn) report(kTerm);
+  }
+
   void report_a_loss() {
     Report empty = report_;
     empty.lost = 1;
@@ -184,6 +191,15 @@ TEST_F(Rules, AMirrorThatHasBeenReplacedIsNotHeard) {
   EXPECT_FALSE(one_->gets_a_vote(kTerm + 1));
   EXPECT_EQ(stripe_.host(0).report().term, kTerm);
   EXPECT_TRUE(replacement.gets_a_vote(kTerm + 1));
+}
+
+TEST_F(Rules, AMirrorTakesNoWordOfAPledgeFromACallerThatMayHaveBeenReplaced) {
+  const Start pledger = one_->start_heard();
+  stripe_.kill(0);
+  stripe_.start(0);
+  one_.emplace(world_, 1, Start{.count = 1, .nonce = 11});
+  one_->vouch_for(pledger);
+  EXPECT_EQ(stripe_.host(0).report().standing, Standing::starting);
 }
 
 TEST_F(Rules, AMalformedMessageEndsOnlyItsConnection) {

@@ -53,11 +53,6 @@ bool has_seen_more(const word::Attach& client, const StripeView& stripe) {
          (client.restoring == 0 && !state.lineage.includes(client.seen.index, client.seen.term_name));
 }
 
-bool knows_this_term(const word::Attach& client, const StripeView& stripe) {
-  return client.seen.index != 0 && client.seen.term_name == stripe.state().lineage.newest() &&
-         !has_seen_more(client, stripe) && !stripe.state().access.objection(client);
-}
-
 void answer(const word::Attach& client, const Request& request, const StripeView& stripe,
             const Greeting& greeting, Bytes& reply) {
   const State& state = stripe.state();

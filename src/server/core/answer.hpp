@@ -19,9 +19,6 @@ void identify(word::Attach& client, const StripeView& stripe);
 // Whether the client knows of a later state than the stripe's.
 bool has_seen_more(const word::Attach& client, const StripeView& stripe);
 
-// Whether the client has been welcomed in this term before, and would be again.
-bool knows_this_term(const word::Attach& client, const StripeView& stripe);
-
 // Makes the whole reply. What the request logged, if anything, must have been applied. It fails if the client
 // has lost its access.
 void answer(const word::Attach& client, const Request& request, const StripeView& stripe,

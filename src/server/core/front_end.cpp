@@ -124,16 +124,13 @@ void FrontEnd::take(Client& client, View message) {
   if (client.pending.empty()) client.spoken = client.heard;
   client.weight += request.weight();
   if (only_reads(client.attach)) readers_weight_ += request.weight();
-  const bool needs_round = verb != Verb::attach || !knows_this_term(*client.attach, *stripe);
-  client.pending.push_back({std::move(request), needs_round ? asked_ + 1 : 0});
+  client.pending.push_back({std::move(request), asked_ + 1});
   // A run that is sent again needs the round too, and only judging it will tell.
-  if (needs_round && !needs_turn(*client.attach, client.pending.back().request))
-    awaiting_round_.push_back(client.id);
+  if (!needs_turn(*client.attach, client.pending.back().request)) awaiting_round_.push_back(client.id);
   pace(client);
   line_up(client);
   turn_soon();
   keep_saying_working();
-  if (!needs_round) answer_ready(client.id);
 }
 
 // A mirror of format 3 refuses an entry that revokes an office's seat, and would then fall behind for good.

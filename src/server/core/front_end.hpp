@@ -3,7 +3,6 @@
 //
 //   A request that is logged is answered when its command has been applied.
 //   Any other is answered once the Consensus has confirmed, after its arrival, that this server leads.
-//   An attach needs no confirmation if its pool has been welcomed in this term, since it learns nothing new.
 //   An urgent one also waits for the urgent writes that arrived before it.
 //   A relaxed run waits for nothing but the earlier requests of its connection.
 //
