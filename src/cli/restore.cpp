@@ -170,6 +170,7 @@ class RestoreCommand {
     if (arguments_.accept_loss) return;
     RegionNotes notes(here_, pool);
     refuse(all_losses(rehearse_restore(system_platform(), pool, notes, options_)), state);
+    options_.rehearsed = true;
   }
 
   void refuse(std::span<const Loss> losses, std::string_view state) const {

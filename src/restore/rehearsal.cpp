@@ -30,6 +30,7 @@ Restored rehearse_restore(Platform& platform, Pool& pool, RestoreNotes& notes,
   quiet.save = {};
   quiet.note = {};
   quiet.rehearsal = true;
+  quiet.rehearsed = false;
   return restore_table(platform, overlay, unchanged, quiet);
 }
 

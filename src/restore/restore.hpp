@@ -33,6 +33,8 @@ struct RestoreOptions {
   // power loss under a mapping can leave a row without the record that committed it.
   bool ordered_writes = false;
   bool rehearsal = false;  // It leaves out the locks' slots, which are most of a table and tell of no loss.
+  // A rehearsal has found no loss, and nobody has written since. So no row is damaged, or has lost a part.
+  bool rehearsed = false;
 };
 
 struct Restored {

@@ -200,7 +200,9 @@ void RestoredColumn::scan(SplitRows& split) {
     if (split.is_gone(header.partner, *body.link)) take_out(at, header, body);
   };
   std::vector<Bounds> damaged;
-  for (Position from = bounds().head; from < bounds().tail;) {
+  // A dataset can bear some damage with no loss, and an annex is set right from the rows.
+  const bool needs_rows = !losses_.options().rehearsed || entry().dataset || line_.has_annex;
+  for (Position from = bounds().head; needs_rows && from < bounds().tail;) {
     const Rows rows = read_owned(
         ring_, bounds(), {.from = from, .max_bytes = bulk_read_bytes(pool_), .skip_damage = true}, visit);
     damaged.insert(damaged.end(), rows.skipped.begin(), rows.skipped.end());
