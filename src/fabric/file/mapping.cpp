@@ -168,20 +168,28 @@ bool Mapping::reserve_pages(std::uint64_t group, std::uint64_t pages, Intent int
   if (known >> kGroupShift != tag) known = std::uint64_t{tag} << kGroupShift;
   const std::uint64_t wanted = memo_bits(pages, reads_allocate_ ? Intent::write : intent);
   if ((known & wanted) == wanted) return true;
-  if (!populate(group, pages, intent)) return false;
+  const std::span memory = memory_of(group, pages);
+  // Beside a page that is in use any folio is small, and matters only on a full disk.
+  if (!reads_allocate_ && static_cast<std::uint32_t>(known) == 0) split_folios(memory);
+  if (!populate(memory, intent)) {
+    split_folios(memory);
+    if (!populate(memory, intent)) return false;
+  }
   memo(group).store(known | wanted, std::memory_order_relaxed);
   return true;
 }
 
-bool Mapping::populate(std::uint64_t group, std::uint64_t pages, Intent intent) const {
+std::span<std::byte> Mapping::memory_of(std::uint64_t group, std::uint64_t pages) const {
   const std::uint64_t offset = group * kGroupBytes + std::countr_zero(pages) * kPageBytes;
   const std::uint64_t end = offset + std::popcount(pages) * kPageBytes;
   const auto system_page_bytes = static_cast<std::uint64_t>(getpagesize());
-  const std::uint64_t first = offset / system_page_bytes * system_page_bytes;
-  if (!reads_allocate_) split_folios({data() + first, end - first});
+  return {data() + offset / system_page_bytes * system_page_bytes, data() + end};
+}
+
+bool Mapping::populate(std::span<std::byte> pages, Intent intent) const {
   const int advice =
       std::min(intent, medium_.intent()) == Intent::write ? MADV_POPULATE_WRITE : MADV_POPULATE_READ;
-  if (madvise(data() + first, end - first, advice) == 0) return true;
+  if (madvise(pages.data(), pages.size(), advice) == 0) return true;
   if (errno != EFAULT && errno != ENOMEM) fail_errno(text("cannot populate a page of ", medium_.path()));
   return false;
 }

@@ -75,7 +75,8 @@ class Mapping {
   void require_whole_file() const;
   bool try_reserve(std::uint64_t offset, std::uint64_t size, Intent intent) const;
   bool reserve_pages(std::uint64_t group, std::uint64_t pages, Intent intent) const;
-  bool populate(std::uint64_t group, std::uint64_t pages, Intent intent) const;
+  std::span<std::byte> memory_of(std::uint64_t group, std::uint64_t pages) const;
+  bool populate(std::span<std::byte> pages, Intent intent) const;
   std::atomic_ref<std::uint64_t> memo(std::uint64_t group) const;
   std::atomic<std::uint32_t>& punches_near(std::uint64_t group) const;
 
