@@ -1,7 +1,7 @@
 #!/usr/bin/python3
 """Removes each of the mirrors' rules from a copy of the source, and requires a test or the search to notice.
 
-A rule is a line that ends in `// rule: NAME`. Build `mirror_tests` and `fablock-mirror-search` first.
+A rule is a line that ends in `// rule: NAME`. Build the programs that TARGETS names first.
 """
 
 import argparse
@@ -16,7 +16,9 @@ from pathlib import Path
 
 SOURCE = Path(__file__).resolve().parents[2] / "src/server"
 MARKER = re.compile(r"// rule: (.+)$", re.MULTILINE)
-SCRIPTED = "Rules.*:Pledge*:Scenario.*:Losses.*:Strain.Refill*"
+SCRIPTED = "Rules.*:Pledge*:Scenario.*:Losses.*:Strain.Refill*:Carry.*"
+TESTS = ("store_tests", "mirror_tests")
+TARGETS = (*TESTS, "fablock-mirror-search")
 
 # What to put in place of what, in the rule's line.
 REMOVALS = {
@@ -59,6 +61,14 @@ REMOVALS = {
     "calling the holder": ("needs_proof", "false"),
     "the floor of a pledge": ("if (stands_in)", "if (false)"),
     "blank lines in each term": ("volatile_lines_.clear()", ""),
+    "a carry's name": (" == note", ".has_value()"),
+    "a carry's other place": (" ^ 1", ""),
+    "keeping what is carried": ("left.lines != 0", "false"),
+    "pages that are due": ("item->arrears.due", "false"),
+    "rewriting what a redo has read": ("make_due(node)", "node.torn ? make_due(node) : make_dirty(node)"),
+    "no way back to a carry that is being freed": ("next_ = next", ""),
+    "freeing carries after a crash": ("ledger.free_other_carries(disk, area)", ""),
+    "dropping checksums that are behind": ("ledger.root = kUnsummed", ""),
 }
 
 
@@ -78,14 +88,14 @@ def without(name: str, file: Path) -> str:
 
 
 def build_without(name: str, file: Path, build: Path, scratch: Path) -> None:
-    """Leaves both programs in `scratch`, with the changed file linked ahead of the library."""
+    """Leaves the programs in `scratch`, with the changed file linked ahead of the library."""
     commands = json.loads((build / "compile_commands.json").read_text())
     words = shlex.split(next(entry["command"] for entry in commands if Path(entry["file"]).resolve() == file))
     (scratch / file.name).write_text(without(name, file))
     changed = scratch / "changed.o"
     subprocess.run([*words[:words.index("-o")], "-O1", "-w", "-o", changed, "-c", scratch / file.name],
                    cwd=build, check=True)
-    for target in ("mirror_tests", "fablock-mirror-search"):
+    for target in TARGETS:
         steps = subprocess.check_output(["ninja", "-t", "commands", target], cwd=build, text=True)
         link = shlex.split(steps.splitlines()[-1].split("&&")[1])
         output = link.index("-o")
@@ -97,10 +107,11 @@ def catch(name: str, file: Path, build: Path, seeds: int, scripted: bool) -> str
     with tempfile.TemporaryDirectory() as folder:
         scratch = Path(folder)
         build_without(name, file, build, scratch)
-        scenarios = subprocess.run([scratch / "mirror_tests", f"--gtest_filter={SCRIPTED}",
-                                    "--gtest_fail_fast"], capture_output=True, text=True)
-        if scripted and scenarios.returncode != 0:
-            return str(re.findall(r"RUN +\] (.*)", scenarios.stdout.partition("FAILED")[0])[-1])
+        for tests in TESTS if scripted else ():
+            scenarios = subprocess.run([scratch / tests, f"--gtest_filter={SCRIPTED}", "--gtest_fail_fast"],
+                                       capture_output=True, text=True)
+            if scenarios.returncode != 0:
+                return str(re.findall(r"RUN +\] (.*)", scenarios.stdout.partition("FAILED")[0])[-1])
         for kind in ["--losses"], [], ["--absences"]:
             search = subprocess.run([scratch / "fablock-mirror-search", *kind, "--seeds", str(seeds)],
                                     capture_output=True, text=True)

@@ -68,7 +68,7 @@ class Client {
   void take_replies() {
     for (const Reply& reply : std::exchange(rig_.network().line(connection_).replies, {})) {
       if (reply.text().find("its disk has failed") != std::string::npos || reply.status == Status::redirect)
-        return;
+        return rig_.network().hang_up(connection_);
       ASSERT_THAT(reply, IsOk());
       if (!std::exchange(welcomed_, true)) continue;
       ASSERT_TRUE(reply.body == unanswered_.at(0).expected) << "seat " << seat_;

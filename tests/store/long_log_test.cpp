@@ -24,7 +24,7 @@ TEST(LongLog, IsOnlyForALargeStripeOfManyColumnsOnADiskWithRoom) {
   EXPECT_EQ(usual_log_bytes(label_of(512, 65536), 2 * kGibibyte), kLogBytesInArea);
   for (const detail::Label& label : {label_of(512, 1024), label_of(128, 65536)}) {
     EXPECT_EQ(usual_log_bytes(label, 100 * kGibibyte), kLogBytesInArea);
-    EXPECT_EQ(Area(label, 0).file_bytes(), Area(label, 0).areas_end());
+    EXPECT_EQ(Area(label, 1).rest_of_log().end, Area(label, 0).areas_end());
   }
 }
 

@@ -29,6 +29,15 @@ Access writing(Address address, View bytes) {
 
 Bytes filled(std::size_t size, unsigned value) { return {size, static_cast<std::byte>(value)}; }
 
+bool holds(MemoryDisk& disk, const Area& area, View wanted) {
+  Bytes block(kBlockBytes);
+  for (std::uint64_t at = disk.next_data(0); at < area.file_bytes(); at = disk.next_data(at + kBlockBytes)) {
+    disk.read(at, block);
+    if (std::search(block.begin(), block.end(), wanted.begin(), wanted.end()) != block.end()) return true;
+  }
+  return false;
+}
+
 ConnectionId FakeNetwork::dial() {
   const ConnectionId connection = lines_.size() + 1;
   lines_[connection] = {};

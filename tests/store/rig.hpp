@@ -40,6 +40,9 @@ Bytes run(std::uint64_t number, const std::vector<Access>& accesses, std::uint64
 Access writing(Address address, View bytes);
 Bytes filled(std::size_t size, unsigned value);
 
+// Whether some block of the file has those bytes.
+bool holds(MemoryDisk& disk, const Area& area, View wanted);
+
 class FakeNetwork : public Network {
  public:
   struct Line {

@@ -13,15 +13,6 @@ void wait(Rig& rig, detail::Duration time) {
   rig.loop().run_until_idle();
 }
 
-bool holds(MemoryDisk& disk, const Area& area, View wanted) {
-  Bytes block(kBlockBytes);
-  for (std::uint64_t at = disk.next_data(0); at < area.file_bytes(); at = disk.next_data(at + kBlockBytes)) {
-    disk.read(at, block);
-    if (std::search(block.begin(), block.end(), wanted.begin(), wanted.end()) != block.end()) return true;
-  }
-  return false;
-}
-
 struct Idle : Store::Listener {
   void on_durable(Position /*last*/) override {}
   void on_checkpoint() override {}

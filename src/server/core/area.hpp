@@ -1,7 +1,7 @@
 // Where a stripe's parts lie in a region's file. docs/server-format.md describes each.
 //
-//   the label, the region, the areas of version 1 (now holes), an area for each stripe, one block, and
-//   where a log may be longer than its area holds, the rest of each stripe's
+//   the label, the region, the areas of version 1 (now holes), an area for each stripe, one block,
+//   where a log may be longer than its area holds, the rest of each stripe's, and each stripe's carries
 //
 // So a copy of the one file is a whole backup, and the servers on one machine can share a file.
 #pragma once
@@ -33,6 +33,8 @@ inline std::size_t longest_log_bytes(const PoolSpec& spec) {
   return std::clamp(std::bit_floor(columns * kBytesForAColumn), kLogBytesInArea, kMaxLogBytes);
 }
 
+enum class CarryOf : std::uint8_t { pages, directories };
+
 class Area {
  public:
   Area(const Label& label, std::uint32_t stripe)
@@ -51,7 +53,12 @@ class Area {
     areas_end_ = first_area + label.spec.stripes * bytes + kBlockBytes;
     const std::uint64_t rest = longest_log_bytes(label.spec) - kLogBytesInArea;
     rest_of_log_ = {areas_end_ + stripe * rest, areas_end_ + (stripe + 1) * rest};
-    file_bytes_ = areas_end_ + label.spec.stripes * rest;
+    const std::uint64_t logs_end = areas_end_ + label.spec.stripes * rest;
+    carry_unit_ =
+        std::min(longest_log_bytes(label.spec), label.spec.stripe_bytes / 4) / 32 / kBlockBytes * kBlockBytes;
+    const std::uint64_t carries = 2 * (kUnitsForCarriedPages + 1) * carry_unit_;
+    carries_at_ = logs_end + stripe * carries;
+    file_bytes_ = logs_end + label.spec.stripes * carries;
   }
 
   std::uint64_t seed() const { return seed_; }
@@ -62,7 +69,7 @@ class Area {
   std::uint64_t page_at(std::uint64_t number) const { return first_page_at_ + number * kPageBytes; }
   std::uint64_t ledger_at() const { return start_; }
   std::uint64_t hard_state_at() const { return start_ + TwinRecord::kBytes; }
-  // Checkpoints use the two places of the state, and of each directory, in turn.
+  // Checkpoints use the two places of the state, of each directory and of each carry in turn.
   std::uint64_t state_at(unsigned place) const { return start_ + kStatesAt + place * kStatePlaceBytes; }
   std::uint64_t log_at() const { return start_ + kLogAt; }
   AddressRange rest_of_log() const { return rest_of_log_; }
@@ -73,6 +80,11 @@ class Area {
   }
   std::uint64_t directory_at(unsigned level, std::uint64_t number, unsigned place) const {
     return start_ + levels_[level] + (2 * number + place) * kPageBytes;
+  }
+  AddressRange carry(CarryOf kind, unsigned place) const {
+    const std::uint64_t at = carries_at_ + place * (kUnitsForCarriedPages + 1) * carry_unit_;
+    const std::uint64_t between = at + kUnitsForCarriedPages * carry_unit_;
+    return kind == CarryOf::pages ? AddressRange{at, between} : AddressRange{between, between + carry_unit_};
   }
   std::uint64_t end() const { return end_; }
   // Of all stripes, and the block after them.
@@ -85,9 +97,10 @@ class Area {
   static constexpr std::uint64_t kStatesAt = 2 * TwinRecord::kBytes;
   static constexpr std::uint64_t kLogAt = kStatesAt + 2 * kStatePlaceBytes;
   static constexpr std::uint64_t kDirectoriesAt = kLogAt + kLogBytesInArea;
+  static constexpr std::uint64_t kUnitsForCarriedPages = 8;  // The directories have one.
 
   std::uint64_t seed_, pages_, first_page_at_;
-  std::uint64_t start_ = 0, end_ = 0, areas_end_ = 0, file_bytes_ = 0;
+  std::uint64_t start_ = 0, end_ = 0, areas_end_ = 0, carries_at_ = 0, carry_unit_ = 0, file_bytes_ = 0;
   AddressRange rest_of_log_;
   unsigned depth_ = 0;
   std::array<std::uint64_t, 8> levels_{};

@@ -10,9 +10,6 @@ namespace {
 
 using Item = PageChanges::Item;
 
-// A write that does not follow the last one keeps a disk as busy as this many more bytes would.
-constexpr std::uint64_t kRequestCostBytes = 16 << 10;
-
 View bytes_of(const Page& page) { return std::as_bytes(std::span(page)); }
 
 // Joins neighbouring writes.
@@ -66,6 +63,11 @@ void Checkpoint::write_piece(Disk& disk, const Area& area, TwinRecord& ledger, s
       disk.discard(action.offset, action.size);
       continue;
     }
+    if (action.kind == Action::Kind::free_carries) {
+      next_ = next;  // rule: no way back to a carry that is being freed
+      after.free_other_carries(disk, area);
+      continue;
+    }
     disk.sync();
     ledger.save((action.kind == Action::Kind::save_midway ? midway : after).stored());
   }
@@ -82,7 +84,16 @@ void Checkpoint::make_plan(const Area& area) {
   using enum Action::Kind;
   plan_.clear();
   const std::vector<Item*> order = in_order(changes.items);
-  midway.root = after.root = plan_directories(area, order);
+  const auto first_directory =
+      std::ranges::partition_point(order, [](const Item* item) { return item->level == 0; });
+  CarryChoice choice(area, may_carry);
+  choice.choose_pages({order.begin(), first_directory});
+  midway.root = after.root = plan_directories(area, order, choice);
+  std::for_each(order.rbegin(), order.rend(), [this](const Item* item) {
+    if (item->carried) (item->level > 0 ? carried_directories_ : carried_pages_).add(*item);
+  });
+  midway.carried_directories = after.carried_directories =
+      plan_carry(area, carried_directories_, midway.carried_directories);
   midway.state_sum = after.state_sum = hash(std::span(state_), area.seed());
   midway.state_bytes = after.state_bytes = static_cast<std::uint32_t>(state_.size());
   const auto plan_holes = [&] {
@@ -101,12 +112,15 @@ void Checkpoint::make_plan(const Area& area) {
   plan_.push_back({discard, area.state_at(after.state_place ^ 1), Area::kStatePlaceBytes});
   if (!frees_first) plan_holes();
   for (const Item* item : order) {
+    if (item->carried) continue;
     if (item->level == 0) plan_write(area.page_at(item->number), bytes_of(*item->page));
     if (item->sum == kHole)
       plan_.push_back({discard, area.directory_at(item->level, item->number, 0), 2 * kPageBytes});
   }
+  after.carried_pages = plan_carry(area, carried_pages_, midway.carried_pages);
 
   plan_.push_back({save_after});
+  plan_.push_back({free_carries});
   count_costs();
   planned_ = true;
 }
@@ -121,14 +135,25 @@ void Checkpoint::count_costs() {
   density_ = static_cast<double>(bytes) / plan_.back().cost_so_far;
 }
 
-Sum Checkpoint::plan_directories(const Area& area, const std::vector<Item*>& order) {
-  directories_[{area.depth() + 1, 0}] = Page{changes.root};
+Sum Checkpoint::plan_directories(const Area& area, const std::vector<Item*>& order, CarryChoice& choice) {
+  directories_[{area.depth() + 1, 0}].page = Page{changes.root};
   for (const Item* item : order) {
-    if (item->level > 0) directories_[{item->level, item->number}] = *item->page;
+    if (item->level > 0) directories_[{item->level, item->number}].page = *item->page;
   }
   for (Item* item : order) {
-    Sum& in_parent = directories_.at({item->level + 1, item->number / kFanOut})[item->number % kFanOut];
-    const Page& page = item->level > 0 ? directories_.at({item->level, item->number}) : *item->page;
+    if (item->level > 0) {
+      const Directory& own = directories_.at({item->level, item->number});
+      item->page = &own.page;
+      item->arrears.lines |= own.new_sums;
+      // It may have been listed only for what is carried below it.
+      item->carried = item->arrears.lines == 0 && !item->arrears.due;
+      if (!item->carried && !is_zero(bytes_of(own.page))) choice.choose_directory(*item);
+    }
+    if (item->carried) continue;
+    Directory& parent = directories_.at({item->level + 1, item->number / kFanOut});
+    parent.new_sums |= lines_with(item->number % kFanOut * sizeof(Sum), sizeof(Sum));
+    Sum& in_parent = parent.page[item->number % kFanOut];
+    const Page& page = *item->page;
     item->sum = sum_of(page, area, item->level, item->number);
     if (item->level > 0 && is_zero(bytes_of(page))) {
       item->sum = kHole;
@@ -139,7 +164,15 @@ Sum Checkpoint::plan_directories(const Area& area, const std::vector<Item*>& ord
     }
     in_parent = item->sum;
   }
-  return directories_.rbegin()->second[0];
+  return directories_.rbegin()->second.page[0];
+}
+
+CarryNote Checkpoint::plan_carry(const Area& area, Carry& carry, const CarryNote& in_use) {
+  const CarryNote note = carry.seal_for(area, in_use.place ^ 1);  // rule: a carry's other place
+  const View blocks = carry.blocks();
+  for (std::size_t at = 0; at < blocks.size(); at += kBlockBytes)
+    plan_write(area.carry(carry.kind(), note.place).begin + at, blocks.subspan(at, kBlockBytes));
+  return note;
 }
 
 void Checkpoint::plan_write(std::uint64_t offset, View bytes) {

@@ -6,8 +6,8 @@
 
 #include "fabric/file/latest.hpp"
 #include "server/core/block.hpp"
+#include "server/core/carry.hpp"
 #include "server/core/log_format.hpp"
-#include "server/core/pages.hpp"
 
 namespace fablock::detail::server {
 
@@ -29,7 +29,7 @@ struct Ledger {
   std::uint32_t state_bytes = 0;
   std::uint32_t state_place = 0;
 
-  // The pages have every change up to this one, and the log has those after it.
+  // The pages, with their carry, have every change up to this one, and the log has those after it.
   Index written = 0;
   BlockNumber log_first = 0;
   std::uint64_t log_blocks = kMinLogBytes / kBlockBytes;
@@ -42,6 +42,14 @@ struct Ledger {
   std::uint64_t mapped = 0;     // The file had been used by path before it was first served.
   std::array<Stint, Stint::kRemembered> stints{};  // As in Claim, with unnamed ones after them.
 
+  // Format 3 ended here.
+  CarryNote carried_directories{};  // As of `position`.
+  CarryNote carried_pages{};        // As of `written`.
+
+  void free_other_carries(Disk& disk, const Area& area) const {
+    Carry::free_others(CarryOf::pages, disk, area, carried_pages);
+    Carry::free_others(CarryOf::directories, disk, area, carried_directories);
+  }
   bool never_served() const { return starts == 0 && used == 0; }
   std::span<const Stint> named_stints() const {
     return {stints.begin(), std::ranges::find(stints, 0U, &Stint::name)};
@@ -50,12 +58,8 @@ struct Ledger {
     if (stints.back().name != 0) std::shift_left(stints.begin(), stints.end(), 1);
     stints[std::min(named_stints().size(), stints.size() - 1)] = stint;
   }
-  // Without the unnamed stints. A reader adds zeros.
-  Bytes stored() const {
-    Bytes bytes = word::message(*this);
-    bytes.resize(offsetof(Ledger, stints) + named_stints().size_bytes());
-    return bytes;
-  }
+  // Those of earlier formats are shorter, and a reader adds zeros.
+  Bytes stored() const { return word::message(*this); }
 };
 
 static_assert(sizeof(Ledger) <= TwinRecord::kMaxContentBytes);

@@ -53,26 +53,40 @@ Pages::Pages(Disk& disk, const Area& area, Sum root, std::size_t cache_bytes,
 }
 
 std::byte* Pages::find_slowly(PageNumber number) {
-  const Node* const node = descend(number, false);
+  Node* const node = descend(number, false);
   if (node == nullptr) return (shortcut(number) = {number << 1, nullptr}).bytes;
-  const bool changeable = node->dirty && !node->shared;
-  return (shortcut(number) = {number << 1 | changeable, reinterpret_cast<std::byte*>(node->page)}).bytes;
+  return make_shortcut(*node).bytes;
 }
 
-std::byte* Pages::change_slowly(PageNumber number) {
+const Pages::Shortcut& Pages::change_slowly(PageNumber number) {
   Node& node = *descend(number, true);
   make_dirty(node);
   unshare(node);
-  return (shortcut(number) = {number << 1 | 1, reinterpret_cast<std::byte*>(node.page)}).bytes;
+  return make_shortcut(node);
+}
+
+const Pages::Shortcut& Pages::make_shortcut(Node& node) {
+  const bool may_change = node.dirty && !node.shared;
+  return shortcut(node.number) = {node.number << 1 | may_change, reinterpret_cast<std::byte*>(node.page),
+                                  &node.arrears};
+}
+
+void Pages::put_lines(unsigned level, std::uint64_t number, LineSet lines, View bytes) {
+  Node& node = *descend(number * span_of(level), true, level);
+  make_dirty(node);
+  node.arrears.lines |= lines;
+  const std::span page = std::as_writable_bytes(std::span(*node.page));
+  word::Reader reader(bytes);
+  for_each_line(lines, [&](std::size_t at) { std::ranges::copy(reader.take_bytes(kLineBytes), &page[at]); });
 }
 
 void Pages::forget_shortcut(const Node& node) {
   if (node.level == 0 && shortcut(node.number).tag >> 1 == node.number) shortcut(node.number) = {};
 }
 
-Pages::Node* Pages::descend(PageNumber number, bool create) {
+Pages::Node* Pages::descend(PageNumber number, bool create, unsigned lowest_level) {
   Node* node = &top_;
-  for (unsigned level = top_.level; node != nullptr && level-- > 0;) {
+  for (unsigned level = top_.level; node != nullptr && level-- > lowest_level;) {
     const std::size_t slot = (number >> level * kFanOutBits) % kFanOut;
     Node* const next = (*node->children)[slot];
     node = next != nullptr ? next : child(*node, slot, create);
@@ -106,12 +120,16 @@ void Pages::load(Node& node, Sum sum) {
   const StoredNode stored{node.level, node.number, sum};
   const Result<> read =
       attempt([&] { disk_.read(stored.offset(area_), std::as_writable_bytes(std::span(*node.page))); });
-  if (read && redoing_ && node.level == 0) return make_dirty(node);
+  if (read && redoing_ && node.level == 0) {
+    node.torn = sum != kUnsummed && !stored.matches(*node.page, area_);
+    // After a write that failed, the kernel may show bytes that the disk never got.
+    return make_due(node);  // rule: rewriting what a redo has read
+  }
   if (read && sum == kUnsummed)
     return set_sum(*node.parent, node.slot(), sum_of(*node.page, area_, 0, node.number));
   if (read && stored.matches(*node.page, area_)) return;
   note_damage(stored.damage(area_, read));
-  node.level > 0 ? rebuild(node) : make_dirty(node);
+  node.level > 0 ? rebuild(node) : make_due(node);
 }
 
 // Takes the file's word for what is stored.
@@ -124,7 +142,7 @@ void Pages::rebuild(Node& directory) {
     if (page >= std::min(first + span_of(directory.level), area_.pages())) break;
     (*directory.page)[(page - first) / child_pages] = kUnsummed;
   }
-  make_dirty(directory);
+  make_due(directory);
 }
 
 void Pages::note_damage(std::string sentence) {
@@ -139,6 +157,11 @@ void Pages::make_dirty(Node& node) {
   }
 }
 
+void Pages::make_due(Node& node) {
+  make_dirty(node);
+  node.arrears.due = true;
+}
+
 void Pages::unshare(Node& node) {
   if (!node.shared) return;
   retired_.push_back(std::exchange(node.page, pool_.take()));
@@ -150,6 +173,7 @@ void Pages::set_sum(Node& directory, std::size_t slot, Sum sum) {
   make_dirty(directory);
   unshare(directory);
   (*directory.page)[slot] = sum;
+  directory.arrears.lines |= lines_with(slot * sizeof sum, sizeof sum);
 }
 
 void Pages::detach(Node& node) {
@@ -234,10 +258,10 @@ void Pages::redo(const Step& rewrite) {
   redoing_ = true;
   rewrite();
   for (const Node* node : dirty_) {
-    if (node->level > 0 || node->parent == nullptr) continue;
     // A page that has been discarded since it was loaded owes nothing to the file.
+    if (!node->torn || node->parent == nullptr) continue;
     const Sum sum = (*node->parent->page)[node->slot()];
-    if (sum == kHole || sum == kUnsummed || sum == sum_of(*node->page, area_, 0, node->number)) continue;
+    if (sum == sum_of(*node->page, area_, 0, node->number)) continue;
     suspects.push_back({node->number, sum, *node->page});
   }
   // Under a hole the file may have anything, as when the power has taken back a punch whose sync failed. So a
@@ -262,7 +286,7 @@ PageChanges Pages::freeze() {
     node->frozen = node->shared = true;
     forget_shortcut(*node);
     frozen_.push_back(node);
-    changes.items.push_back({node->level, node->number, node->page});
+    changes.items.push_back({node->level, node->number, node->page, std::exchange(node->arrears, {})});
   }
   return changes;
 }
@@ -271,6 +295,13 @@ void Pages::finish(const PageChanges& written) {
   for (std::size_t item = 0; item < frozen_.size(); ++item) {
     Node& node = *frozen_[item];
     node.frozen = node.shared = false;
+    if (written.items[item].carried && node.parent != nullptr) {
+      const Arrears& left = written.items[item].arrears;
+      node.arrears.lines |= left.lines;
+      node.arrears.cost = left.cost;
+      if (left.lines != 0) make_dirty(node);  // rule: keeping what is carried
+      continue;
+    }
     if (std::exchange(node.is_new, false)) --new_pages_;
     if (node.parent != nullptr) (*node.parent->page)[node.slot()] = written.items[item].sum;
   }

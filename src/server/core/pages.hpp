@@ -1,7 +1,8 @@
 // A stripe's pages: a cache over the file, and the tree of checksums that vouches for them.
 //
 // A directory holds the checksums of 512 pages, or of 512 lower directories, and the ledger holds the top
-// one's. A page is checked as it is loaded. A changed one stays in memory until a checkpoint has written it.
+// one's. A page is checked as it is loaded. A changed one stays in memory until a checkpoint has written it
+// in place.
 #pragma once
 
 #include <deque>
@@ -37,13 +38,36 @@ struct StoredNode {
   std::string damage(const Area& area, const Result<>& read = {}) const;
 };
 
-// All that has changed since the last checkpoint, as it was at one moment.
+// A bit for each line of a page.
+using LineSet = std::uint64_t;
+static_assert(kPageBytes / kLineBytes == 64);
+
+inline LineSet lines_with(std::size_t offset, std::size_t size) {
+  return (LineSet{2} << (offset + size - 1) / kLineBytes) - (LineSet{1} << offset / kLineBytes);
+}
+
+// Calls `visit` with the offset of each.
+void for_each_line(LineSet lines, auto&& visit) {
+  for (; lines != 0; lines &= lines - 1) visit(std::countr_zero(lines) * kLineBytes);
+}
+
+// How a page or a directory is ahead of its place in the file.
+struct Arrears {
+  LineSet lines = 0;
+  std::uint32_t cost = 0;  // Of carrying them so far, in bytes.
+  bool due = false;        // Those may not be all, or the file's bytes must go. So it is not to be carried.
+};
+
+// All that the file lacks, as it was at one moment.
 struct PageChanges {
   struct Item {
     unsigned level;
     std::uint64_t number;
     const Page* page;  // A directory lacks the new sums of its children among the items.
-    Sum sum = kHole;   // For the checkpoint to fill in.
+    Arrears arrears;
+    // For the checkpoint to fill in. One that is carried keeps its sum.
+    Sum sum = kHole;
+    bool carried = false;
   };
 
   Sum root = kHole;  // Before them.
@@ -60,16 +84,28 @@ class Pages {
     const Shortcut& known = shortcut(number);
     return known.tag >> 1 == number ? known.bytes : find_slowly(number);
   }
-  std::byte* change(PageNumber number) {
-    const Shortcut& known = shortcut(number);
-    return known.tag == (number << 1 | 1) ? known.bytes : change_slowly(number);
+  // The caller changes only those lines.
+  std::byte* change(PageNumber number, LineSet lines) {
+    const Shortcut& known = changeable(number);
+    known.arrears->lines |= lines;
+    return known.bytes;
   }
+  // The next checkpoint overwrites it in the file.
+  std::byte* change(PageNumber number) {
+    const Shortcut& known = changeable(number);
+    known.arrears->due = true;
+    return known.bytes;
+  }
+  // From a carry: the bytes of those lines, end to end. A directory's must come before its children's.
+  void put_lines(unsigned level, std::uint64_t number, LineSet lines, View bytes);
   // Nearly every access misses the processor's caches twice. Doing each of these for a whole run, in turn,
   // lets the misses overlap.
   void prefetch_shortcut(PageNumber number) { prefetch_line(&shortcut(number)); }
   void prefetch(PageNumber number, std::size_t offset) {
     const Shortcut& known = shortcut(number);
-    if (known.tag >> 1 == number && known.bytes != nullptr) prefetch_line(known.bytes + offset);
+    if (known.tag >> 1 != number || known.bytes == nullptr) return;
+    prefetch_line(known.bytes + offset);
+    prefetch_line(known.arrears);
   }
   void discard(PageRange range);
   // The first page of the range that is not a hole, or its end.
@@ -81,8 +117,8 @@ class Pages {
   // A sentence for each page or directory that failed its checksum. It was taken as the file has it.
   std::vector<std::string>& damage() { return damage_; }
 
-  // A checkpoint that was cut short has left some of its pages torn. `rewrite` makes its changes again, and
-  // only then are they checked. It may be called twice.
+  // A checkpoint that was cut short has left some of its pages torn. `rewrite` makes all changes that the
+  // file may lack. A page must have its checksum before that, or after. It may be called twice.
   void redo(const Step& rewrite);
 
   std::size_t dirty_pages() const { return dirty_.size() + holes_.size(); }
@@ -99,6 +135,7 @@ class Pages {
     std::unique_ptr<std::array<Node*, kFanOut>> children;  // Those of a directory's that are loaded.
     Node* parent = nullptr;                                // Null once it is discarded.
     std::uint64_t number = 0;
+    Arrears arrears{};
     std::uint16_t loaded_children = 0;
     std::uint8_t level = 0;
     bool used = true;
@@ -106,6 +143,7 @@ class Pages {
     bool dirty = false;   // Then so is its parent.
     bool frozen = false;  // The checkpoint that is under way has it,
     bool shared = false;  // and has this very copy.
+    bool torn = false;    // A redo found it without its checksum.
 
     std::size_t slot() const { return number % kFanOut; }
   };
@@ -114,6 +152,7 @@ class Pages {
   struct Shortcut {
     std::uint64_t tag = ~std::uint64_t{0};  // The page's number, above a bit that says it may be changed.
     std::byte* bytes = nullptr;             // Null for a hole.
+    Arrears* arrears = nullptr;
   };
 
   // GCC deletes a function that does nothing but prefetch, unless it has some other effect.
@@ -125,15 +164,21 @@ class Pages {
   Shortcut& shortcut(PageNumber number) {
     return shortcuts_[(number * 0x9E3779B97F4A7C15 >> 32) & (shortcuts_.size() - 1)];
   }
+  const Shortcut& changeable(PageNumber number) {
+    const Shortcut& known = shortcut(number);
+    return known.tag == (number << 1 | 1) ? known : change_slowly(number);
+  }
   std::byte* find_slowly(PageNumber number);
-  std::byte* change_slowly(PageNumber number);
+  const Shortcut& change_slowly(PageNumber number);
+  const Shortcut& make_shortcut(Node& node);
   void forget_shortcut(const Node& node);
-  Node* descend(PageNumber number, bool create);
+  Node* descend(PageNumber number, bool create, unsigned lowest_level = 0);
   Node* child(Node& parent, std::size_t slot, bool create);
   void load(Node& node, Sum sum);
   void rebuild(Node& directory);
   void note_damage(std::string sentence);
   void make_dirty(Node& node);
+  void make_due(Node& node);
   void unshare(Node& node);
   void set_sum(Node& directory, std::size_t slot, Sum sum);
   void detach(Node& node);

@@ -41,6 +41,21 @@ void read_ledger(Recovery& found, TwinRecord& record, const StoreOptions& option
   if (earlier == Kind::unmarked) note(found, {earlier});
 }
 
+void read_carries(Recovery& found, Disk& disk, const Area& area) {
+  Ledger& ledger = found.ledger;
+  if (ledger.position.index == 0) ledger.carried_pages = Carry::find(CarryOf::pages, disk, area);
+  found.carried_pages = Carry(CarryOf::pages, disk, area, ledger.carried_pages);
+  if (found.carried_pages.damaged())
+    note_damage(found, {Kind::damaged, "some writes that its last checkpoint carried are lost"});
+  found.carried_directories = Carry(CarryOf::directories, disk, area, ledger.carried_directories);
+  if (!found.carried_directories.damaged()) return;
+  note_damage(found, {Kind::damaged, "some checksums that its last checkpoint carried are lost"});
+  // The older ones may say that a page is a hole, so a restore must take the file's word.
+  ledger.root = kUnsummed;  // rule: dropping checksums that are behind
+  ledger.carried_directories = {};
+  found.carried_directories = Carry(CarryOf::directories);
+}
+
 void sort_entries(Recovery& found, const LogContents& log) {
   const Ledger& ledger = found.ledger;
   Index next = ledger.written + 1;
@@ -113,6 +128,7 @@ Recovery recover(Disk& disk, const Area& area, TwinRecord& ledger, const StoreOp
   found.state = state ? State::load(*state, found.ledger.position.index) : blank_state(options.label);
   if (!state) note_damage(found, {Kind::damaged, "its list of revocations is lost"});
 
+  read_carries(found, disk, area);
   LogContents log = read_log(disk, area, found.ledger.log_first, found.ledger.log_blocks);
   sort_entries(found, log);
   found.flushes = std::move(log.flushes);

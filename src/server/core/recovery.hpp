@@ -10,6 +10,7 @@ namespace fablock::detail::server {
 struct Recovery {
   Ledger ledger;
   State state;
+  Carry carried_directories{CarryOf::directories}, carried_pages{CarryOf::pages};
   std::vector<Flush> flushes;
   BlockNumber unused_block = 0;
   bool written = false;  // As Store::written().

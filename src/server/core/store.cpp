@@ -29,6 +29,7 @@ void Store::Parts::start() {
   if (options.watch) keep_watching();
   if (fault) return;
   make_mark();
+  ledger.free_other_carries(disk, area);  // rule: freeing carries after a crash
   log->erase_below(ledger.erase_below);
   loop.post([this] { consider_checkpoint(); });
 }
@@ -52,10 +53,11 @@ void Store::Parts::keep_watching() {
 std::uint64_t Store::Parts::pages_left() {
   // With --memory the log takes its space during its first lap.
   const std::uint64_t log_blocks = options.memory ? log->blocks() : 0;
-  const std::uint64_t log_pages = log_blocks - std::min(log_blocks, log->head());
-  const std::uint64_t free = gauge.free_pages(loop.now(), pages->new_pages() + log_pages + promised);
+  const std::uint64_t own_pages =
+      log_blocks - std::min(log_blocks, log->head()) + (under_way ? under_way->carry_pages : 0);
+  const std::uint64_t free = gauge.free_pages(loop.now(), pages->new_pages() + own_pages + promised);
   // Some file systems need room for an overwrite too, for a moment. That keeps none from the other stripes.
-  const std::uint64_t owed = pages->unsaved_pages() + log_pages;
+  const std::uint64_t owed = pages->unsaved_pages() + own_pages;
   const std::uint64_t left =
       checkpoint_trouble || log->trouble() ? 0 : std::min(free - std::min(free, owed), Room::kPlenty);
   cramped = left < Room::kFew;

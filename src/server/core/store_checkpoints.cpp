@@ -49,8 +49,11 @@ void Store::Parts::consider_checkpoint() {
   if (under_way && under_way->paused && (in_a_hurry() || under_way->pace.piece_is_due(load()))) write_piece();
   if (!log || under_way || stopping || (fault && !filling)) return;
   const bool log_is_long = log_load() > hastened(0.55) && applied != ledger.position && !filling;
-  if (!checkpoint_wanted && !log_is_long && pages->dirty_pages() < hastened(max_dirty_pages() / 2)) return;
+  const std::size_t many_pages = carried_pages + hastened((max_dirty_pages() - carried_pages) / 2);
+  if (!checkpoint_wanted && !log_is_long && pages->dirty_pages() < many_pages) return;
   begin_checkpoint({});
+  // A carry takes space beside that of its pages, which a disk that is filling up needs for those.
+  if (!filling && pages_left() == Room::kPlenty) allow_carrying();
   // What is copied in has no log, and is worth nothing until it is whole.
   filling ? launch_checkpoint() : go_on();
 }
@@ -70,6 +73,12 @@ void Store::Parts::begin_checkpoint(Step done) {
   copied_bytes = 0;
   under_way = std::make_unique<UnderWay>(UnderWay{
       {pages->freeze(), machine.state().save(), midway, after}, std::move(done), CheckpointPace(load())});
+}
+
+void Store::Parts::allow_carrying() {
+  Checkpoint& checkpoint = under_way->checkpoint;
+  checkpoint.may_carry = {.pages = max_dirty_pages() / 3, .few_requests = options.cache_bytes >> 20};
+  under_way->carry_pages = std::min(checkpoint.may_carry.pages, checkpoint.changes.items.size());
 }
 
 void Store::Parts::launch_checkpoint() {
@@ -123,6 +132,7 @@ void Store::Parts::end_checkpoint() {
   checkpoint_trouble.reset();
   const std::unique_ptr<UnderWay> job = std::move(under_way);
   pages->finish(job->checkpoint.changes);
+  carried_pages = std::ranges::count(job->checkpoint.changes.items, true, &PageChanges::Item::carried);
   gauge.expire();
   ledger = job->checkpoint.after;
   if (job->done) job->done();

@@ -29,7 +29,10 @@ class Store::Parts : public Log::Listener {
         hard_state(hard_state_record.load().value_or(Bytes())),
         pages(std::in_place, disk, area, ledger.root, options.cache_bytes, *options.page_memory),
         machine(*pages, this->options.label, options.stripe, std::move(found.state)) {
+    std::exchange(found.carried_directories, Carry(CarryOf::directories)).put_into(*pages);
+    const Carry carried = std::exchange(found.carried_pages, Carry(CarryOf::pages));
     pages->redo([&] {
+      carried.put_into(*pages);
       for (const Entry& entry : found.unwritten) machine.redo(entry);
     });
     found.unwritten = {};
@@ -49,7 +52,9 @@ class Store::Parts : public Log::Listener {
   // The log is empty and the pages are those in memory, at applied, from `done` on.
   void rebase(Fault::Kind fault_midway, std::optional<Fault::Kind> fault_after, Step done);
   void consider_checkpoint();
+  // It carries nothing, unless it is allowed to.
   void begin_checkpoint(Step done);
+  void allow_carrying();
   void consider_erasing(Time discarded_at);
   void launch_checkpoint();
   void write_piece();
@@ -105,12 +110,14 @@ class Store::Parts : public Log::Listener {
     Step done;
     CheckpointPace pace;
     bool awaits_log = true;
-    bool paused = false;   // Between two pieces.
-    bool awaited = false;  // By a write that lacks room.
+    bool paused = false;            // Between two pieces.
+    bool awaited = false;           // By a write that lacks room.
+    std::uint64_t carry_pages = 0;  // About the most that its carries take of the disk.
     Result<> outcome{};
   };
   std::unique_ptr<UnderWay> under_way;
   std::uint64_t pieces = 0;
+  std::size_t carried_pages = 0;  // By the last checkpoint.
   std::optional<Error> checkpoint_trouble;
   bool checkpoint_wanted = false;
   std::optional<Time> discarded;  // First, since the last checkpoint began.

@@ -45,7 +45,7 @@ void Words::read(Address address, std::span<std::byte> into) const {
 
 void Words::write(Address address, View bytes) {
   for_each_part<kPageBytes>(address, bytes, [&](Address page, std::size_t offset, View part) {
-    std::byte* const stored = pages_.change(page_of(page)) + offset;
+    std::byte* const stored = pages_.change(page_of(page), lines_with(offset, part.size())) + offset;
     std::ranges::copy(part, stored);  // GCC would make a memcpy() of at most a page into a slow `rep movs`.
     toggle_masks(label_, start_, page + offset, {stored, part.size()});
   });

@@ -11,6 +11,11 @@ namespace {
 
 std::uint64_t full_length(const Label& label) { return Area(label, 0).file_bytes(); }
 
+// A file of format 2 or 3 ends with them.
+bool has_areas(const Label& label, std::uint64_t length) {
+  return length == full_length(label) || length == Area(label, 0).areas_end();
+}
+
 // While the areas are being made. No copy that was cut short is likely to end here.
 std::uint64_t unfinished_length(const Label& label) { return Area(label, 0).areas_end() - 999; }
 
@@ -41,7 +46,7 @@ std::size_t usual_log_bytes(const Label& label, std::uint64_t free_bytes) {
 std::optional<std::uint32_t> stripe_served_elsewhere(const std::string& path) {
   const Medium medium(path, Intent::read);
   const Label label = read_ready_label(medium);
-  if (medium.size() != full_length(label) || label.spec.stripes == 1) return std::nullopt;
+  if (!has_areas(label, medium.size()) || label.spec.stripes == 1) return std::nullopt;
   FileDisk disk(medium);
   bool used = has_taken_writes(medium);
   std::optional<std::uint32_t> unserved;
@@ -90,7 +95,7 @@ StripeFile::StripeFile(const std::string& path, std::uint32_t stripe, bool moved
   const std::uint64_t length = medium_.size();
   const bool has_version1_area =
       disk_.next_data(label_.medium_bytes()) < version1_area(label_, label_.spec.stripes);
-  if (length != full_length(label_) && has_version1_area) {
+  if (!has_areas(label_, length) && has_version1_area) {
     migrate();
   } else if (length == label_.medium_bytes() || length == unfinished_length(label_)) {
     adopt();
