@@ -163,7 +163,7 @@ Action declare_serve(CLI::App& command) {
       ->needs(mirror);
   mirror->needs("--cluster");
   command.add_flag("--no-steward", arguments->no_steward, "Start no steward beside the server");
-  command.add_option("--threads", options.threads, "A stripe's threads for sockets (default: up to 8)")
+  command.add_option("--threads", options.threads, "A stripe's most threads for sockets (default: up to 8)")
       ->transform(whole_number())
       ->check(CLI::Range(1, 1024));
   command.add_option("--max-connections", options.max_connections, "A peer uses up to 6")

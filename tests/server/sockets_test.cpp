@@ -19,16 +19,19 @@ constexpr int kAsAMirror = 9;
 
 class Echo : public server::Network::Handler {
  public:
-  Echo() {
+  explicit Echo(unsigned threads = 1) : loop(threads) {
     sockets_.listen(*this);
     loop.start();
   }
   ~Echo() override { loop.stop(); }
 
   std::string address() const { return text(sockets_.address()); }
+  void spread_over(unsigned threads) {
+    loop.post([this, threads] { sockets_.spread_over(threads); });
+  }
 
   const word::Secret secret = word::Tls::derive_key("correct horse battery staple");
-  server::ThreadedLoop loop{1};
+  server::ThreadedLoop loop;
 
  private:
   void on_message(server::ConnectionId connection, word::View message) override {
@@ -41,12 +44,18 @@ class Echo : public server::Network::Handler {
                            [](const server::tcp::socket&) { return Intent::write; }};
 };
 
-void await_echo(word::Connection& connection, Signal& ready, int word = 1) {
-  connection.send(word::message(word));
-  for (std::uint32_t ticket = ready.ticket(); !connection.receive(); ticket = ready.ticket()) {
+auto await_reply(word::Connection& connection, Signal& ready) {
+  for (;;) {
+    const std::uint32_t ticket = ready.ticket();
+    if (const auto reply = connection.receive()) return *reply;
     connection.flush();
     ready.wait(ticket, kNever);
   }
+}
+
+void await_echo(word::Connection& connection, Signal& ready, int word = 1) {
+  connection.send(word::message(word));
+  await_reply(connection, ready);
 }
 
 TEST(Handshakes, ThatPileUpHoldUpNoConnectionThatIsOpen) {
@@ -89,6 +98,53 @@ TEST(Mirrors, HearEachOtherWhileClientsHoldUpTheSocketsThreads) {
     echo.loop.stop();
     EXPECT_EQ(outlasted.get_future().get(), std::future_status::ready);
   });
+}
+
+TEST(Connections, KeepTheirMessagesInOrderAsTheyMoveBetweenThreads) {
+  Echo echo(4);
+  Platform& platform = system_platform();
+  platform.start_task([&] {
+    Signal ready(platform);
+    std::deque<word::Connection> connections;
+    while (connections.size() < 6)
+      connections.emplace_back(system_network(), echo.address(), 0, echo.secret, ready);
+    for (int round = 0; round < 100; ++round) {
+      echo.spread_over(1 + round % 4);
+      for (word::Connection& connection : connections) {
+        for (int count = 0; count < 3; ++count) connection.send(word::message(0, round, count));
+        connection.flush();
+      }
+      for (word::Connection& connection : connections) {
+        for (int count = 0; count < 3; ++count)
+          EXPECT_TRUE(
+              std::ranges::equal(await_reply(connection, ready).body, word::message(0, round, count)));
+      }
+    }
+  });
+}
+
+// Gives the count after so many samples of a load that takes so many cores.
+unsigned settle(server::ThreadCount& count, double cores, int samples = 100) {
+  for (; samples > 0; --samples) count.note_sample({}, std::min(cores / count.in_use(), 1.0));
+  return count.in_use();
+}
+
+TEST(SocketThreads, AreAsFewAsKeepUp) {
+  server::ThreadCount count(6);
+  EXPECT_EQ(settle(count, 0.8), 1);
+  EXPECT_EQ(settle(count, 1.2, 6), 2);
+  for (int sample = 0; sample < 100; ++sample) ASSERT_EQ(settle(count, 1.2, 1), 2);
+  EXPECT_EQ(settle(count, 20), 6);
+  EXPECT_EQ(settle(count, 2.5), 3);
+  EXPECT_EQ(settle(count, 0.8), 1);
+}
+
+TEST(SocketThreads, GrowInNumberWhenOneIsAlwaysLateThoughItGetsLittleOfItsCore) {
+  server::ThreadCount count(6);
+  count.note_sample(1s, 0.5);
+  EXPECT_EQ(count.in_use(), 1);
+  for (int sample = 0; sample < 6; ++sample) count.note_sample(3ms, 0.5);
+  EXPECT_EQ(count.in_use(), 2);
 }
 
 }  // namespace

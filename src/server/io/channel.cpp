@@ -55,18 +55,19 @@ void Channel::on_own_thread(void (Channel::*step)()) {
   });
 }
 
-void Channel::move_to(asio::io_context& context) {
-  asio::post(own_thread(), [this, self = shared_from_this(), &context] {
-    const std::lock_guard wire_lock(wire_mutex_);
-    std::error_code code;
-    const tcp protocol = socket_.local_endpoint(code).protocol();
-    tcp::socket moved(context);
-    if (code || awaiting_room_ || moved.assign(protocol, socket_.native_handle(), code)) return;
-    socket_.release();
-    socket_ = std::move(moved);
-    const std::lock_guard lock(thread_mutex_);
-    own_thread_ = socket_.get_executor();
-  });
+// The socket must have no operation under way.
+bool Channel::move_if_asked() {
+  if (destination_ == nullptr || awaiting_room_) return false;
+  const std::lock_guard wire_lock(wire_mutex_);
+  std::error_code code;
+  const tcp protocol = socket_.local_endpoint(code).protocol();
+  tcp::socket moved(*destination_.exchange(nullptr));
+  if (code || moved.assign(protocol, socket_.native_handle(), code)) return false;
+  socket_.release();
+  socket_ = std::move(moved);
+  const std::lock_guard lock(thread_mutex_);
+  own_thread_ = socket_.get_executor();
+  return true;
 }
 
 void Channel::accept(Screen screen) {
@@ -105,6 +106,7 @@ void Channel::begin() {
 }
 
 void Channel::read() {
+  if (move_if_asked()) return on_own_thread(&Channel::read);
   socket_.async_read_some(asio::buffer(input_.data(), input_.size()),
                           [self = shared_from_this()](const std::error_code& code, std::size_t size) {
                             code ? self->end(broken(code)) : self->receive(size);

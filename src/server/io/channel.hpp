@@ -46,8 +46,8 @@ class Channel : public std::enable_shared_from_this<Channel> {
   // A message lasts until the next is taken.
   std::optional<View> take_message();
   void let_in(std::size_t max_message_bytes);
-  // Makes that context's thread its own. Only between its first message and let_in(), when it reads nothing.
-  void move_to(asio::io_context& context);
+  // Makes that context's thread its own, when it next begins a read.
+  void move_to(asio::io_context& context) { destination_ = &context; }
   void serve_first() { served_first_ = true; }
   bool served_first() const { return served_first_; }
 
@@ -65,6 +65,7 @@ class Channel : public std::enable_shared_from_this<Channel> {
  private:
   void on_own_thread(void (Channel::*step)());
   tcp::socket::executor_type own_thread() const;
+  bool move_if_asked();
   void begin();
   void read();
   void screen_callee();
@@ -83,6 +84,7 @@ class Channel : public std::enable_shared_from_this<Channel> {
   asio::io_context& handshakes_;
   MessageQueue taking_;  // Only for take_message().
   std::atomic<bool> served_first_{false};
+  std::atomic<asio::io_context*> destination_{nullptr};
 
   // Only for the socket's thread, or for a handshake that it waits for.
   Screen screen_;

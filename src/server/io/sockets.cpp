@@ -17,6 +17,12 @@ constexpr std::size_t kMaxMirrorMessageBytes = 8 << 20;
 constexpr std::size_t kFewConnections = 2, kFewBytes = 16 << 10, kFewBytesToMirror = 32 << 10;
 constexpr std::size_t kCallersInATurn = 32;
 
+Duration processor_time_of_thread() {
+  timespec time{};
+  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
+  return std::chrono::seconds(time.tv_sec) + std::chrono::nanoseconds(time.tv_nsec);
+}
+
 tcp::acceptor bind(asio::io_context& context, const tcp::endpoint& address) {
   try {
     tcp::acceptor acceptor(context, address);
@@ -78,14 +84,36 @@ ConnectionId Sockets::add(tcp::socket socket, word::Side side, Handler& handler)
 }
 
 // Scattered, since each peer's connections come in the same order and only one of them is busy.
-asio::io_context& Sockets::next_context() {
-  return loop_.socket_context(last_id_ * 0x9E3779B97F4A7C15 >> 40);
+asio::io_context& Sockets::context_for(ConnectionId connection) {
+  return loop_.socket_context((connection * 0x9E3779B97F4A7C15 >> 40) % threads_);
+}
+
+void Sockets::keep_sampling(Time last, Duration worked) {
+  sample_timer_.expires_at(last + ThreadCount::kSampleEvery);
+  sample_timer_.async_wait([this, last, worked](const std::error_code& cancelled) {
+    if (cancelled) return;
+    const Time now = loop_.now();
+    const Duration worked_now = processor_time_of_thread();
+    const unsigned before = thread_count_.in_use();
+    thread_count_.note_sample(now - sample_timer_.expiry(), 1.0 * (worked_now - worked) / (now - last));
+    if (const unsigned count = thread_count_.in_use(); count != before)
+      loop_.post([this, count] { spread_over(count); });
+    keep_sampling(now, worked_now);
+  });
+}
+
+void Sockets::spread_over(unsigned threads) {
+  threads_ = threads;
+  for (const auto& [id, connection] : connections_) {
+    if (!connection.to_mirror) connection.channel->move_to(context_for(id));
+  }
 }
 
 void Sockets::listen(Handler& handler) {
   listener_ = &handler;
   accept();
   patrol();
+  if (loop_.socket_threads() > 1) keep_sampling(loop_.now(), {});
 }
 
 void Sockets::accept() {

@@ -4,10 +4,12 @@
 // flood cannot keep a real client out, and never costs one its place.
 #pragma once
 
+#include <asio/steady_timer.hpp>
 #include <map>
 #include <unordered_map>
 
 #include "server/io/channel.hpp"
+#include "server/io/thread_count.hpp"
 #include "server/io/threaded_loop.hpp"
 
 namespace fablock::detail::server {
@@ -36,6 +38,10 @@ class Sockets : public Network {
   void set_paused(ConnectionId connection, bool paused) override;
   void close(ConnectionId connection) override;
 
+  // Moves the clients' connections to so many of the loop's threads. It does that by itself as the load
+  // changes.
+  void spread_over(unsigned threads);
+
  private:
   struct Connection {
     std::shared_ptr<Channel> channel;
@@ -46,7 +52,9 @@ class Sockets : public Network {
 
   Connection* find(ConnectionId connection);
   ConnectionId add(tcp::socket socket, word::Side side, Handler& handler);
-  asio::io_context& next_context();
+  asio::io_context& context_for(ConnectionId connection);
+  asio::io_context& next_context() { return context_for(last_id_ + 1); }
+  void keep_sampling(Time last, Duration worked);
   void accept();
   void take_in_those_waiting();
   void accept_once_there_is_room();
@@ -66,6 +74,11 @@ class Sockets : public Network {
   std::map<ConnectionId, Time> strangers_;
   std::vector<ConnectionId> unflushed_;
   ConnectionId last_id_ = 0;
+  unsigned threads_ = 1;
+
+  // Only for the first socket thread.
+  ThreadCount thread_count_{loop_.socket_threads()};
+  asio::steady_timer sample_timer_{loop_.socket_context(0)};
 };
 
 }  // namespace fablock::detail::server

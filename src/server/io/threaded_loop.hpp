@@ -35,7 +35,8 @@ class ThreadedLoop : public EventLoop {
   }
   // For the connections with other mirrors, so that no client is ahead of them.
   asio::io_context& dialling_context() { return dialled_.context; }
-  asio::io_context& socket_context(std::size_t turn) { return sockets_[turn % sockets_.size()].context; }
+  unsigned socket_threads() const { return static_cast<unsigned>(sockets_.size()); }
+  asio::io_context& socket_context(std::size_t thread) { return sockets_[thread].context; }
 
   // Any thread may call these three. The last two may run the step, and a few more, before they return.
   void post(Step step) override;
