@@ -117,7 +117,7 @@ TEST(Connections, KeepTheirMessagesInOrderAsTheyMoveBetweenThreads) {
       for (word::Connection& connection : connections) {
         for (int count = 0; count < 3; ++count)
           EXPECT_TRUE(
-              std::ranges::equal(await_reply(connection, ready).body, word::message(0, round, count)));
+              std::ranges::equal(await_reply(connection, ready).rest, word::message(0, round, count)));
       }
     }
   });

@@ -86,7 +86,7 @@ TEST(Carry, SparesThinlyChangedPagesTheirWritesUntilThatNoLongerPaysOrTheServerS
   load.write_in_each(0, kLineBytes, 1);
   int checkpoints = 0;
   for (; !in_place(0) && checkpoints < 100; ++checkpoints) load.checkpoint();
-  EXPECT_THAT(checkpoints, testing::AllOf(testing::Gt(20), testing::Lt(80)));
+  EXPECT_THAT(checkpoints, testing::AllOf(testing::Gt(10), testing::Lt(40)));
 
   load.write_in_each(2 * kPageBytes, kLineBytes, 2);
   load.checkpoint();

@@ -19,6 +19,15 @@ std::size_t cost_if_carried(const Item& item) {
   return item.arrears.cost + Carry::bytes_for(item.arrears.lines) + kCostOfKeepingAPage;
 }
 
+bool is_ripe(const Item& item) { return item.arrears.due || cost_if_carried(item) >= kPageBytes; }
+
+bool go_together(const Item& page, const Item& next) {
+  // So that what fits of a long stretch is carried.
+  constexpr std::uint64_t kMostUnripe = 64;
+  return next.number == page.number + 1 && is_ripe(next) == is_ripe(page) &&
+         (is_ripe(next) || next.number % kMostUnripe != 0);
+}
+
 bool is_worth_carrying(CarryChoice::Items neighbours) {
   std::size_t cost = 0;
   for (const Item* item : neighbours) {
@@ -28,28 +37,29 @@ bool is_worth_carrying(CarryChoice::Items neighbours) {
     cost += cost_if_carried(*item);
   }
   // It differs from page to page, or all that grow alike would be written by the same checkpoint.
-  const std::uint64_t scatter = (neighbours.front()->number * 0x9E3779B97F4A7C15 >> 32) % kRequestCostBytes;
-  return cost < kRequestCostBytes / 2 + scatter;
+  const std::uint64_t scatter = (neighbours.front()->number * 0x9E3779B97F4A7C15 >> 32) % (2 * kPageBytes);
+  return !is_ripe(*neighbours.front()) || cost < kPageBytes + scatter;
 }
 
 }  // namespace
 
 CarryChoice::CarryChoice(const Area& area, const CarryLimits& limits)
     : depth_(area.depth()),
-      few_requests_(limits.few_requests),
+      few_pages_(limits.few_pages),
       pages_left_(limits.pages),
       room_for_pages_(room_of(area, CarryOf::pages)),
       room_for_directories_(room_of(area, CarryOf::directories)) {}
 
 void CarryChoice::choose_pages(Items pages) {
   std::vector<Items> worthy;
+  std::size_t count = 0;
   for (std::size_t first = 0, end = 1; first < pages.size(); first = end++) {
-    while (end < pages.size() && pages[end]->number == pages[end - 1]->number + 1) ++end;
-    if (const Items neighbours = pages.subspan(first, end - first); is_worth_carrying(neighbours))
-      worthy.push_back(neighbours);
+    while (end < pages.size() && go_together(*pages[end - 1], *pages[end])) ++end;
+    const Items neighbours = pages.subspan(first, end - first);
+    if (is_worth_carrying(neighbours)) count += worthy.emplace_back(neighbours).size();
   }
-  if (worthy.size() <= few_requests_) pages_left_ = 0;
-  // Each saves one request, and the shortest take the least memory.
+  if (count <= few_pages_) pages_left_ = 0;
+  // The shortest save the most requests for their memory.
   std::ranges::stable_sort(worthy, {}, &Items::size);
   for (const Items neighbours : worthy) try_to_carry(neighbours, room_for_pages_);
 }

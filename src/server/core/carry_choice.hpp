@@ -1,8 +1,9 @@
 // Which changes a checkpoint carries, and which it writes in place. Only speed and memory rest on it.
 //
-// Writing neighbouring pages in place costs one request, however little of them has changed. Carrying them
-// costs their changed lines, again at every checkpoint. So they are carried until that has cost about as much
-// as the request. journal/carries.md has the figures.
+// Writing a page in place costs all of its bytes, and a request that it may share with its neighbours.
+// Carrying it costs its changed lines, again at every checkpoint. So it is carried until that has cost as
+// much as its bytes, when it is *ripe*, and a little longer if it has no ripe neighbour. journal/carries.md
+// has the figures.
 #pragma once
 
 #include <set>
@@ -11,14 +12,10 @@
 
 namespace fablock::detail::server {
 
-// A write that does not follow the last one keeps a disk as busy as this many more bytes would.
-inline constexpr std::uint64_t kRequestCostBytes = 16 << 10;
-
 // By default nothing is carried.
 struct CarryLimits {
-  std::size_t pages = 0;  // That stay in memory for it, with the directories above them.
-  // If no more requests than these could be saved, all is written in place.
-  std::size_t few_requests = 0;
+  std::size_t pages = 0;      // That stay in memory for it, with the directories above them.
+  std::size_t few_pages = 0;  // If no more than these could be carried, none is.
 };
 
 // It sets each item's `carried`, and adds to its cost.
@@ -37,7 +34,7 @@ class CarryChoice {
   void try_to_carry(Items neighbours, std::size_t& room);
 
   const unsigned depth_;
-  const std::size_t few_requests_;
+  const std::size_t few_pages_;
   std::size_t pages_left_, room_for_pages_, room_for_directories_;
   std::set<std::pair<unsigned, std::uint64_t>> kept_directories_;  // By level and number.
 };

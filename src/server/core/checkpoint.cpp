@@ -10,6 +10,9 @@ namespace {
 
 using Item = PageChanges::Item;
 
+// A write that does not follow the last one keeps a disk as busy as this many more bytes would.
+constexpr std::uint64_t kRequestCostBytes = 16 << 10;
+
 View bytes_of(const Page& page) { return std::as_bytes(std::span(page)); }
 
 // Joins neighbouring writes.
@@ -66,6 +69,9 @@ void Checkpoint::write_piece(Disk& disk, const Area& area, TwinRecord& ledger, s
     if (action.kind == Action::Kind::free_carries) {
       next_ = next;  // rule: no way back to a carry that is being freed
       after.free_other_carries(disk, area);
+      // Freeing these takes milliseconds, which the loop does not have.
+      directories_.clear();
+      carried_pages_ = Carry(CarryOf::pages);
       continue;
     }
     disk.sync();

@@ -77,7 +77,7 @@ void Store::Parts::begin_checkpoint(Step done) {
 
 void Store::Parts::allow_carrying() {
   Checkpoint& checkpoint = under_way->checkpoint;
-  checkpoint.may_carry = {.pages = max_dirty_pages() / 3, .few_requests = options.cache_bytes >> 20};
+  checkpoint.may_carry = {.pages = max_dirty_pages() / 3, .few_pages = options.cache_bytes >> 20};
   under_way->carry_pages = std::min(checkpoint.may_carry.pages, checkpoint.changes.items.size());
 }
 
