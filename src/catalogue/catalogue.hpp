@@ -62,6 +62,8 @@ std::optional<DomainEntry> find_domain(Fabric& fabric, const Layout& layout, std
 std::optional<DomainEntry> domain_at(Fabric& fabric, const Layout& layout, DomainIndex index);
 // Where the domain is now. Empty once it has been deleted.
 std::optional<Extent> current_extent(Fabric& fabric, const Layout& layout, const DomainEntry& entry);
+// It looks only at the index and the generation.
+bool is_deleted(Fabric& fabric, const Layout& layout, const DomainEntry& entry);
 // False once the domain has been deleted, or has grown. See LatestEntry.
 bool still_exists(Fabric& fabric, const Layout& layout, const DomainEntry& entry);
 

@@ -33,8 +33,9 @@ class Chain {
   std::vector<DomainIndex> members_;  // Highest first.
 };
 
-// As find_domain(), but it may miss a domain whose creation is unfinished. It is for a caller that would then
-// create it, and so look again under the catalogue's lock.
-std::optional<DomainEntry> find_in_chain(Fabric& fabric, const Layout& layout, std::string_view name);
+// As find_domain() for each name, a step of every chain at a time. It may miss a domain whose creation is
+// unfinished, so it is for a caller that would then create it, and so look again under the catalogue's lock.
+std::vector<std::optional<DomainEntry>> find_in_chains(Fabric& fabric, const Layout& layout,
+                                                       std::span<const std::string> names);
 
 }  // namespace fablock::detail

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "fabric/gathering_fabric.hpp"
 #include "platform/hash.hpp"
 
 namespace fablock::detail {
@@ -11,14 +12,14 @@ void Change::prefetch(std::span<const Address> addresses) {
   constexpr std::size_t kLinesPerBatch = 16'384;
   std::vector<Address> missing;
   std::ranges::copy_if(addresses, std::back_inserter(missing),
-                       [&](Address address) { return !stored_.contains(address); });
+                       [&](Address address) { return !lines_->at[address].stored; });
   std::ranges::sort(missing);
   missing.erase(std::unique(missing.begin(), missing.end()), missing.end());
   for (std::span<const Address> rest = missing; !rest.empty();) {
     const auto batch = rest.first(std::min(rest.size(), kLinesPerBatch));
     for (const Address address : batch) request_line(fabric_, address);
     fabric_.fence();
-    for (const Address address : batch) stored_[address] = load_line(fabric_, address);
+    for (const Address address : batch) lines_->at[address].stored = load_line(fabric_, address);
     rest = rest.subspan(batch.size());
   }
 }
@@ -31,16 +32,28 @@ void Change::prefetch_entries(DomainIndex highest) {
 }
 
 const Line& Change::line(Address address) {
-  if (const auto edited = edited_.find(address); edited != edited_.end()) return edited->second;
-  return stored_line(address);
+  const KnownLine& known = lines_->at[address];
+  if (known.edited) return *known.edited;
+  return known.stored ? *known.stored : stored_line(address);
 }
 
 const Line& Change::stored_line(Address address) {
-  if (!stored_.contains(address)) prefetch({&address, 1});
-  return stored_.at(address);
+  const KnownLine& known = lines_->at[address];
+  if (!known.stored) prefetch({&address, 1});
+  return known.stored.value();
 }
 
-Line& Change::edit_line(Address address) { return edited_.try_emplace(address, line(address)).first->second; }
+Change::KnownLine& Change::begin_edit(Address address) {
+  KnownLine& known = lines_->at[address];
+  if (!known.edited) edited_.push_back(address);
+  return known;
+}
+
+Line& Change::edit_line(Address address) {
+  if (std::optional<Line>& edited = lines_->at[address].edited) return *edited;
+  const Line& stored = stored_line(address);
+  return begin_edit(address).edited.emplace(stored);
+}
 
 Line Change::seal(Address address, const Words& words) const {
   Line line;
@@ -57,19 +70,26 @@ Change::Words Change::unseal(Address address) {
   return words;
 }
 
-void Change::post(Address address) { post_ahead(address, edited_.extract(address).mapped()); }
+void Change::post(Address address, Fabric& through) {
+  post_ahead(address, std::exchange(lines_->at[address].edited, {}).value(), through);
+}
 
-void Change::post_ahead(Address address, const Line& line) {
-  const auto stored = stored_.find(address);
-  if (stored != stored_.end() && stored->second == line) return;
+void Change::post_ahead(Address address, const Line& line, Fabric& through) {
+  std::optional<Line>& stored = lines_->at[address].stored;
+  if (stored == line) return;
   fabric_.catch_up(address);
-  post_line(fabric_, address, line);
-  stored_[address] = line;
+  post_line(through, address, line);
+  stored = line;
 }
 
 void Change::write() {
-  while (!edited_.empty()) post(edited_.begin()->first);
-  fabric_.fence();
+  GatheringFabric writes(fabric_);
+  std::ranges::sort(edited_);
+  for (const Address address : edited_) {
+    if (lines_->at[address].edited) post(address, writes);
+  }
+  edited_.clear();
+  writes.fence();
 }
 
 }  // namespace fablock::detail

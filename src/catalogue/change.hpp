@@ -3,6 +3,7 @@
 
 #include <bit>
 #include <map>
+#include <memory_resource>
 #include <unordered_map>
 
 #include "catalogue/lines.hpp"
@@ -27,7 +28,7 @@ class Change {
   // The line as this change leaves it.
   const Line& line(Address address);
   Line& edit_line(Address address);
-  void put_line(Address address, const Line& line) { edited_[address] = line; }
+  void put_line(Address address, const Line& line) { begin_edit(address).edited = line; }
 
   // Fails with Errc::corrupt if the line is damaged.
   template <Sealable T>
@@ -46,23 +47,36 @@ class Change {
   }
 
   // Starts the write of one edited line, before the rest.
-  void post(Address address);
+  void post(Address address) { post(address, fabric_); }
+  void post(Address address, Fabric& through);
   // The line as it is in memory, and a write of it that leaves the edits for later.
   const Line& stored_line(Address address);
-  void post_ahead(Address address, const Line& line);
+  void post_ahead(Address address, const Line& line) { post_ahead(address, line, fabric_); }
   // Writes every line that has been edited, and fences.
   void write();
 
  private:
   using Words = std::array<std::uint64_t, std::tuple_size_v<Line> - 1>;
 
+  struct KnownLine {
+    std::optional<Line> stored;
+    std::optional<Line> edited;
+  };
+  // A creation looks lines up dozens of times, so they lie close together.
+  struct KnownLines {
+    std::pmr::monotonic_buffer_resource memory{std::pmr::new_delete_resource()};
+    std::pmr::unordered_map<Address, KnownLine> at{&memory};
+  };
+
+  KnownLine& begin_edit(Address address);
+  void post_ahead(Address address, const Line& line, Fabric& through);
   Line seal(Address address, const Words& words) const;
   Words unseal(Address address);
 
   Fabric& fabric_;
   const Layout& layout_;
-  std::unordered_map<Address, Line> stored_;
-  std::map<Address, Line> edited_;
+  std::unique_ptr<KnownLines> lines_ = std::make_unique<KnownLines>();
+  std::vector<Address> edited_;  // Some may have been posted since.
 };
 
 // Marks the catalogue as changing, runs `body`, and marks it whole. If that is cut short, the next change

@@ -6,6 +6,7 @@
 #include "catalogue/plan.hpp"
 #include "catalogue/side_by_side.hpp"
 #include "catalogue/writer.hpp"
+#include "fabric/gathering_fabric.hpp"
 #include "fabric/silence_limit.hpp"
 
 namespace fablock::detail {
@@ -154,6 +155,15 @@ class Creator {
     }
   }
 
+  // A file then gets its pages many at a time.
+  void reserve_lines(DomainIndex highest) {
+    const std::uint32_t stripes = layout_.geometry().stripes;
+    for (DomainIndex first = highest_ + 1; first <= std::min(highest, highest_ + stripes); ++first) {
+      const Address begin = layout_.domain(first).base;
+      member_.fabric.reserve(begin, layout_.domain(highest - (highest - first) % stripes).base - begin);
+    }
+  }
+
   // Makes garbage into locks and entries. Nobody looks at them until the catalogue's cargo covers them.
   void open_new_indices(Plan& plan) {
     const DomainIndex highest = std::ranges::max(added_, {}, &DomainEntry::index).index;
@@ -163,16 +173,17 @@ class Creator {
     for (const DomainEntry& entry : added_) {
       if (entry.index > highest_) cargoes[entry.index - highest_ - 1] = {entry.origin, entry.stamp()};
     }
+    reserve_lines(highest);
+    GatheringFabric writes(member_.fabric);
     for (DomainIndex index = highest_ + 1; index <= highest; ++index) {
       member_.fabric.catch_up(layout_.domain(index).record());
-      post_new_office_slot(member_.fabric, locks_.office_spaces(), index);
+      post_new_office_slot(writes, locks_.office_spaces(), index);
       locks_.protocol().post_new_domain(
-          member_.fabric, layout_, index,
-          {.epoch = plan.root.epoch_floor, .cargo = cargoes[index - highest_ - 1]});
+          writes, layout_, index, {.epoch = plan.root.epoch_floor, .cargo = cargoes[index - highest_ - 1]});
       plan.change.put_line(state_line(layout_, index), unused_state_line(layout_, index));
-      plan.change.post(state_line(layout_, index));
+      plan.change.post(state_line(layout_, index), writes);
     }
-    member_.fabric.fence();
+    writes.fence();
     member_.fabric.catch_up(kRootLine);
     for (int write = 0; write < kWritesToOutlastDamage; ++write) {
       catalogue_.commit({.value = highest, .stamp = catalogue_.grant().cargo.stamp});
@@ -180,24 +191,25 @@ class Creator {
   }
 
   void write(Change& change) {
+    GatheringFabric writes(member_.fabric);
     for (const DomainEntry& entry : added_) {
       member_.fabric.catch_up(layout_.domain(entry.index).record());
-      post_empty_column(member_.fabric, layout_, entry);
+      post_empty_column(writes, layout_, entry);
       change.put_line(name_line(layout_, entry.index), encode_name(layout_, entry));
-      change.post(name_line(layout_, entry.index));
+      change.post(name_line(layout_, entry.index), writes);
       // A reader of the index's last domain may follow this link, so it leads only to entries that exist.
       Line& line = change.edit_line(state_line(layout_, entry.index));
       put_link(layout_, entry.index, Chain(change, entry.name).link_for(entry.index), line);
       put_origin(layout_, entry, line);
-      change.post(state_line(layout_, entry.index));
+      change.post(state_line(layout_, entry.index), writes);
     }
-    member_.fabric.fence();
+    writes.fence();
     for (const DomainEntry& entry : added_) {
       const Address line = state_line(layout_, entry.index);
       put_state(layout_, entry.index, {.live = true, .generation = entry.generation}, change.edit_line(line));
-      change.post(line);
+      change.post(line, writes);
     }
-    member_.fabric.fence();
+    writes.fence();
     for (const DomainEntry& entry : added_) Chain(change, entry.name).insert(entry.index);
     change.write();
   }

@@ -3,8 +3,7 @@
 #pragma once
 
 #include <atomic>
-#include <forward_list>
-#include <mutex>
+#include <memory>
 
 #include "catalogue/catalogue.hpp"
 
@@ -13,22 +12,21 @@ namespace fablock::detail {
 // Thread-safe.
 class LatestEntry {
  public:
-  explicit LatestEntry(const DomainEntry& entry) : seen_{entry}, latest_(&seen_.front()) {}
+  explicit LatestEntry(DomainEntry entry) : first_(std::move(entry)) {}
+  ~LatestEntry() { delete later_.load(); }
 
+  const DomainEntry& first() const { return first_; }
   // It lasts as long as this object, so that readers write nothing.
-  const DomainEntry* get() const { return latest_; }
+  const DomainEntry* get() const { return &entry_of(later_); }
 
   // A domain only grows, so an older sight changes nothing.
   void note(const Extent& extent) {
-    const std::lock_guard lock(mutex_);
-    if (extent.size <= get()->extent.size) return;
-    seen_.emplace_front(*get()).extent = extent;
-    latest_ = &seen_.front();
+    for (Sight* last = later_; extent.size > entry_of(last).extent.size;) {
+      auto sight = std::make_unique<Sight>(Sight{first_});
+      sight->entry.extent = extent;
+      if (later_.compare_exchange_strong(last, sight.get())) return sight.release()->before.reset(last);
+    }
   }
-
-  // For a process that has opened a later domain at that index.
-  void note_gone() { gone_ = true; }
-  bool is_gone() const { return gone_; }
 
   // Gives `read(entry)`, which must fail with Errc::deleted unless still_exists() holds after its reads. It
   // is called again if the domain has only grown.
@@ -45,10 +43,15 @@ class LatestEntry {
   }
 
  private:
-  std::mutex mutex_;
-  std::forward_list<DomainEntry> seen_;
-  std::atomic<const DomainEntry*> latest_;
-  std::atomic<bool> gone_{false};
+  struct Sight {
+    DomainEntry entry;
+    std::unique_ptr<Sight> before{};
+  };
+
+  const DomainEntry& entry_of(const Sight* sight) const { return sight == nullptr ? first_ : sight->entry; }
+
+  std::atomic<Sight*> later_{nullptr};
+  const DomainEntry first_;
 };
 
 }  // namespace fablock::detail

@@ -56,23 +56,73 @@ std::optional<DomainEntry> read_entry(Fabric& fabric, const Layout& layout, Doma
   return load_entry(fabric, layout, index, state);
 }
 
-struct Walk {
-  bool strayed = false;
-  std::optional<DomainEntry> found{};
+// One name's way along its chain.
+struct ChainWalk {
+  std::string_view name;
+  std::optional<DomainEntry>* found = nullptr;
+  Bucket bucket = 0;
+  DomainIndex index = 0;  // The next entry, or 0 once it has ended.
+  Line line{};            // That entry's first.
+  EntryState state{};
+  int strays = 0;  // How often it has had to start again.
+
+  // Damage ends it for good.
+  void step(auto&& body) {
+    const Result<> done = attempt(body);
+    if (!done.is(Errc::corrupt)) return done.value();
+    index = 0;
+    strays = kMostWalks;
+  }
 };
 
-Walk walk_chain(Fabric& fabric, const Layout& layout, std::string_view name) {
-  const Bucket bucket = bucket_of(layout, name);
-  DomainIndex index = decode_first(layout, bucket, read_line(fabric, bucket_line(layout, bucket)));
-  while (index != 0) {
-    const Line line = read_state_line(fabric, layout, index);
-    auto entry = read_entry(fabric, layout, index, line);
-    if (entry && entry->name == name) return {.found = std::move(entry)};
-    const Link link = decode_link(layout, index, line);
-    if (link.bucket != bucket) return {.strayed = true};
-    index = link.next;
+void read_buckets(Fabric& fabric, const Layout& layout, std::span<ChainWalk> walks) {
+  for (const ChainWalk& walk : walks) request_line(fabric, bucket_line(layout, walk.bucket));
+  fabric.fence();
+  for (ChainWalk& walk : walks) walk.line = load_line(fabric, bucket_line(layout, walk.bucket));
+  for (ChainWalk& walk : walks) walk.step([&] { walk.index = decode_first(layout, walk.bucket, walk.line); });
+}
+
+void read_states(Fabric& fabric, const Layout& layout, std::span<ChainWalk* const> walks) {
+  for (const ChainWalk* walk : walks) request_line(fabric, state_line(layout, walk->index));
+  fabric.fence();
+  for (ChainWalk* walk : walks) walk->line = load_line(fabric, state_line(layout, walk->index));
+  for (ChainWalk* walk : walks) {
+    fabric.secure(state_line(layout, walk->index));
+    walk->state = {};
+    walk->step([&] { walk->state = decode_state(layout, walk->index, walk->line); });
   }
-  return {};
+}
+
+void pass_entries(Fabric& fabric, const Layout& layout, std::span<ChainWalk* const> walks) {
+  for (const ChainWalk* walk : walks) {
+    if (walk->state.live) request_entry(fabric, layout, walk->index);
+  }
+  fabric.fence();
+  for (ChainWalk* walk : walks) {
+    walk->step([&] {
+      const DomainIndex index = std::exchange(walk->index, 0);
+      auto entry = walk->state.live ? load_entry(fabric, layout, index, walk->state) : std::nullopt;
+      if (entry && entry->name == walk->name) {
+        *walk->found = std::move(entry);
+      } else if (const Link link = decode_link(layout, index, walk->line); link.bucket == walk->bucket) {
+        walk->index = link.next;
+      } else {
+        ++walk->strays;
+      }
+    });
+  }
+}
+
+void walk_chains(Fabric& fabric, const Layout& layout, std::span<ChainWalk> walks) {
+  read_buckets(fabric, layout, walks);
+  std::vector<ChainWalk*> going;
+  for (ChainWalk& walk : walks) going.push_back(&walk);
+  for (;;) {
+    std::erase_if(going, [](const ChainWalk* walk) { return walk->index == 0; });
+    if (going.empty()) return;
+    read_states(fabric, layout, going);
+    pass_entries(fabric, layout, going);
+  }
 }
 
 std::optional<DomainEntry> search_every_entry(Fabric& fabric, const Layout& layout, std::string_view name) {
@@ -115,21 +165,32 @@ void list_batch(Fabric& fabric, const Layout& layout, DomainIndex first, DomainI
 // An entry is live before it is in its chain, and its creator may have died in between. So a miss counts only
 // if no change was under way when the walk began.
 std::optional<DomainEntry> find_domain(Fabric& fabric, const Layout& layout, std::string_view name) {
+  check_name(name);
   const LateLine root_line = fabric.read_later(kRootLine);
-  if (auto found = find_in_chain(fabric, layout, name)) return found;
+  if (auto found = find_in_chains(fabric, layout, std::array{std::string(name)}).front()) return found;
   const Result<Root> root = attempt([&] { return decode_root(layout, root_line()); });
   const bool chained = !root.is(Errc::corrupt) && !root->changing();
   return chained ? std::nullopt : search_every_entry(fabric, layout, name);
 }
 
-std::optional<DomainEntry> find_in_chain(Fabric& fabric, const Layout& layout, std::string_view name) {
-  check_name(name);
-  for (int walks = 0; walks < kMostWalks; ++walks) {
-    Result<Walk> walk = attempt([&] { return walk_chain(fabric, layout, name); });
-    if (walk.is(Errc::corrupt)) break;
-    if (!walk->strayed) return std::move(walk->found);
+std::vector<std::optional<DomainEntry>> find_in_chains(Fabric& fabric, const Layout& layout,
+                                                       std::span<const std::string> names) {
+  std::vector<std::optional<DomainEntry>> found(names.size());
+  std::vector<ChainWalk> walks;
+  walks.reserve(names.size());
+  for (const std::string& name : names)
+    walks.push_back({name, &found[walks.size()], bucket_of(layout, name)});
+  for (int round = 0; !walks.empty(); ++round) {
+    walk_chains(fabric, layout, walks);
+    for (const ChainWalk& walk : std::exchange(walks, {})) {
+      if (walk.strays == kMostWalks) {
+        *walk.found = search_every_entry(fabric, layout, walk.name);
+      } else if (walk.strays > round) {
+        walks.push_back(walk);
+      }
+    }
   }
-  return search_every_entry(fabric, layout, name);
+  return found;
 }
 
 DomainIndex highest_index(Fabric& fabric, const Layout& layout) {
@@ -159,6 +220,11 @@ std::optional<Extent> current_extent(Fabric& fabric, const Layout& layout, const
   if (stages_size_of(entry, line)) return entry.extent;
   const std::optional<DomainEntry> now = read_entry(fabric, layout, entry.index, line);
   return now ? std::optional(now->extent) : std::nullopt;
+}
+
+bool is_deleted(Fabric& fabric, const Layout& layout, const DomainEntry& entry) {
+  return !decode_state(layout, entry.index, read_state_line(fabric, layout, entry.index))
+              .holds(entry.generation);
 }
 
 bool still_exists(Fabric& fabric, const Layout& layout, const DomainEntry& entry) {

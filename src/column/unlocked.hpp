@@ -8,12 +8,12 @@
 
 namespace fablock::detail {
 
-// Runs `read(ring)` as a public call. A brief one is worth some memory for each domain that it is used on.
+// Runs `read(ring)` as a public call. A brief one does not queue for the peer's mutex.
 template <class Read>
 auto with_seat(OpenDomain& open, Time deadline, Read&& read, bool brief = false) {
   return open.peer().call([&] {
     const std::shared_ptr<Tenure> tenure =
-        brief ? open.shared_tenure(deadline) : open.peer().tenure(deadline);
+        brief ? open.peer().shared_tenure(deadline) : open.peer().tenure(deadline);
     return open.peer().during(*tenure, [&] {
       const Member& member = *tenure->member;
       const ScopedDeadline bounded(member.fabric, deadline);

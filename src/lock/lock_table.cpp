@@ -114,6 +114,11 @@ LockTable::LockTable(Member& member, const Protocol& protocol)
 
 LockTable::~LockTable() { member_.office_drain = nullptr; }
 
+std::size_t LockTable::open_count() {
+  const std::lock_guard lock(mutex_);
+  return locks_.size();
+}
+
 LocalLock& LockTable::open(DomainIndex index) { return *open(std::span(&index, 1)).front(); }
 
 std::vector<LocalLock*> LockTable::open(std::span<const DomainIndex> domains) {

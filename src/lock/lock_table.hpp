@@ -115,6 +115,7 @@ class LockTable {
   // The references last as long as the table.
   LocalLock& open(DomainIndex index);
   std::vector<LocalLock*> open(std::span<const DomainIndex> domains);
+  std::size_t open_count();
 
   // From now on this life's grants of users' domains have at least that epoch.
   void set_floor(Epoch floor) {

@@ -62,8 +62,7 @@ std::vector<DomainEntry> find_leftovers(Member& member, const std::function<void
 
 // True if somebody's hold has kept it from that.
 bool is_held_up(Peer& peer, const std::shared_ptr<Tenure>& tenure, const DomainEntry& entry) {
-  const auto shared =
-      std::make_shared<Holding>(peer.shared_from_this(), tenure, std::make_shared<LatestEntry>(entry));
+  const auto shared = std::make_shared<Holding>(peer.shared_from_this(), tenure, entry);
   Holding& holding = *shared;
   const Time until = peer.platform().now() + Holding::kChoresPatience;
   if (!holding.acquire(until)) return true;

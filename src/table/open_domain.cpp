@@ -8,12 +8,12 @@
 
 namespace fablock::detail {
 
-Holding::Holding(std::shared_ptr<Peer> peer, std::shared_ptr<Tenure> tenure,
-                 std::shared_ptr<LatestEntry> latest)
+Holding::Holding(std::shared_ptr<Peer> peer, std::shared_ptr<Tenure> tenure, DomainEntry entry,
+                 std::weak_ptr<LatestEntry> latest)
     : peer_(std::move(peer)),
       tenure_(std::move(tenure)),
       latest_(std::move(latest)),
-      entry_(*latest_->get()),
+      entry_(std::move(entry)),
       local_(tenure_->locks.open(entry_.index)) {
   const Record record = read_record(fabric(), tenure_->member->layout, entry_.index);
   existed_at_ = record.epoch;
@@ -39,19 +39,18 @@ Visit Holding::visit(const Call& call) {
 }
 
 // A later domain may have this one's lock, and keep it for good. Another thread may own this object
-// meanwhile.
+// meanwhile, and change its extent.
 Visit Holding::visit_unless_deleted(Call call) {
-  const DomainEntry& entry = *latest_->get();
-  if (latest_->is_gone()) fail_deleted();
-  call.stamps = {entry.stamp(), entry.growing_stamp()};
+  if (gone) fail_deleted();
+  call.stamps = {entry_.stamp(), entry_.growing_stamp()};
   const Visit first = tenure_->locks.visit(local_, call);
   if (!first.record || !call.is_stranger(*first.record)) return first;
-  const Result<bool> gone = attempt([&] {
+  const Result<bool> deleted = attempt([&] {
     const ScopedDeadline bounded(fabric(), call.deadline);
-    return !current_extent(fabric(), tenure_->member->layout, entry);
+    return is_deleted(fabric(), tenure_->member->layout, entry_);
   });
-  if (gone.is(Errc::timeout)) return first;
-  if (*gone) fail_deleted();
+  if (deleted.is(Errc::timeout)) return first;
+  if (*deleted) fail_deleted();
   call.stamps.reset();
   return tenure_->locks.visit(local_, call);
 }
@@ -92,7 +91,7 @@ bool Holding::find_extent() {
   const std::optional<Extent> extent = current_extent(fabric(), tenure_->member->layout, entry_);
   if (!extent || extent == entry_.extent) return extent.has_value();
   entry_.extent = *extent;
-  latest_->note(*extent);
+  if (const auto latest = latest_.lock()) latest->note(*extent);
   return true;
 }
 
@@ -236,23 +235,41 @@ void ask_for_access(const Member& member, DomainIndex domain) {
   member.fabric.complete();
 }
 
+// A forked child abandons the life, for the reasons of Maker::own().
+OpenDomain::~OpenDomain() {
+  const NoCancel no_cancel;
+  if (peer_->forked()) {
+    std::construct_at(&holding_);
+  } else {
+    peer_->domains.forget(*this);
+    holding_.reset();
+  }
+}
+
+void OpenDomain::note_gone() {
+  const std::lock_guard lock(mutex());
+  gone_ = true;
+  if (holding_) holding_->gone = true;
+}
+
 std::shared_ptr<Holding> OpenDomain::bind(const std::shared_ptr<Tenure>& tenure, Time deadline) {
-  std::unique_lock lock(mutex_);
+  std::unique_lock lock(mutex());
   if (holding_ && &holding_->tenure() == tenure.get()) return holding_;
   lock.unlock();
   const ScopedDeadline bounded(tenure->member->fabric, deadline);
-  auto fresh = std::make_shared<Holding>(peer_, tenure, latest_);
+  auto fresh = std::make_shared<Holding>(peer_, tenure, *latest_.get(),
+                                         std::shared_ptr<LatestEntry>(shared_from_this(), &latest_));
   std::shared_ptr<Holding> old = fresh;  // Destroyed outside the mutex, since a life's fabric may go with it.
   lock.lock();
+  fresh->gone = gone_;
   holding_.swap(old);
   lock.unlock();
   return fresh;
 }
 
 void OpenDomain::unbind_unless(const Tenure& present) {
-  tenures_.drop_all_but(present);
   std::shared_ptr<Holding> old;  // Destroyed outside the mutex.
-  const std::lock_guard lock(mutex_);
+  const std::lock_guard lock(mutex());
   if (holding_ && &holding_->tenure() != &present) holding_.swap(old);
 }
 
@@ -266,7 +283,7 @@ std::shared_ptr<Holding> OpenDomain::acquire(Time deadline) {
 }
 
 std::shared_ptr<Holding> OpenDomain::bound() {
-  const std::lock_guard lock(mutex_);
+  const std::lock_guard lock(mutex());
   return holding_;
 }
 
@@ -285,7 +302,7 @@ Duration OpenDomain::time_to_make_way() {
 std::string OpenDomain::not_granted() {
   const std::shared_ptr<Holding> holding = bound();
   const std::string trouble = holding ? holding->fabric().trouble() : "";
-  return trouble.empty() ? text("domain '", entry_.name, "' is held by another owner") : trouble;
+  return trouble.empty() ? text("domain '", entry().name, "' is held by another owner") : trouble;
 }
 
 Error OpenDomain::timed_out(std::string cause) {
@@ -294,7 +311,7 @@ Error OpenDomain::timed_out(std::string cause) {
     return error;
   const std::shared_ptr<Holding> holding = bound();
   if (holding && holding->fabric().trouble().empty()) {
-    const auto holder = attempt([&] { return name_holder(*holding->tenure().member, entry_.index); });
+    const auto holder = attempt([&] { return name_holder(*holding->tenure().member, entry().index); });
     if (holder && !holder->empty()) cause += ": " + *holder;
   }
   peer_->tally.count_timeout();

@@ -8,7 +8,6 @@
 #include "table/fence.hpp"
 #include "table/peer.hpp"
 #include "table/pins.hpp"
-#include "table/tenure_copies.hpp"
 #include "table/tie.hpp"
 
 namespace fablock::detail {
@@ -16,8 +15,9 @@ namespace fablock::detail {
 // A domain in one life. It is reused by every grant, and belongs to the thread that owns the domain.
 class Holding : public std::enable_shared_from_this<Holding> {
  public:
-  // Fails with Errc::deleted if the domain is gone.
-  Holding(std::shared_ptr<Peer> peer, std::shared_ptr<Tenure> tenure, std::shared_ptr<LatestEntry> latest);
+  // Fails with Errc::deleted if the domain is gone. `latest` is told of any growth that it finds.
+  Holding(std::shared_ptr<Peer> peer, std::shared_ptr<Tenure> tenure, DomainEntry entry,
+          std::weak_ptr<LatestEntry> latest = {});
 
   // Its extent is current while the domain is held, and only the holder may look at that.
   const DomainEntry& entry() const { return entry_; }
@@ -83,6 +83,7 @@ class Holding : public std::enable_shared_from_this<Holding> {
   Line head_at_open{};
   Epoch head_is_current_in = 0;
   std::atomic<bool> kept_by_office{false};  // As the last visit found it.
+  std::atomic<bool> gone{false};            // See OpenDomain::note_gone().
 
  private:
   Visit visit_unless_deleted(Call call);
@@ -98,7 +99,7 @@ class Holding : public std::enable_shared_from_this<Holding> {
 
   std::shared_ptr<Peer> peer_;
   std::shared_ptr<Tenure> tenure_;
-  std::shared_ptr<LatestEntry> latest_;
+  std::weak_ptr<LatestEntry> latest_;
   DomainEntry entry_;
   LocalLock& local_;
   std::optional<Hold> hold_;
@@ -113,14 +114,14 @@ class Holding : public std::enable_shared_from_this<Holding> {
 // One for each domain that a peer has open, whatever the number of handles.
 class OpenDomain : public std::enable_shared_from_this<OpenDomain> {
  public:
-  OpenDomain(std::shared_ptr<Peer> peer, const DomainEntry& entry)
-      : peer_(std::move(peer)), entry_(entry), latest_(std::make_shared<LatestEntry>(entry)) {}
+  OpenDomain(std::shared_ptr<Peer> peer, const DomainEntry& entry) : peer_(std::move(peer)), latest_(entry) {}
+  ~OpenDomain();
 
   // As it was when it was opened. For its extent, see latest().
-  const DomainEntry& entry() const { return entry_; }
-  LatestEntry& latest() const { return *latest_; }
-  // Peer::tenure(), for calls that many threads make at once.
-  std::shared_ptr<Tenure> shared_tenure(Time deadline) { return tenures_.get(*peer_, deadline); }
+  const DomainEntry& entry() const { return latest_.first(); }
+  LatestEntry& latest() const { return latest_; }
+  // For a peer that has opened a later domain at that index.
+  void note_gone();
   Peer& peer() const { return *peer_; }
 
   // Does the reads that a first lock in that life would otherwise pay for.
@@ -141,13 +142,12 @@ class OpenDomain : public std::enable_shared_from_this<OpenDomain> {
 
  private:
   std::shared_ptr<Holding> bound();
+  std::mutex& mutex() const { return peer_->domains.mutex_of(entry().index); }
 
   std::shared_ptr<Peer> peer_;
-  const DomainEntry entry_;
-  std::shared_ptr<LatestEntry> latest_;
-  std::mutex mutex_;
-  std::shared_ptr<Holding> holding_;
-  TenureCopies tenures_;
+  mutable LatestEntry latest_;
+  std::shared_ptr<Holding> holding_;  // mutex() guards these two.
+  bool gone_ = false;
 };
 
 // Fails with Errc::revoked unless the life still has access to that domain's stripe.

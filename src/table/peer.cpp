@@ -170,15 +170,8 @@ void Peer::end_order(bool independent) const {
 // Or each domain that is not used again would keep a whole life. It takes a caller's thread, since the last
 // owner of this peer may go with them.
 void Peer::unbind_ended_lives(const Tenure& present) {
-  std::vector<std::shared_ptr<OpenDomain>> domains;
-  {
-    const std::lock_guard lock(mutex_);
-    std::erase_if(domains_, [](const auto& known) { return known.second.expired(); });
-    for (const auto& [index, known] : domains_) domains.push_back(known.lock());
-  }
-  for (const std::shared_ptr<OpenDomain>& domain : domains) {
-    if (domain) domain->unbind_unless(present);
-  }
+  tenure_copies_.drop_all_but(present);
+  for (const std::shared_ptr<OpenDomain>& domain : domains.all()) domain->unbind_unless(present);
 }
 
 void Peer::report(const Tenure& tenure, const Error& error) {
@@ -195,19 +188,11 @@ void Peer::report(const Tenure& tenure, const Error& error) {
 }
 
 std::shared_ptr<OpenDomain> Peer::open(const DomainEntry& entry) {
-  std::shared_ptr<OpenDomain> known;  // Outlives the mutex, since a life's fabric may go with it.
-  const std::lock_guard lock(mutex_);
-  known = domains_[entry.index].lock();
   struct Handle {
     std::shared_ptr<Peer> table;
     std::shared_ptr<OpenDomain> domain;
   };
-  const auto handle = std::make_shared<Handle>(Handle{handle_.lock(), known});
-  if (!known || known->entry().generation != entry.generation) {
-    if (known && known->entry().generation < entry.generation) known->latest().note_gone();
-    handle->domain = maker_.own(new OpenDomain(shared_from_this(), entry));
-    domains_[entry.index] = handle->domain;
-  }
+  const auto handle = std::make_shared<Handle>(Handle{handle_.lock(), domains.find_or_make(*this, entry)});
   handle->domain->latest().note(entry.extent);
   return {handle, handle->domain.get()};
 }

@@ -12,7 +12,8 @@
 #include "platform/fork.hpp"
 #include "table/attachment.hpp"
 #include "table/chores.hpp"
-#include "table/tenure.hpp"
+#include "table/open_domains.hpp"
+#include "table/tenure_copies.hpp"
 
 namespace fablock::detail {
 
@@ -45,6 +46,8 @@ class Peer : public std::enable_shared_from_this<Peer> {
   // The present life. Fails with Errc::revoked if one has ended and no call has said so yet, and with
   // Errc::timeout if the next has not begun by the deadline.
   std::shared_ptr<Tenure> tenure(Time deadline);
+  // The same, for calls that many threads make at once.
+  std::shared_ptr<Tenure> shared_tenure(Time deadline) { return tenure_copies_.get(*this, deadline); }
   // Passes on an error met in `tenure`. After Errc::revoked, later calls wait for the next life.
   void report(const Tenure& tenure, const Error& error);
 
@@ -74,6 +77,7 @@ class Peer : public std::enable_shared_from_this<Peer> {
 
   const std::uint64_t serial = ++made;  // No other peer of this process has it, ever.
   Tally tally;
+  OpenDomains domains;
   Chores chores;
   Attachment attachment;
   // It runs when the last pointer from join() or open() goes. Those from shared_from_this() do not count, so
@@ -126,19 +130,19 @@ class Peer : public std::enable_shared_from_this<Peer> {
   Signal tenure_changed_{platform_};
   ForkGrace fork_grace_{platform_, wake_keeper_};
 
-  mutable std::mutex mutex_;        // Guards the next six.
+  mutable std::mutex mutex_;        // Guards the next five.
   std::shared_ptr<Tenure> tenure_;  // Null between lives.
   Identity identity_{};
-  std::optional<Identity> untold_;  // A life whose end no caller has heard of.
-  std::optional<Error> failure_;    // Why there will be no next life.
-  std::unordered_map<DomainIndex, std::weak_ptr<OpenDomain>> domains_;
-  bool bound_to_ended_lives_ = false;  // Some of those may be.
+  std::optional<Identity> untold_;     // A life whose end no caller has heard of.
+  std::optional<Error> failure_;       // Why there will be no next life.
+  bool bound_to_ended_lives_ = false;  // Some domains may be.
 
   // Only the keeper uses these while it runs.
   Backoff between_tries_;
   std::optional<Error> last_setback_;
   Tally::Counts tally_written_{};
 
+  TenureCopies tenure_copies_;
   std::weak_ptr<Peer> handle_;
   std::unique_ptr<Activity> keeper_;
 };

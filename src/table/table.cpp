@@ -56,15 +56,15 @@ void create(Peer& peer, Tenure& tenure, std::span<Creation> creations, Time dead
 std::vector<DomainEntry> find_or_create(Peer& peer, Tenure& tenure, std::span<const std::string> names,
                                         std::uint64_t size, Time deadline, bool dataset = false) {
   const Member& member = *tenure.member;
-  std::vector<DomainEntry> entries(names.size());
-  side_by_side(member, names.size(), [&](std::size_t i) {
+  std::vector<std::optional<DomainEntry>> found = [&] {
     const ScopedDeadline bounded(member.fabric, deadline);
-    if (auto found = find_in_chain(member.fabric, member.layout, names[i])) entries[i] = *std::move(found);
-  });
+    return find_in_chains(member.fabric, member.layout, names);
+  }();
+  std::vector<DomainEntry> entries(names.size());
   std::vector<Creation> creations;
   for (std::size_t i = 0; i < names.size(); ++i) {
-    if (entries[i].index != 0) {
-      require_size(entries[i], size);
+    if (found[i]) {
+      require_size(entries[i] = *std::move(found[i]), size);
     } else {
       creations.push_back({{.name = names[i], .extent = {.size = size}, .dataset = dataset}});
     }
@@ -90,8 +90,18 @@ auto until_found(Find&& find, Use&& use) {
   }
 }
 
-Domain handle(Peer& peer, const std::shared_ptr<Tenure>& tenure, const DomainEntry& entry, Time deadline) {
+// A lock that is made ready at the opening spares its first call a few accesses. It also takes 1.6 KB and a
+// write, which a column that is only read, or fed through a steward, never needs.
+bool binds_at_opening(Tenure& tenure, std::size_t count) {
+  constexpr std::size_t kMostLocks = 10'000;
+  return tenure.locks.open_count() + count <= kMostLocks;
+}
+
+// A life's first domain is always bound, since that raises the clock's floor.
+Domain handle(Peer& peer, const std::shared_ptr<Tenure>& tenure, const DomainEntry& entry, Time deadline,
+              bool binds) {
   std::shared_ptr<OpenDomain> open = peer.open(entry);
+  if (!binds && tenure->locks.has_floor()) return Access::domain(std::move(open));
   // The domain may just have been made, so the call must not say that it has done nothing. A lock binds it
   // too.
   const auto bound = attempt([&] { return open->bind(tenure, deadline); });
@@ -116,7 +126,9 @@ Result<Domain> detail::open_or_create(Peer& peer, std::string_view name, std::ui
         [&] {
           return find_or_create(peer, *tenure, std::array{std::string(name)}, size, until, dataset).front();
         },
-        [&](const DomainEntry& entry) { return handle(peer, tenure, entry, until); });
+        [&](const DomainEntry& entry) {
+          return handle(peer, tenure, entry, until, binds_at_opening(*tenure, 1));
+        });
   });
 }
 
@@ -126,17 +138,22 @@ Result<std::vector<Domain>> Table::domains(std::span<const std::string> names, s
     std::ranges::for_each(names, check_name);
     const Time until = deadline.from(peer_->platform().now());
     const std::shared_ptr<Tenure> tenure = peer_->tenure(until);
+    const bool binds = binds_at_opening(*tenure, names.size());
     std::vector<Domain> opened;
+    opened.reserve(names.size());
     while (opened.size() < names.size()) {
       const auto batch =
           names.subspan(opened.size(), std::min(names.size() - opened.size(), CatalogueWriter::kMostAtOnce));
       std::vector<std::optional<Domain>> handles(batch.size());
       peer_->during(*tenure, [&] {
         const std::vector<DomainEntry> entries = find_or_create(*peer_, *tenure, batch, size, until);
-        side_by_side(*tenure->member, batch.size(), [&](std::size_t i) {
-          const Result<Domain> made = attempt([&] { return handle(*peer_, tenure, entries[i], until); });
+        const auto open = [&](std::size_t i) {
+          const Result<Domain> made =
+              attempt([&] { return handle(*peer_, tenure, entries[i], until, binds); });
           handles[i] = made.is(Errc::deleted) ? *domain(batch[i], size, until) : *made;
-        });
+        };
+        if (binds) return side_by_side(*tenure->member, batch.size(), open);
+        for (std::size_t i = 0; i < batch.size(); ++i) open(i);
       });
       for (std::optional<Domain>& made : handles) opened.push_back(std::move(made).value());
     }
@@ -147,7 +164,9 @@ Result<std::vector<Domain>> Table::domains(std::span<const std::string> names, s
 Result<Domain> Table::find(std::string_view name, Deadline deadline) const {
   return with_name(*peer_, name, deadline, [&](const std::shared_ptr<Tenure>& tenure, Time until) {
     return until_found([&] { return find_entry(*tenure->member, name, until); },
-                       [&](const DomainEntry& entry) { return handle(*peer_, tenure, entry, until); });
+                       [&](const DomainEntry& entry) {
+                         return handle(*peer_, tenure, entry, until, binds_at_opening(*tenure, 1));
+                       });
   });
 }
 

@@ -1,21 +1,14 @@
 #include "table/tenure_copies.hpp"
 
-namespace fablock::detail {
+#include "table/peer.hpp"
 
-TenureCopies::Slot& TenureCopies::my_slot() {
-  static std::atomic<std::size_t> threads{0};
-  static thread_local const std::size_t number = threads++;
-  Slots* slots = slots_;
-  if (slots == nullptr) {
-    auto fresh = std::make_unique<Slots>();
-    if (slots_.compare_exchange_strong(slots, fresh.get())) slots = fresh.release();
-  }
-  return slots->at(number % slots->size());
-}
+namespace fablock::detail {
 
 // A copy is destroyed outside the mutex, since a life's fabric may go with it.
 std::shared_ptr<Tenure> TenureCopies::get(Peer& peer, Time deadline) {
-  Slot& slot = my_slot();
+  static std::atomic<std::size_t> threads{0};
+  static thread_local const std::size_t number = threads++;
+  Slot& slot = slots_[number % slots_.size()];
   if (const std::lock_guard lock(slot.mutex); slot.copy && !slot.copy->member->over) return slot.copy;
   struct alignas(2 * kLineBytes) Counted {
     std::shared_ptr<Tenure> tenure;
@@ -28,9 +21,7 @@ std::shared_ptr<Tenure> TenureCopies::get(Peer& peer, Time deadline) {
 }
 
 void TenureCopies::drop_all_but(const Tenure& present) {
-  Slots* const slots = slots_;
-  if (slots == nullptr) return;
-  for (Slot& slot : *slots) {
+  for (Slot& slot : slots_) {
     std::shared_ptr<Tenure> old;
     const std::lock_guard lock(slot.mutex);
     if (slot.copy.get() != &present) slot.copy.swap(old);

@@ -2,15 +2,15 @@
 // both. So each keeps a copy with a count of its own, in one of a few slots.
 #pragma once
 
-#include "table/peer.hpp"
+#include "table/tenure.hpp"
 
 namespace fablock::detail {
+
+class Peer;
 
 // Thread-safe.
 class TenureCopies {
  public:
-  ~TenureCopies() { delete slots_.load(); }
-
   // As Peer::tenure().
   std::shared_ptr<Tenure> get(Peer& peer, Time deadline);
   void drop_all_but(const Tenure& present);
@@ -20,11 +20,8 @@ class TenureCopies {
     std::mutex mutex;
     std::shared_ptr<Tenure> copy;
   };
-  using Slots = std::array<Slot, 32>;
 
-  Slot& my_slot();
-
-  std::atomic<Slots*> slots_{nullptr};  // Made at the first use.
+  std::array<Slot, 32> slots_;
 };
 
 }  // namespace fablock::detail

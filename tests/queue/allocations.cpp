@@ -1,5 +1,7 @@
 #include "allocations.hpp"
 
+#include <malloc.h>
+
 #include <cstdlib>
 #include <new>
 
@@ -13,7 +15,9 @@ fablock::test::Allocations fablock::test::allocations() { return counted; }
 
 void* operator new(std::size_t bytes, const std::nothrow_t& /*tag*/) noexcept {
   ++counted.made;
-  return std::malloc(bytes);
+  void* const block = std::malloc(bytes);
+  counted.bytes_kept += static_cast<std::int64_t>(malloc_usable_size(block));
+  return block;
 }
 
 void* operator new(std::size_t bytes) {
@@ -24,6 +28,7 @@ void* operator new(std::size_t bytes) {
 
 void operator delete(void* block) noexcept {
   if (block != nullptr) ++counted.freed;
+  counted.bytes_kept -= static_cast<std::int64_t>(malloc_usable_size(block));
   std::free(block);
 }
 
