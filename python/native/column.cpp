@@ -1,5 +1,7 @@
 #include "appending.hpp"
+#include "column/scan.hpp"
 #include "platform/fail.hpp"
+#include "row_views.hpp"
 
 namespace fablock::python {
 namespace {
@@ -29,16 +31,6 @@ Receipt append_held(SharedGuard& shared, py::handle row) {
       shared.use(buffer.bytes().size(), [&](Guard& guard) { return append(guard, buffer.bytes()); }));
 }
 
-void add_rows(Rows& all, const Rows& more) {
-  for (Row row : more.rows) {
-    row.offset += all.bytes.size();
-    all.rows.push_back(row);
-  }
-  all.bytes.insert(all.bytes.end(), more.bytes.begin(), more.bytes.end());
-  all.skipped.insert(all.skipped.end(), more.skipped.begin(), more.skipped.end());
-  all.next = more.next;
-}
-
 struct Reading {
   Start start;
   Limit max_bytes;
@@ -52,12 +44,12 @@ struct Reading {
     const Result<Bounds> before = bounds();
     if (!before) return before.error();
     Result<Rows> all = read(range);
-    while (all && all->next < std::min(before->tail, stop.value_or(before->tail)) &&
-           range.from != all->next) {
+    const Position end = std::min(before->tail, stop.value_or(before->tail));
+    while (all && all->next < end && range.from != all->next) {
       range.from = all->next;
-      const Result<Rows> more = read(range);
+      Result<Rows> more = read(range);
       if (!more) return more.error();
-      add_rows(*all, *more);
+      detail::add_rows(*all, *std::move(more), end);
     }
     return all;
   }
@@ -139,15 +131,6 @@ py::buffer_info contents(const Rows& rows) {
   return {reinterpret_cast<const std::uint8_t*>(rows.bytes.data()), std::ssize(rows.bytes)};
 }
 
-// A view that keeps the whole of `self` alive.
-py::object row_at(const py::object& self, py::ssize_t index) {
-  const std::vector<Row>& rows = self.cast<const Rows&>().rows;
-  if (index < 0) index += std::ssize(rows);
-  if (index < 0 || index >= std::ssize(rows)) throw py::index_error("row index out of range");
-  const Row& row = rows[index];
-  return py::memoryview(self)[py::slice(row.offset, row.offset + row.size, 1)];
-}
-
 template <std::uint64_t Row::*Field>
 std::vector<std::uint64_t> each(const Rows& rows) {
   std::vector<std::uint64_t> values(rows.rows.size());
@@ -171,18 +154,15 @@ HandleClass<Column> bind_column(py::module_& module, py::class_<SharedGuard>& gu
       .def_readonly("dirty", &Receipt::dirty)
       .def_property_readonly("token", [](const Receipt& receipt) { return receipt.token.to_string(); });
 
-  py::class_<Rows>(module, "Rows", py::buffer_protocol())
-      .def_buffer(contents)
+  py::class_<Rows> rows_class(module, "Rows", py::buffer_protocol());
+  rows_class.def_buffer(contents)
       .def_readonly("next", &Rows::next)
       .def_property_readonly("skipped", [](const Rows& rows) { return as_pairs(rows.skipped); })
       .def("view", [](const py::object& rows) { return py::memoryview(rows); })
       .def("positions", each<&Row::position>)
       .def("epochs", each<&Row::epoch>)
-      .def("__len__", [](const Rows& rows) { return rows.rows.size(); })
-      .def("__getitem__", row_at)
-      .def("__iter__", [](const py::sequence& rows) {
-        return py::reinterpret_steal<py::object>(PySeqIter_New(rows.ptr()));
-      });
+      .def("__len__", [](const Rows& rows) { return rows.rows.size(); });
+  bind_row_views(rows_class);
 
   HandleClass<Column> column(module, "Column");
   column.def(py::init(&open_column), "domain"_a, py::kw_only(), "mark_clean"_a = false)

@@ -10,6 +10,7 @@ class OwnedRows : public fablock_rows {
   explicit OwnedRows(Rows read)
       : fablock_rows{nullptr, read.rows.size(), read.next, nullptr, read.skipped.size()} {
     bytes_ = std::move(read.bytes);
+    entries_.reserve(read.rows.size());
     for (const Row& row : read.rows) {
       entries_.push_back({bytes_.data() + row.offset, row.size, row.position, row.epoch});
     }

@@ -28,7 +28,7 @@ auto without_lock(const Domain& domain, Deadline deadline, Read&& read) {
 Rows read_whole(const Column& column, const Bounds& bounds, Time deadline) {
   Rows all{.next = bounds.head};
   while (all.next < bounds.tail)
-    add_rows(all, column.read({.from = all.next, .to = bounds.tail}, deadline).value());
+    add_rows(all, column.read({.from = all.next, .to = bounds.tail}, deadline).value(), bounds.tail);
   return all;
 }
 

@@ -90,6 +90,15 @@ void read_run(const Ring& ring, Position end, Position limit, Rows& rows, const 
   }
 }
 
+// Fresh pages cost more than the read itself, so a vector that must move takes at once all that it is likely
+// to need.
+template <class T>
+void extend(std::vector<T>& all, const std::vector<T>& more, double growth) {
+  const std::size_t size = all.size() + more.size();
+  if (size > all.capacity()) all.reserve(static_cast<std::size_t>(static_cast<double>(size) * growth));
+  all.insert(all.end(), more.begin(), more.end());
+}
+
 // The end of a column, read further back as need arises.
 class Suffix {
  public:
@@ -193,16 +202,23 @@ Rows unframe(const Ring& ring, Position from, std::vector<std::byte> window) {
   return rows;
 }
 
-void add_rows(Rows& rows, Rows more) {
+void add_rows(Rows& rows, Rows more, Position end) {
   rows.next = more.next;
+  rows.skipped.insert(rows.skipped.end(), more.skipped.begin(), more.skipped.end());
   if (rows.rows.empty()) {
     rows.rows = std::move(more.rows);
     rows.bytes = std::move(more.bytes);
     return;
   }
   for (Row& row : more.rows) row.offset += rows.bytes.size();
-  rows.rows.insert(rows.rows.end(), more.rows.begin(), more.rows.end());
-  rows.bytes.insert(rows.bytes.end(), more.bytes.begin(), more.bytes.end());
+  const Position first = rows.rows.front().position;
+  constexpr double kMostGrowth = 16;
+  const bool foreseen = end > rows.next && !may_have_gaps(first, end);
+  const double growth = foreseen ? std::min(kMostGrowth, 1.1 * static_cast<double>(end - first) /
+                                                             static_cast<double>(rows.next - first))
+                                 : 0;
+  extend(rows.rows, more.rows, growth);
+  extend(rows.bytes, more.bytes, growth);
 }
 
 Bounds without_leading_gap(const Ring& ring, const Bounds& bounds) {

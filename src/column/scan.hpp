@@ -5,8 +5,9 @@
 
 namespace fablock::detail {
 
-// `more` comes after `rows`.
-void add_rows(Rows& rows, Rows more);
+// `more` comes after `rows`. If it must make room, it also does so for the rows that will follow, up to
+// `end`.
+void add_rows(Rows& rows, Rows more, Position end = 0);
 // With the position of the first row for a head.
 Bounds without_leading_gap(const Ring& ring, const Bounds& bounds);
 

@@ -44,5 +44,21 @@ TEST_F(OpenMany, TheFirstAppendDoesNotReachALaterDomain) {
   EXPECT_EQ(rows_unlocked(later), Texts{});
 }
 
+TEST(ManyNames, ShareTheirRoundTripsToFourStripes) {
+  constexpr auto kRoundTrip = 10ms;
+  sim::World world({.servers = {{.round_trip = kRoundTrip}}});
+  world.format({.peers = 4, .domains = 2048, .size = 1 << 28, .dead_after = 10s, .stripes = 4});
+  Texts names(2048);
+  for (std::size_t i = 0; i < names.size(); ++i) names[i] = std::to_string(i);
+  const auto round_trips_to_open = [&] {
+    const Table table = world.start_process().open().value();
+    const auto start = world.now();
+    table.domains(names, kPage).value();
+    return (world.now() - start) / kRoundTrip;
+  };
+  EXPECT_LE(round_trips_to_open(), 100) << "to create them";
+  EXPECT_LE(round_trips_to_open(), 45);
+}
+
 }  // namespace
 }  // namespace fablock::test

@@ -216,7 +216,8 @@ TEST(Bystanders, NoTruncationInDoubtLandsAfterItsThreadsUnlock) {
 }
 
 // It would go on serving for as long as rows came.
-TEST(Bystanders, AServingHolderEndsTheGrantThatAnUnlockWaitsFor) {
+// False if the two writers never meet, or the cut comes at a moment when the row is not left in doubt.
+bool unlock_behind_a_serving_holder(Duration rivals_delay) {
   Trial trial;
   const Column busy(trial.table.domains(Texts{"busy", "other"}, 256 * kPage)->front());
   bool serving = false, ended = false;
@@ -227,17 +228,26 @@ TEST(Bystanders, AServingHolderEndsTheGrantThatAnUnlockWaitsFor) {
     } while (!trial.world.run_until([&] { return enough; }, 2ms));
   };
   auto own = trial.process.async([&] { keep_busy(busy, ended); });
+  trial.world.run_for(rivals_delay);
   auto rivals =
       trial.rivals_process.async([&] { keep_busy(Column(trial.rival.find("busy").value()), serving); });
-  ASSERT_TRUE(trial.world.run_until([&] { return serving; }));
-  Guard leading = trial.near_bystander.lock().value();
-  trial.world.run_for(5ms);
-  sim::Servers& servers = trial.world.servers();
-  servers.wires().cut(trial.process.number(), servers.server(1).machine(), 3s);
-  ASSERT_EQ(busy.append(bytes("new"), kTimeout).outcome, Outcome::unknown);
-  EXPECT_TRUE(trial.process.async([&] { return leading.unlock(); }).get(3s));
-  ended = true;
+  bool staged = trial.world.run_until([&] { return serving; }, 200ms);
+  if (staged) {
+    Guard leading = trial.near_bystander.lock().value();
+    trial.world.run_for(5ms);
+    sim::Servers& servers = trial.world.servers();
+    servers.wires().cut(trial.process.number(), servers.server(1).machine(), 3s);
+    staged = busy.append(bytes("new"), kTimeout).outcome == Outcome::unknown;
+    EXPECT_TRUE(trial.process.async([&] { return leading.unlock(); }).get(3s));
+  }
+  ended = serving = true;
   own.get();
+  rivals.get();
+  return staged;
+}
+
+TEST(Bystanders, AServingHolderEndsTheGrantThatAnUnlockWaitsFor) {
+  for (Duration delay{}; !unlock_behind_a_serving_holder(delay); delay += 100us) ASSERT_LT(delay, 2ms);
 }
 
 // To the rival this looks like a dead holder and a stripe that is out, which is why such a domain must wait.

@@ -211,3 +211,26 @@ def test_a_whole_read_does_not_stop_quietly_at_a_damaged_row(table, region):
         column.read()
     rows = column.read(skip_damage=True)
     assert (texts(rows), rows.skipped) == ([b"before", b"after"], [tuple(positions[1:])])
+
+
+def test_each_row_is_a_whole_view_that_outlives_its_read(table):
+    column = table.column("views")
+    written = [b"first", b"", b"12345678", b"x" * 300]
+    for row in written:
+        column.append(row)
+    rows = iter(column.read())
+    views = list(rows)
+    assert next(rows, None) is None
+    del rows
+    assert views == written
+    for view, row in zip([*views, column.read()[-2]], [*written, written[-2]]):
+        assert (view.shape, view.nbytes, view.readonly, view.contiguous) == ((len(row),), len(row), True, True)
+        assert (hash(view), bytes(view[::-1])) == (hash(row), row[::-1])
+
+
+def test_a_read_of_several_pieces_gives_every_row(table):
+    column = table.column("long", 40 << 20)
+    written = [bytes([number]) * (1 << 20) for number in range(35)]
+    for row in written:
+        column.append(row)
+    assert list(map(bytes, column.read())) == written
