@@ -163,23 +163,35 @@ class Steward::Work {
   void on_arrival(const SoundParcel& parcel) {
     last_parcel_ = now_;
     may_have_columns_ = true;
-    std::ignore = awaits_a_column(parcel);
+    std::ignore = last_awaited_run(parcel);
   }
 
-  bool awaits_a_column(const SoundParcel& parcel) {
-    bool awaits = false;
+  // The last of its runs whose column is being taken, if any.
+  std::optional<RunHeader> last_awaited_run(const SoundParcel& parcel) {
+    std::optional<RunHeader> last;
     parcel.for_each_run([&](const RunHeader& run, PackedRows) {
-      ServedColumn* const column = columns_.find(run.index);
-      if (column != nullptr && pass_.may_carry(run))
-        awaits |= columns_.want(*column, run, parcel.cover().floor, now_) == ServedColumns::Standing::coming;
+      if (awaits_its_column(run, parcel)) last = run;
     });
-    return awaits;
+    return last;
+  }
+
+  bool awaits_its_column(const RunHeader& run, const SoundParcel& parcel) {
+    ServedColumn* const column = columns_.find(run.index);
+    return column != nullptr && pass_.may_carry(run) &&
+           columns_.want(*column, run, parcel.cover().floor, now_) == ServedColumns::Standing::coming;
+  }
+
+  // Columns are taken in order. Going through every waiting parcel at each step would leave no time to take them.
+  bool awaits_a_column(Seat sender, const SoundParcel& parcel) {
+    std::optional<RunHeader>& awaited = awaited_[sender];
+    if (!awaited || !awaits_its_column(*awaited, parcel)) awaited = last_awaited_run(parcel);
+    return awaited.has_value();
   }
 
   // False if the pass is full.
   bool judge_parcels_of(Seat sender) {
     while (const std::optional<SoundParcel> parcel = inbox_.next(sender, farewells_.dismissed(sender))) {
-      if (awaits_a_column(*parcel)) break;
+      if (awaits_a_column(sender, *parcel)) break;
       if (!pass_.has_room_for(parcel->cover())) return false;
       pass_.judge(sender, *parcel, now_);
       inbox_.pass(sender);
@@ -244,6 +256,7 @@ class Steward::Work {
   StewardPass pass_;
   StewardCounts counts_;
 
+  std::vector<std::optional<RunHeader>> awaited_{map_.seats()};
   std::stop_token stop_;
   Time now_{}, next_look_ = Time::min();
   Time last_parcel_, last_request_ = Time::min();

@@ -7,6 +7,8 @@ namespace {
 
 // Passes wait behind a batch, so it is kept to about a millisecond.
 constexpr std::size_t kLinesInABatch = 8192;
+// Unless so many columns are wanted that most parcels wait for one. Then fewer round trips get them in sooner.
+constexpr std::size_t kColumnsOfARush = 2048, kLinesInARush = 4 * kLinesInABatch;
 
 }  // namespace
 
@@ -129,7 +131,8 @@ void OfficeColumns::see_results() {
 
 void OfficeColumns::post_steps() {
   batch_.clear();
-  for (std::size_t lines = 0; lines < kLinesInABatch && !queue_.empty();) {
+  const std::size_t most = queue_.size() < kColumnsOfARush ? kLinesInABatch : kLinesInARush;
+  for (std::size_t lines = 0; lines < most && !queue_.empty();) {
     const DomainIndex index = queue_.front();
     queue_.pop_front();
     Entry& entry = entries_.at(index);
