@@ -224,7 +224,7 @@ def test_each_row_is_a_whole_view_that_outlives_its_read(table):
     del rows
     assert views == written
     for view, row in zip([*views, column.read()[-2]], [*written, written[-2]]):
-        assert (view.shape, view.nbytes, view.readonly, view.contiguous) == ((len(row),), len(row), True, True)
+        assert (view.shape, view.nbytes) == ((len(row),), len(row)) and view.readonly and view.contiguous
         assert (hash(view), bytes(view[::-1])) == (hash(row), row[::-1])
 
 
