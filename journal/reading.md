@@ -45,6 +45,8 @@ hashes and copies 64 KiB gave 10.4 to 10.8 GB/s on that machine, so the copy tha
 
 - `flatten` was expected to inline the header's decoder. The library is position-independent, so GCC inlines no function that another file can see.
 - The first version read a cut frame again from its start. Through a server that fetched a row of just over `max_bytes` twice, and a test of reads with no time to wait caught it.
+- The window was first allocated for each read. A reader that keeps its last result while it reads the next then frees enough for malloc to shrink the heap, and in some runs was slower than before.
+  Reading 64 MiB of 1 KiB rows took 8,000 page faults against 1,500. The process now keeps one window.
 
 ## The interfaces
 

@@ -37,7 +37,11 @@ class Window {
   Window(const Ring& ring, std::uint64_t lines) : ring_(ring), lines_(lines) {
     if (lines <= kCachedLines || ring.pool == nullptr || ring.pool->costs().network) return;
     lines_ = kCachedLines;
-    cached_ = std::make_unique_for_overwrite<std::array<AlignedLine, kCachedLines>>();
+    cached_.reset(spare.exchange(nullptr));
+    if (!cached_) cached_ = std::make_unique_for_overwrite<CachedLines>();
+  }
+  ~Window() {
+    if (cached_) delete spare.exchange(cached_.release());
   }
 
   std::uint64_t lines() const { return lines_; }
@@ -64,9 +68,14 @@ class Window {
  private:
   static constexpr std::uint64_t kCachedLines = (256 << 10) / kLineBytes;
 
+  using CachedLines = std::array<AlignedLine, kCachedLines>;
+
+  // One is kept for the next read. Freed beside a result, it would make malloc give the pages of both back.
+  static inline constinit std::atomic<CachedLines*> spare{nullptr};
+
   const Ring& ring_;
   std::uint64_t lines_;
-  std::unique_ptr<std::array<AlignedLine, kCachedLines>> cached_;
+  std::unique_ptr<CachedLines> cached_;
 };
 
 // Adds the intact rows from `rows.next` that end by `end`. The first may go on up to `limit`.

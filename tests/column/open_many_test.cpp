@@ -9,7 +9,7 @@ class OpenMany : public testing::Test {
   // The call is judged by its length, so a few names will do.
   static Texts many_names() {
     Texts names(10'001, "a");
-    names[1] = "b";
+    names[1] = std::string("b");
     return names;
   }
 
