@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "fabric/gathering_fabric.hpp"
+#include "catalogue/gathering_fabric.hpp"
 #include "platform/hash.hpp"
 
 namespace fablock::detail {

@@ -1,12 +1,12 @@
 #include <set>
 
 #include "catalogue/column_lines.hpp"
+#include "catalogue/gathering_fabric.hpp"
 #include "catalogue/offer_space.hpp"
 #include "catalogue/offices.hpp"
 #include "catalogue/plan.hpp"
 #include "catalogue/side_by_side.hpp"
 #include "catalogue/writer.hpp"
-#include "fabric/gathering_fabric.hpp"
 #include "fabric/silence_limit.hpp"
 
 namespace fablock::detail {

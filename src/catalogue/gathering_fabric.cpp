@@ -1,4 +1,4 @@
-#include "fabric/gathering_fabric.hpp"
+#include "catalogue/gathering_fabric.hpp"
 
 namespace fablock::detail {
 
