@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include <CLI/CLI.hpp>
+#include <cstring>
 #include <deque>
 #include <future>
 #include <random>
@@ -21,6 +22,8 @@ using Seconds = std::chrono::duration<double>;
 
 constexpr std::size_t kFrameBytes = 128, kMostRows = 4096, kMostInFlight = 16;
 constexpr std::size_t kJournalBytesOfAColumn = 16, kVerdictBytes = 16;
+// So many bytes of each line are random, so that entries compress about as well as real ones.
+constexpr std::size_t kNoiseOfFrames = 40, kNoiseOfTheRest = 24;
 constexpr Duration kPassEvery = 500us;
 constexpr double kWarmUpSeconds = 1, kSkew = 0.99;
 
@@ -64,8 +67,12 @@ class StripeLoad {
     const std::uint64_t lock_bytes = spec_.table_bytes / columns_ / kLineBytes * kLineBytes;
     const std::uint64_t extent_bytes =
         (spec_.stripe_bytes - spec_.table_bytes) / (columns_ + 1) / 4096 * 4096;
-    const auto write = [&](Address address, std::size_t size) {
-      std::ranges::fill(batch_.write(address, size), std::byte{1});
+    const auto write = [&](Address address, std::size_t size, std::size_t noise_in_a_line) {
+      const std::span bytes = batch_.write(address, size);
+      for (std::size_t at = 0; at < size; at += sizeof(std::uint64_t)) {
+        const std::uint64_t word = at % kLineBytes < noise_in_a_line ? chance_() : 0;
+        std::memcpy(&bytes[at], &word, sizeof word);
+      }
     };
     std::vector<unsigned> grown;
     for (std::size_t row = 0; row < rows; ++row) {
@@ -75,11 +82,12 @@ class StripeLoad {
     for (const unsigned column : grown) {
       const std::size_t size = std::exchange(rows_[column], 0) * kFrameBytes;
       if (tails_[column] + size > extent_bytes) tails_[column] = 0;
-      write(data + column * extent_bytes + tails_[column], size);
+      write(data + column * extent_bytes + tails_[column], size, kNoiseOfFrames);
       tails_[column] += size;
     }
-    write(data + columns_ * extent_bytes, rows * kVerdictBytes + grown.size() * kJournalBytesOfAColumn);
-    for (const unsigned column : grown) write(table + column * lock_bytes, kLineBytes);
+    write(data + columns_ * extent_bytes, rows * kVerdictBytes + grown.size() * kJournalBytesOfAColumn,
+          kNoiseOfTheRest);
+    for (const unsigned column : grown) write(table + column * lock_bytes, kLineBytes, kNoiseOfTheRest);
     return stream_->post(batch_);
   }
 
