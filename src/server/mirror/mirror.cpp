@@ -241,7 +241,9 @@ Index Mirror::applicable() const {
 
 // A leader must go on applying heartbeats, and holds its writers back instead.
 void Mirror::apply() {
+  const Time until = loop_.now() + options_.tuning.longest_apply;
   while ((leader_ || !replica_.store().memory_is_full()) && replica_.apply_next(applicable())) {
+    if (!leader_ && loop_.now() > until) return work_soon();
     if (serving_) listener_->on_applied();
     if (serving_ || !leader_ || !leader_->established()) continue;
     serving_ = true;

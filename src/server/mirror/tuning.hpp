@@ -50,6 +50,8 @@ struct Tuning {
   int in_a_commit = 4;
   Duration shortest_gap = std::chrono::microseconds(300), longest_gap = std::chrono::milliseconds(2);
   std::size_t depth = 64;  // Of each.
+  // A follower applies a backlog for so long at a time, since commits wait for its answers.
+  Duration longest_apply = std::chrono::milliseconds(1);
 
   std::size_t window_bytes = 32 << 20;  // Sent to a follower, and not yet stored.
   std::size_t unsent_bytes = 1 << 20;   // In a connection, ahead of the next heartbeat.
