@@ -39,6 +39,20 @@ TEST(DiscardedBytes, LeaveThePagesAndTheLogWithinASecondOrAtAStop) {
   }
 }
 
+TEST(Checkpoint, ThatHasJustBegunHoldsUpNoWriterWhoChangesItsPagesAgain) {
+  Rig rig;
+  rig.options.cache_bytes = 100 * kPageBytes;
+  rig.restart();
+  const ConnectionId writer = rig.attach(identity(Role::peer));
+  for (std::uint64_t number = 1; number <= 3; ++number) {
+    rig.network().line(writer).replies.clear();
+    rig.network().say(writer, run(number, {writing(kData, filled(50 * kPageBytes, number))}, number - 1));
+    while (rig.loop().run_step() || rig.loop().run_job(Worker::log)) continue;
+    ASSERT_THAT(rig.network().line(writer).replies, testing::ElementsAre(IsOk())) << number;
+  }
+  EXPECT_TRUE(rig.loop().run_job(Worker::checkpoint));
+}
+
 // As on a mirror, the next entry is always there before the last has reached the disk.
 TEST(DiscardedBytes, BusyLogKeepsDeletedRows) {
   Rig rig;

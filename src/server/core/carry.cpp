@@ -90,6 +90,15 @@ std::size_t Carry::room_in(std::size_t blocks) {
   return blocks * (kBlockContentBytes - sizeof(CarryNote) - kLeastPartBytes - sizeof(PartHead));
 }
 
+void Carry::fill(std::span<PageChanges::Item* const> items) {
+  std::size_t bytes = 0;
+  for (const PageChanges::Item* item : items) bytes += item->carried ? bytes_for(item->arrears.lines) : 0;
+  blocks_.reserve((bytes / room_in(1) + 1) * kBlockBytes);
+  std::for_each(items.rbegin(), items.rend(), [this](const PageChanges::Item* item) {
+    if (item->carried) add(*item);
+  });
+}
+
 void Carry::add(const PageChanges::Item& item) {
   const View page = std::as_bytes(std::span(*item.page));
   for (LineSet left = item.arrears.lines; left != 0;) {

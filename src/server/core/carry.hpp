@@ -32,17 +32,20 @@ class Carry {
   static std::size_t bytes_for(LineSet lines);
   static std::size_t room_in(std::size_t blocks);
 
-  void add(const PageChanges::Item& item);
+  // Takes those that are carried, the last first.
+  void fill(std::span<PageChanges::Item* const> items);
   // Makes blocks() fit for that place.
   CarryNote seal_for(const Area& area, unsigned place);
   CarryOf kind() const { return kind_; }
   View blocks() const { return blocks_; }
 
   bool damaged() const { return damaged_; }
-  // In the order in which they were added.
+  // In the order in which they were taken.
   void put_into(Pages& pages) const;
 
  private:
+  void add(const PageChanges::Item& item);
+
   CarryOf kind_;
   Bytes blocks_;
   bool damaged_ = false;

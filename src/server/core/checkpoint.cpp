@@ -95,9 +95,8 @@ void Checkpoint::make_plan(const Area& area) {
   CarryChoice choice(area, may_carry);
   choice.choose_pages({order.begin(), first_directory});
   midway.root = after.root = plan_directories(area, order, choice);
-  std::for_each(order.rbegin(), order.rend(), [this](const Item* item) {
-    if (item->carried) (item->level > 0 ? carried_directories_ : carried_pages_).add(*item);
-  });
+  carried_pages_.fill({order.begin(), first_directory});
+  carried_directories_.fill({first_directory, order.end()});
   midway.carried_directories = after.carried_directories =
       plan_carry(area, carried_directories_, midway.carried_directories);
   midway.state_sum = after.state_sum = hash(std::span(state_), area.seed());

@@ -154,6 +154,7 @@ void Pages::make_dirty(Node& node) {
   for (Node* next = &node; !next->dirty; next = next->parent) {
     next->dirty = true;
     dirty_.push_back(next);
+    if (next->frozen) ++copied_pages_;
   }
 }
 
@@ -306,6 +307,7 @@ void Pages::finish(const PageChanges& written) {
     if (node.parent != nullptr) (*node.parent->page)[node.slot()] = written.items[item].sum;
   }
   frozen_.clear();
+  copied_pages_ = 0;
   for (Page* const page : std::exchange(retired_, {})) pool_.give_back(page);
 }
 

@@ -123,6 +123,8 @@ class Pages {
 
   std::size_t dirty_pages() const { return dirty_.size() + holes_.size(); }
   std::size_t unsaved_pages() const { return dirty_.size() + frozen_.size(); }
+  // Those that count twice there, since they have changed again during the checkpoint.
+  std::size_t copied_pages() const { return copied_pages_; }
   // Those of them that are holes in the file.
   std::size_t new_pages() const { return new_pages_; }
   // One checkpoint at a time. Its pages are copied if they change before it is finished.
@@ -194,7 +196,7 @@ class Pages {
   std::vector<Node*> dirty_, frozen_;
   std::vector<Page*> retired_;  // Only the checkpoint still needs them.
   std::vector<PageRange> holes_;
-  std::size_t new_pages_ = 0;
+  std::size_t new_pages_ = 0, copied_pages_ = 0;
   std::size_t newly_loaded_ = 0;  // Since the last evict().
   bool redoing_ = false;
   std::vector<std::string> damage_;

@@ -85,7 +85,10 @@ class Store::Parts : public Log::Listener {
     const std::uint64_t usable = log->blocks() / 8 * 7 - kSpareLogBlocks;
     return static_cast<double>(log->used_blocks()) / usable;
   }
-  double memory_load() const { return static_cast<double>(pages->unsaved_pages()) / max_dirty_pages(); }
+  // Every busy page is copied as soon as a checkpoint begins. If those counted, it would begin far behind.
+  double memory_load() const {
+    return static_cast<double>(pages->unsaved_pages() - pages->copied_pages()) / max_dirty_pages();
+  }
   double load() const { return std::max(log_load(), memory_load()); }
 
   EventLoop& loop;
