@@ -4,6 +4,7 @@
 #include "catalogue/lines.hpp"
 #include "catalogue/offer_space.hpp"
 #include "catalogue/offices.hpp"
+#include "column/annex.hpp"
 #include "lock/office/map.hpp"
 #include "offer/mailbox_map.hpp"
 
@@ -60,6 +61,11 @@ void LineKinds::add_offices(const Layout& layout, const OfficeSpace& space) {
     add(map.flag(0), (layout.seats() + 1) * kLineBytes, kOfficeFlag, "an office's flag");
     add(map.journal(), map.journal_bytes(), kJournal, "a journal");
     add(map.seal(0, 0), map.journal() - map.seal(0, 0), kSeal, "a seal");
+  }
+  for (DomainIndex index = 1; index <= layout.geometry().domains; ++index) {
+    if (layout.stripe_of(index) != space.start / layout.stripe_bytes()) continue;
+    const Extent sources = annex_in(layout, space, index).sources;
+    add(sources.address, sources.size, kSources, "a table of sources", index);
   }
   add(space.start, extent_of(layout, space).size, kOtherOfficeLine, "a line of an office");
 }

@@ -37,6 +37,7 @@ enum LineKind : std::uint32_t {
   kSeal = 1U << 24,
   kOtherOfficeLine = 1U << 25,
   kDelegation = 1U << 26,  // A record that is written as the office's.
+  kSources = 1U << 27,
 };
 
 class LineKinds {

@@ -35,6 +35,7 @@ constexpr auto kOrders = std::to_array<Order>({
     {kRecord | kEntryState | kOfficeSlot, kCatalogueRecord,
      "the catalogue's record says which entries exist"},
     {~std::uint32_t{0}, kRoot, "the root says that a change is whole"},
+    {kSources, kHeadLine | kRecord, "offsets are kept before their rows go, and openings before an unlock"},
     {kData, kDeliveries, "the count of blank lines says that those before them have been cleared"},
     {kData, kEntryState, "an entry says that its extent has been copied or erased"},
     {kEntryState, kData, "readers must be able to tell that an extent has gone, before its bytes go"},

@@ -7,8 +7,9 @@
 namespace fablock::test {
 namespace {
 
+constexpr std::int64_t kPatience = 60'000'000'000;
+
 TEST(CSource, CommitsOffsetsWithRowsOfEveryKind) {
-  constexpr std::int64_t kPatience = 60'000'000'000;
   const TemporaryFolder folder;
   const std::string path = folder.file("region");
   Table::format(path, {.peers = 2, .domains = 4, .size = 16 << 20, .dead_after = std::chrono::minutes(10)})

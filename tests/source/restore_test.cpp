@@ -47,6 +47,10 @@ TEST(SourceLimit, IsReachedInARegionOfTheUsualSize) {
     column.source(std::to_string(number))->append(bytes("row"), number).value();
   EXPECT_THAT(refusal(column.source("more"), Errc::exhausted), HasSubstr("only 4096 sources"));
   column.remove_source("7").value();
+  const auto seventh = [](const detail::Ring& ring) {
+    return detail::SourceTable(ring, annex_of(ring).sources).read_names(6, 1);
+  };
+  EXPECT_EQ(in_file(rig, "x", seventh), Texts{""});
   column.source("5000")->append(bytes("row"), 5000).value();
   drop_all(column);
   const Sources all = column.sources().value();

@@ -30,6 +30,16 @@ TEST_F(SourceTest, AnOpeningGivesTheLastCommittedOffsetAndReadersSeeNoStamp) {
   EXPECT_EQ(as_text(last), "neplaintwo");
 }
 
+TEST_F(SourceTest, AnOpeningOnAnotherHostShutsOutOneThatIsInUse) {
+  const Column distant = scene.join().column("x");
+  for (std::uint64_t last = 2; last <= 40; last += 2) {
+    const Column::Source source = column.source("a").value();
+    feed(source, last);
+    EXPECT_EQ(distant.source("a")->offset(), last);
+    EXPECT_TRUE(source.append(bytes("late"), last + 1).is(Errc::source_closed));
+  }
+}
+
 TEST_F(SourceTest, BadArgumentsAreRefusedByName) {
   EXPECT_THAT(refusal(column.source("")), HasSubstr("1 to 96 bytes"));
   EXPECT_THAT(refusal(column.source(std::string(97, 'n'))), HasSubstr("not 97"));
