@@ -20,13 +20,16 @@ OfficeSeat::State OfficeSeat::look(Fabric& fabric) const {
 
 std::optional<OfficeLife> OfficeSeat::try_win(Time deadline) try {
   for (;;) {
-    const Life life =
-        life_after(just_ended_ != 0 ? std::exchange(just_ended_, 0) : pool_.revoked_through(seat_));
+    // Whoever has just ended the last life is first at the door, and needs no look before its claim.
+    bool is_first = just_ended_ != 0;
+    const Life life = life_after(is_first ? std::exchange(just_ended_, 0) : pool_.revoked_through(seat_));
     std::unique_ptr<Fabric> owned = pool_.attach(seat_, life);
     if (!owned) return std::nullopt;
     Fabric& fabric = *owned;
     std::optional<Life> door;
-    const auto finds_door_open = [&] { return (door = read_door(fabric)) && door != life; };
+    const auto finds_door_open = [&] {
+      return std::exchange(is_first, false) || ((door = read_door(fabric)) && door != life);
+    };
     const ScopedDeadline bounded(fabric, deadline);
     if (wins_splitter(platform_, fabric, lines_.claim(), finds_door_open, [&] { post_door(fabric, life); }))
       return OfficeLife{seat_, life, std::move(owned)};

@@ -31,6 +31,7 @@ void redo_records(Fabric& fabric, const OfficeMap& map, std::span<const RecordUp
     behind.emplace_back(cell, next);
     if (cell.torn()) torn.push_back(update.index);
   }
+  if (behind.empty()) return;
   for (const DomainIndex index : torn) announce_mending(fabric, map, index);
   for (auto& [cell, next] : behind) cell.post(fabric, pack(next));
   fabric.complete();

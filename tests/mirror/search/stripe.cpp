@@ -131,9 +131,9 @@ void Stripe::stop(Number number) {
   note(text("mirror ", number, " is told to stop"));
   bool left = false;
   it.process->post([&] { it.mirror->leave([&] { left = true; }); });
-  for (const Time deadline = world_.now() + kLongestRecovery; !left; world_.run_for(1ms)) {
-    if (world_.now() > deadline) throw Violation("a mirror does not stop");
-  }
+  const Time deadline = world_.now() + kLongestRecovery;
+  while (!left && world_.now() < deadline) world_.run_for(1ms);
+  if (!left) throw Violation("a mirror does not stop");
   kill(number);
 }
 

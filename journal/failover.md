@@ -1,0 +1,52 @@
+# Failover and hand-over
+
+**The problem.** On separate machines the released version left rows waiting for 0.6 to 1.1 s when a leader's machine was destroyed, and for 12 s when 32 peers had died first. A review's simulation put the election at 177 ms at worst.
+Stewards added a second takeover behind the first, and SIGTERM was no better than a kill. The targets were 400 ms for a lost machine, 250 for a steward and 100 for a planned stop, with aims of 200, 120 and 40.
+
+All figures are from the simulator unless they say otherwise: the real servers, clients and stewards, 2 ms apart, with syncs of 0.5 ms and 8 senders of 1,000 rows a second. A row waits up to 9 ms with no fault. It charges nothing for TLS.
+`tests/failover` has the scene.
+
+## One failover, traced
+
+| Milliseconds after the machine was destroyed | Before |
+|---|---:|
+| The clients call the other mirrors | 102 |
+| A mirror serves | 161 |
+| The first client has moved there | 164 |
+| The old steward is revoked | 180 |
+| The new one has won the seat and the office | 205 |
+| It has done the redo, and has its first column | 229 |
+| The last old row has its receipt | 271 |
+
+Two guesses were wrong. The design had expected the clients' search to be the cost, and proposed idle connections to every follower. But their handshakes already overlap the election. And the watchers' grace of 250 ms costs nothing, since the steward beside the leader does not wait for it.
+The cost was the office: about 25 round trips in a row. Being beside the leader does not help there, because each strict read waits for another mirror.
+
+## The changes
+
+Each row is on top of the last, and gives the range of the longest wait over three to five seeds.
+
+| Change | Machine destroyed | Leader killed | Leader stopped | Lead taken back | Steward killed |
+|---|---:|---:|---:|---:|---:|
+| None | 266-271 | 132-150 | 132-150 | 86-101 | 111-113 |
+| The hand-over, no stagger for the first follower, a new leader wakes every link, and unconfirmed welcomes | 239-245 | 103-106 | 65-69 | 62-66 | 96-105 |
+| Five fewer round trips in a takeover, and a steward restarts with no pause | 228-229 | 83-88 | 52-53 | 53-54 | 69-71 |
+| Every welcome is confirmed again. The senders' pacing had changed meanwhile | 213-221 | 83-90 | 54-56 | 53-61 | 79-83 |
+| Two fewer round trips again | 205-214 | 78-82 | 52-54 | 52-53 | 72-79 |
+
+By the trace, the stagger alone gained 15 ms, and the restart's pause was 20.
+
+**A hand-over** has three steps with service in between. The leader names its successor, and links connect there while they go on working. Then the lead moves, which takes about 10 ms, and the old steward serves through the new leader.
+The office follows 100 ms later. So the longest wait is the office's alone. A planned move costs each link one call, where a kill had cost more than three.
+
+| Option | Verdict |
+|---|---|
+| Idle connections to both followers | Not built. They triple the connections and the handshakes of a start, to save what a notice saves |
+| Shorter election timers | Not built. The review measured 88 ms, and six needless elections in 120 s |
+| Send the volatile pages to the successor | Not built. Senders write them again in one trip |
+| Welcome a pool with no round, if it was welcomed in this term before | Built, and taken out. It saved a restarted steward 10 ms. But the swarm's judge saw a deposed leader's welcome go back in 1 run of 75. `bench/alternatives/unconfirmed-welcomes.patch` has it |
+| Followers move up behind the leader for every campaign | Built, and cut down to the first campaign. Two mirrors could have the same wait, and in one seed of the search they stayed in step for 20 s |
+
+## What is left
+
+- The aims for a lost machine and a planned stop are missed. The election takes 145 ms of the first. The second is a chain of about 15 round trips, and then one more turn for the runs that a new term bounces.
+- A steward that is paused, and not dead, costs about 270 ms. A sender revokes it after 110, gives a successor 30, and then takes the office from twice as far away.
