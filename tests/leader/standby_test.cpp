@@ -22,8 +22,9 @@ class Standby : public testing::TestWithParam<Place> {
     for (char name = 'a'; !office || stripe_of(*office) != GetParam().stripe; ++name)
       office = theirs.domain(std::string(1, name), kPage).value();
     held = office->lock().value();
-    waiting.emplace(standby.async(
-        [domain = mine.find(office->name()).value(), stop = stop.get_token()] { return domain.lock(stop); }));
+    const Domain domain = mine.find(office->name()).value();
+    handle = detail::Access::open(domain);
+    waiting.emplace(standby.async([domain, stop = stop.get_token()] { return domain.lock(stop); }));
     world.run_for(20s);
   }
 
@@ -36,6 +37,7 @@ class Standby : public testing::TestWithParam<Place> {
   sim::Process& leader = world.start_process();
   sim::Process& standby = world.start_process();
   Guard held;
+  std::weak_ptr<detail::OpenDomain> handle;
   std::stop_source stop;
   std::optional<sim::Task<Result<Guard>>> waiting;
 };
@@ -73,8 +75,9 @@ TEST_P(Standby, HearsOfItsOwnRevocation) {
 }
 
 TEST_P(Standby, WakesAtOnceForAStop) {
+  const auto keeps_the_table_open = handle.lock();  // So that only the waking is timed.
   stop.request_stop();
-  EXPECT_TRUE(waiting->get(5ms).is(Errc::cancelled));
+  EXPECT_TRUE(waiting->get(3ms).is(Errc::cancelled));
 }
 
 // Only accesses to memory are steps.
