@@ -74,7 +74,7 @@ Accounts::Stream Accounts::open_stream(std::uint32_t peer) const {
   return {*this, number};
 }
 
-nlohmann::json Accounts::to_json() const {
+nlohmann::json Accounts::to_json(std::span<const std::uint32_t> domains) const {
   nlohmann::json all = nlohmann::json::array();
   for (std::uint32_t stream = 0; stream < streams(); ++stream) {
     const Totals& totals = totals_[stream];
@@ -83,7 +83,7 @@ nlohmann::json Accounts::to_json() const {
                         {"answered", totals.answered.load()},
                         {"exceptions", nlohmann::json::array()}};
     std::vector<SentAccount> sent;
-    for (std::uint32_t domain = 0; domain < domains_; ++domain) {
+    for (const std::uint32_t domain : domains) {
       for (const bool of_short_rows : {false, true}) {
         const Account each = account(stream, domain, of_short_rows);
         if (std::bit_cast<std::uint64_t>(each) != 0) sent.push_back({domain, of_short_rows ? 1U : 0U, each});
@@ -99,7 +99,7 @@ nlohmann::json Accounts::to_json() const {
   return {{"part", part_}, {"domains", domains_}, {"streams", std::move(all)}};
 }
 
-Accounts Accounts::from_json(const nlohmann::json& json, const std::function<bool(std::uint32_t)>& wanted) {
+Accounts Accounts::from_json(const nlohmann::json& json) {
   Accounts accounts(json.at("part"), json.at("streams").size(), json.at("domains"));
   for (const nlohmann::json& each : json.at("streams")) {
     Stream stream = accounts.open_stream(each.at("peer"));
@@ -109,7 +109,7 @@ Accounts Accounts::from_json(const nlohmann::json& json, const std::function<boo
     for (std::size_t at = 0; at + sizeof(SentAccount) <= bytes.size(); at += sizeof(SentAccount)) {
       SentAccount sent{};
       std::memcpy(&sent, &bytes[at], sizeof sent);
-      if (sent.domain >= accounts.domains_ || !wanted(sent.domain)) continue;
+      if (sent.domain >= accounts.domains_) continue;
       accounts.word(stream.number_, sent.domain, sent.of_short_rows != 0) = sent.account;
     }
     for (const nlohmann::json& exception : each.at("exceptions")) {

@@ -88,9 +88,9 @@ class Accounts {
   };
 
   Accounts(std::uint32_t part, std::size_t most_streams, std::uint32_t domains);
-  // For another machine, which keeps only the columns that it audits.
-  nlohmann::json to_json() const;
-  static Accounts from_json(const nlohmann::json& json, const std::function<bool(std::uint32_t)>& wanted);
+  // For another machine, which audits those columns.
+  nlohmann::json to_json(std::span<const std::uint32_t> domains) const;
+  static Accounts from_json(const nlohmann::json& json);
 
   Stream open_stream(std::uint32_t peer) const;
 

@@ -17,9 +17,8 @@ class Auditor {
 
   // Hands over the rows from `from` to the tail as it stands, and gives where to go on next time.
   Position scan(const std::string& name, Position from, auto&& take, auto&& unreadable) {
-    const std::optional<detail::DomainEntry> entry = detail::find_domain(*fabric_, layout_, name);
-    if (!entry) detail::fail(Errc::not_found, "the table has no column ", name);
-    const detail::Ring ring{*fabric_, layout_, *entry};
+    const detail::DomainEntry entry = find(name);
+    const detail::Ring ring{*fabric_, layout_, entry};
     Position tail = from;
     const Result<> outcome = detail::attempt([&] {
       for (tail = detail::bounds_unlocked(ring).tail; from < tail;) {
@@ -47,7 +46,18 @@ class Auditor {
         });
   }
 
+  Rows row_at(const std::string& name, Position position) {
+    const detail::DomainEntry entry = find(name);
+    return detail::read_unlocked({*fabric_, layout_, entry}, {.from = position, .max_bytes = 1});
+  }
+
  private:
+  detail::DomainEntry find(const std::string& name) {
+    const std::optional<detail::DomainEntry> entry = detail::find_domain(*fabric_, layout_, name);
+    if (!entry) detail::fail(Errc::not_found, "the table has no column ", name);
+    return *entry;
+  }
+
   static Event stored(std::uint32_t domain, const Rows& rows, std::size_t row) {
     return {.op = Op::stored,
             .domain = domain,

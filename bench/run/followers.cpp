@@ -36,7 +36,10 @@ Followers::~Followers() { std::ranges::for_each(children_, kill_and_reap); }
 
 void Followers::follow(std::uint32_t number) const {
   std::vector<Cursor> cursors;
-  for (std::uint32_t domain = number; domain < board_.settings.domains; domain += board_.settings.followers)
+  const Settings& settings = board_.settings;
+  const std::uint32_t of_all_parts = settings.followers * std::max(settings.parts, 1U);
+  for (auto domain = settings.part * settings.followers + number; domain < settings.domains;
+       domain += of_all_parts)
     cursors.push_back({board_.plan.names()[domain]});
   const Follower follower = follow_once_made(board_, cursors);
   Sightings& seen = sightings_[number];

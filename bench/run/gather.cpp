@@ -17,23 +17,42 @@ using Clock = std::chrono::steady_clock;
 constexpr std::size_t kColumnsAtOnce = 32;
 constexpr Duration kLookEvery = std::chrono::milliseconds(100);
 
+json message_in(Bytes row) {
+  const auto* bytes = reinterpret_cast<const std::uint8_t*>(row.data());
+  return json::from_cbor(bytes, bytes + row.size());
+}
+
 class Exchange {
  public:
   Exchange(const Board& board, detail::Pool& memory) : board_(board), auditor_(memory) {}
 
+  void send(std::string_view kind, json body) {
+    append(kExchangeColumn, {{"kind", kind},
+                             {"part", board_.settings.part},
+                             {"run", shape_of(board_.plan)},
+                             {"body", std::move(body)}});
+  }
+
   // A second copy does no harm, so any failure is simply tried again.
-  void send(std::string_view kind, json body) const {
-    const std::vector<std::uint8_t> message = json::to_cbor({{"kind", kind},
-                                                             {"part", board_.settings.part},
-                                                             {"run", shape_of(board_.plan)},
-                                                             {"body", std::move(body)}});
+  Position append(std::string_view column, const json& message) {
+    const std::vector<std::uint8_t> row = json::to_cbor(message);
     for (const Time give_up = Clock::now() + patience();; std::this_thread::sleep_for(kLookEvery)) {
-      const Result<> sent = detail::attempt([&] {
-        const Table table = Table::open(board_.settings.fabric).value();
-        const Column column(table.find(kExchangeColumn, give_up).value());
-        column.append(std::as_bytes(std::span(message)), give_up).value();
+      const Result<Position> sent = detail::attempt([&] {
+        if (!table_) table_.emplace(Table::open(board_.settings.fabric).value());
+        const Receipt receipt =
+            Column(table_->find(column, give_up).value()).append(std::as_bytes(std::span(row)), give_up);
+        receipt.value();
+        return receipt.position;
       });
       if (sent || Clock::now() > give_up) return sent.value();
+    }
+  }
+
+  json fetch(std::string_view column, Position position) {
+    for (const Time give_up = Clock::now() + patience();; std::this_thread::sleep_for(kLookEvery)) {
+      const Result<Rows> rows =
+          detail::attempt([&] { return auditor_.row_at(std::string(column), position); });
+      if (!rows.is(Errc::unavailable) || Clock::now() > give_up) return message_in(rows.value()[0]);
     }
   }
 
@@ -41,24 +60,21 @@ class Exchange {
   std::set<std::uint32_t> receive(std::string_view kind, const std::function<void(const json&)>& take) {
     std::set<std::uint32_t> missing;
     for (std::uint32_t part = 0; part < board_.settings.parts; ++part) missing.insert(part);
-    // The messages of the kind that was last awaited are large, and need not be read again.
-    Position from = std::exchange(first_passed_over_, std::nullopt).value_or(read_to_);
+    Position from = 0;
     Time give_up = Clock::now() + patience();
     const auto take_rows = [&](const Rows& rows) {
       for (std::size_t row = 0; row < rows.rows.size(); ++row) {
-        const auto* bytes = reinterpret_cast<const std::uint8_t*>(rows[row].data());
-        const json message = json::from_cbor(bytes, bytes + rows[row].size());
+        const json message = message_in(rows[row]);
         if (message.at("run") != shape_of(board_.plan)) {
           detail::fail(Errc::invalid_argument, "part ", message.at("part").dump(), " is of the run ",
                        message.at("run").dump(), "; give every part the same flags");
         }
-        if (message.at("kind") != kind && !first_passed_over_) first_passed_over_ = rows.rows[row].position;
         if (message.at("kind") != kind || missing.erase(message.at("part").get<std::uint32_t>()) == 0)
           continue;
         take(message.at("body"));
         give_up = Clock::now() + patience();
       }
-      from = read_to_ = rows.next;
+      from = rows.next;
     };
     const auto unreadable = [](Position, Errc error) {
       detail::fail(error, "cannot read ", kExchangeColumn);
@@ -77,24 +93,34 @@ class Exchange {
 
   const Board& board_;
   Auditor auditor_;
-  Position read_to_ = 0;
-  std::optional<Position> first_passed_over_;
+  std::optional<Table> table_;
 };
+
+std::vector<std::uint32_t> share_of(const Settings& settings, std::uint32_t part) {
+  std::vector<std::uint32_t> share;
+  for (std::uint32_t domain = part; domain < settings.domains; domain += settings.parts)
+    share.push_back(domain);
+  return share;
+}
+
+void send_accounts(const Board& board, Exchange& exchange) {
+  std::vector<Position> positions(board.settings.parts);
+  for (std::uint32_t part = 0; Position & position : positions)
+    position = exchange.append(kAccountsColumn, board.accounts().to_json(share_of(board.settings, part++)));
+  exchange.send("accounts", positions);
+}
 
 Verdict audit_share(Board& board, detail::Pool& memory, Exchange& exchange) {
   const Settings& settings = board.settings;
-  const auto is_mine = [&](std::uint32_t domain) { return domain % settings.parts == settings.part; };
   std::deque<Accounts> received;
   std::vector<const Accounts*> parts(settings.parts);
-  const std::set<std::uint32_t> missing = exchange.receive("accounts", [&](const json& body) {
-    const Accounts& accounts = received.emplace_back(Accounts::from_json(body, is_mine));
+  const std::set<std::uint32_t> missing = exchange.receive("accounts", [&](const json& positions) {
+    const json sent = exchange.fetch(kAccountsColumn, positions.at(settings.part));
+    const Accounts& accounts = received.emplace_back(Accounts::from_json(sent));
     parts.at(accounts.part()) = &accounts;
   });
-  std::vector<std::uint32_t> share;
-  for (std::uint32_t domain = settings.part; domain < settings.domains; domain += settings.parts) {
-    share.push_back(domain);
-  }
-  Verdict verdict = RowAudit(board, memory, parts, 1).finish(share, kColumnsAtOnce);
+  Verdict verdict =
+      RowAudit(board, memory, parts, 1).finish(share_of(settings, settings.part), kColumnsAtOnce);
   for (const std::uint32_t part : missing) {
     verdict.expect(false, Promise::appends, {}, "part ", settings.part, " got no accounts from part ", part);
   }
@@ -106,7 +132,7 @@ Verdict audit_share(Board& board, detail::Pool& memory, Exchange& exchange) {
 Results gather(Board& board, detail::Pool& memory, Results mine) {
   const Settings& settings = board.settings;
   Exchange exchange(board, memory);
-  exchange.send("accounts", board.accounts().to_json());
+  send_accounts(board, exchange);
   mine.verdict.add_audit(audit_share(board, memory, exchange));
   exchange.send("results", to_summary(mine));
   if (settings.part != 0) return mine;

@@ -46,15 +46,16 @@ void Worker::create_columns() {
   }
   if (board_.settings.parts == 0) return;
 
-  const std::array exchange{std::string(kExchangeColumn)};
+  const std::array exchange{std::string(kAccountsColumn), std::string(kExchangeColumn)};
   persist(peer_.host, [&] { return table.remove_all(exchange); });
   const Result<> made =
       detail::attempt([&] { persist(peer_.host, [&] { return table.domains(exchange, kExchangeBytes); }); });
-  // A table with no room for this one still serves parts that write histories.
+  // A table with no room for these still serves parts that write histories.
   if (!made.is(Errc::table_full)) made.value();
 }
 
-// Parts share nothing but the table, so each peer adds a row to the first column and waits to see them all.
+// Parts share nothing but the table, so each peer adds a row to the first column. A part starts once all its
+// peers are ready, so only its first waits to see every row.
 void Worker::meet_other_parts() {
   peer_.await([&] { return status_.ready == board_.settings.workers - 1; });
   const Column& column =
@@ -68,10 +69,11 @@ void Worker::meet_other_parts() {
   }
   if (board_.settings.accounted() && peer_.table.find(kExchangeColumn).is(Errc::not_found)) {
     detail::fail(Errc::not_found, "the table has no column ", kExchangeColumn,
-                 ": format it for one domain more than --domains, and run --prepare");
+                 ": format it for two domains more than --domains, and run --prepare");
   }
   const std::array<std::uint32_t, 1> first{0};
   while (!client_.serve({.bytes = sizeof(CallId)}, first, /*counted=*/false)) continue;
+  if (peer_.number != 2 * board_.settings.part) return;
   const Duration give_up = client_.now() + from_seconds(board_.settings.patience_s);
   peer_.await([&] { return rows() >= board_.settings.peers || client_.now() > give_up; });
   if (const std::uint64_t came = rows(); came < board_.settings.peers) {

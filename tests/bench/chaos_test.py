@@ -90,7 +90,7 @@ def test_an_interrupted_run_leaves_nothing_behind(bench, tmp_path):
 
 class Server:
     def __init__(self, bench, region):
-        subprocess.run([bench.fablock, "init", region, "--peers", "4", "--domains", "9"], check=True)
+        subprocess.run([bench.fablock, "init", region, "--peers", "4", "--domains", "10"], check=True)
         self.command = [bench.fablock, "serve", region, "--listen"]
         self.start("127.0.0.1:0")
 

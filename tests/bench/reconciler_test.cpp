@@ -40,7 +40,7 @@ class Reconciling : public testing::Test {
 
   // The accounts travel as they do between machines.
   std::vector<std::string_view> broken() {
-    const Accounts received = Accounts::from_json(accounts.to_json(), [](std::uint32_t) { return true; });
+    const Accounts received = Accounts::from_json(accounts.to_json(kDomains));
     Reconciler reconciler({&received}, kDomains.size());
     read_back(reconciler);
     verdict = reconciler.finish(kDomains);
