@@ -37,6 +37,9 @@ bool Heartbeat::beat(std::chrono::milliseconds grace) try {
   const bool knows_roster = next_reading_ != Time::min();
   strain_grace_ = strain_.note(began, announced_, member_.lease,
                                knows_roster ? member_.roster.live_count() : member_.peers_at_join);
+  const int crowd_factor = member_.crowd_factor();
+  member_.pool.note_crowd(crowd_factor);
+  strain_grace_ = std::max(strain_grace_, congestion_.note_beat(began, crowd_factor));
   grace = std::max(grace, strain_grace_);
   note_idleness(began);
   advance_count(began);
@@ -56,6 +59,7 @@ bool Heartbeat::beat(std::chrono::milliseconds grace) try {
   member_.hush.request();
   silence_watch_.look(strain_grace_, restful(), exit_watch_);
   const std::uint64_t bell = load_word(fabric, Layout::roster_bell());
+  congestion_.note_answer(member_.platform.now());
   member_.last_beat_began_ = began;  // A read after the beat has been answered, so the beat has landed.
   if (!lost.needed) member_.last_sound_beat_began_ = began;
   if (member_.lookout.show(fabric)) member_.roster.changed.raise();
@@ -104,10 +108,11 @@ void Heartbeat::note_idleness(Time now) {
 std::chrono::microseconds Heartbeat::own_interval() const {
   const bool sweeping = member_.roster.lives_swept() != member_.roster.lives_revoked();
   int slower = idle_ ? 2 : 1;
-  if (restful()) slower = member_.pool.costs().network ? 6 : 4;  // A reclaim must fit after it.
+  if (restful()) slower = member_.pool.costs().network ? kSlowestBeatsOverANetwork : kSlowestBeatsOnMemory;
   if (sweeping) slower = 1;
-  return std::chrono::ceil<std::chrono::microseconds>(beat_interval(std::max(member_.lease, strain_grace_)) *
-                                                      slower);
+  const Duration lease = std::max(member_.lease, strain_grace_), usual = beat_interval(lease);
+  const int in_a_crowd = std::min(member_.crowd_factor(), static_cast<int>(lease / 2 / usual));
+  return std::chrono::ceil<std::chrono::microseconds>(usual * std::max(slower, in_a_crowd));
 }
 
 void Heartbeat::answer(std::uint64_t bell, Time asked_at) {

@@ -1,6 +1,7 @@
 // What a life does every few milliseconds: say that it is alive, keep its roster fresh, and watch others.
 #pragma once
 
+#include "membership/congestion.hpp"
 #include "membership/strain.hpp"
 #include "membership/watch.hpp"
 
@@ -43,6 +44,7 @@ class Heartbeat {
   Time next_urgent_reading_ = Time::min();
   Time ring_seen_at_ = kNever;  // Of the first that it has yet to answer.
   Strain strain_;
+  Congestion congestion_;
 };
 
 }  // namespace fablock::detail

@@ -49,6 +49,13 @@ Duration Member::notice() const {
   return costs.network || costs.remote_peers ? beats : std::min<Duration>(beats, milliseconds(2));
 }
 
+int Member::crowd_factor() const {
+  constexpr std::uint32_t kPromptPeers = 64;
+  if (!pool.costs().network) return 1;
+  const std::uint32_t peers = roster.live_count() != 0 ? roster.live_count() : peers_at_join;
+  return std::clamp(static_cast<int>(peers / kPromptPeers), 1, kSlowestBeatsOverANetwork);
+}
+
 Duration Member::longest_lease() const {
   std::vector<Seat> live = every_seat(layout);
   std::erase_if(live, [&](Seat other) { return other == seat || !roster.state(other).live(); });

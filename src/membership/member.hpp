@@ -59,6 +59,8 @@ class Member {
   bool ask_revoked(Seat other, Life life);
   // How long a joiner waits after its ring, so that no releaser passes it over. Only fairness rests on it.
   Duration notice() const;
+  // How many times less often than usual each peer beats, so that a crowd's beats do not fill their server.
+  int crowd_factor() const;
   // The longest that any live peer may be silent. It reads their beats.
   Duration longest_lease() const;
   // Reads every seat, whether or not the bell has rung.

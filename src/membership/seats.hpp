@@ -44,6 +44,8 @@ struct Beat {
 // The usual time between the beats of a life with that lease, and the unit of their count. A peer also hears
 // of deaths as it beats, so promise 4 keeps it short even if the lease is long.
 Duration beat_interval(Duration lease);
+// A peer may make only one beat in so many, since a reclaim must fit after it.
+inline constexpr int kSlowestBeatsOnMemory = 4, kSlowestBeatsOverANetwork = 6;
 void post_beat(Fabric& fabric, const Layout& layout, Seat seat, const Beat& beat);
 std::vector<Beat> read_beats(Fabric& fabric, const Layout& layout, std::span<const Seat> seats);
 

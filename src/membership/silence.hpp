@@ -68,7 +68,7 @@ class Silence {
   // Between that life's beats. Once it is late, a slower observer must look this often.
   Duration interval() const { return interval_; }
   // Whether it beats as seldom as only a peer with a lease of seconds does.
-  bool resting() const { return interval_ > 2 * beat_interval(lease_); }
+  bool resting(int crowd_factor) const { return interval_ > 2 * beat_interval(lease_) * crowd_factor; }
   bool late() const { return late_by({}); }
   bool late_by(Duration more) const { return length_ >= 2 * interval() + more; }
   bool beating() const { return heard_ && !late(); }

@@ -48,7 +48,9 @@ std::vector<Seat> SilenceWatch::with_the_silent(std::vector<Seat> seats) const {
 // Restful peers are slow to miss the seats after them, so the prompt peer before them looks past them.
 void SilenceWatch::add_a_prompt_one(std::vector<Seat>& seats) const {
   constexpr std::size_t kFurthest = 16;
-  const auto rests = [&](Seat seat) { return silences_.contains(seat) && silences_.at(seat).resting(); };
+  const auto rests = [&](Seat seat) {
+    return silences_.contains(seat) && silences_.at(seat).resting(member_.crowd_factor());
+  };
   while (!seats.empty() && seats.size() < kFurthest && std::ranges::all_of(seats, rests)) {
     std::optional<Seat> next = member_.roster.next_live(seats.back() + 1);
     if (!next) next = member_.roster.next_live(0);
@@ -149,7 +151,7 @@ void SilenceWatch::revoke_the_dead() {
 // A beat that finds news takes several round trips, and that must not bring a second sweeper.
 void SilenceWatch::note_absences() {
   const Duration busy = 4 * member_.pool.costs().access;
-  const Duration two_prompt_beats = 2 * beat_interval(Duration::max());
+  const Duration two_prompt_beats = 2 * beat_interval(Duration::max()) * member_.crowd_factor();
   for (const auto& [seat, silence] : silences_) {
     Absence absence = Absence::none;
     if (silence.interval() > two_prompt_beats || silence.length() >= two_prompt_beats + busy)

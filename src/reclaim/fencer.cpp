@@ -46,7 +46,7 @@ std::vector<SeatedLife> Fencer::silent_among(std::span<const SeatedLife> repaire
     const bool same = before.contains(seats[i]) && before.at(seats[i]).count == beats[i].count;
     const Time since = same ? before.at(seats[i]).since : member_.platform.now();
     pulses_[seats[i]] = {beats[i].count, since};
-    if (asked - since >= patience::kSilentRepairer + member_.pool.costs().access)
+    if (asked - since >= patience::kSilentRepairer * member_.crowd_factor() + member_.pool.costs().access)
       silent.push_back(repairers[i]);
   }
   return silent;

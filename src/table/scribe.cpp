@@ -22,7 +22,7 @@ Scribe::~Scribe() {
 void Scribe::look(Assistant& assistant) {
   const Time now = member_.platform.now();
   if (now < next_look_) return;
-  next_look_ = now + kBetweenWrites;
+  next_look_ = now + kBetweenWrites * member_.crowd_factor();
   std::ignore = attempt([&] {
     const Tally::Counts counts = tally_.read();
     if (std::exchange(seen_, counts) == counts) return;

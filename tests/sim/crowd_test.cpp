@@ -88,28 +88,74 @@ TEST_F(Retries, ThinOutWhileTheLeaderIsOnlySlow) {
   EXPECT_LT(calls() - before, 2 * 16 * kLinks);
 }
 
-TEST(Crowd, LosesNoPeerThatIsSlowToFindTheNextLeader) {
-  constexpr Seat kPeers = 130;
-  World world({.servers = {{.round_trip = 200us, .mirrors = 3}}});
-  world.format({.peers = kPeers, .domains = 4, .size = 64 << 20, .dead_after = 120ms});
-  int revoked = 0;
-  std::vector<Task<Table>> joiners;
-  std::vector<Machine> machines;
-  for (Seat peer = 0; peer < kPeers - 20; ++peer) {
-    Process& process = world.start_process();
-    machines.push_back(process.number());
-    joiners.push_back(process.async([&process] { return process.open().value(); }));
+class Crowd : public testing::Test {
+ protected:
+  void join(Seat peers, std::chrono::milliseconds dead_after) {
+    world.format({.peers = peers + 20, .domains = 4, .size = 64 << 20, .dead_after = dead_after});
+    std::vector<Task<Table>> joiners;
+    for (Seat peer = 0; peer < peers; ++peer) {
+      Process& process = world.start_process();
+      processes.push_back(&process);
+      joiners.push_back(process.async([&process] { return process.open().value(); }));
+    }
+    for (Task<Table>& joiner : joiners) tables.push_back(joiner.get());
+    world.run_for(1500ms);
+    world.on_revoked([&](Seat, const Revocation&) { ++revoked; });
   }
-  std::vector<Table> tables;
-  tables.reserve(joiners.size());
-  for (Task<Table>& joiner : joiners) tables.push_back(joiner.get());
-  world.run_for(1500ms);
-  world.on_revoked([&](Seat, const Revocation&) { ++revoked; });
+  void TearDown() override { world.shut_down(); }
 
+  Wires& wires() { return world.servers().wires(); }
+  std::uint64_t of_all(const std::function<std::uint64_t(Machine)>& count) {
+    std::uint64_t sum = 0;
+    for (const Process* process : processes) sum += count(process->number());
+    return sum;
+  }
+
+  World world{{.servers = {{.round_trip = 200us, .mirrors = 3}}}};
+  std::vector<Process*> processes;
+  std::vector<Table> tables;
+  int revoked = 0;
+};
+
+TEST_F(Crowd, LosesNoPeerThatIsSlowToFindTheNextLeader) {
+  join(110, 120ms);
   world.servers().leader(0).kill();
-  world.servers().wires().cut(machines[7], kAnyMachine, 800ms);
+  wires().cut(processes[7]->number(), kAnyMachine, 800ms);
   world.run_for(1500ms);
   EXPECT_EQ(revoked, 0);
+}
+
+// One crowd serves for all of this, since it takes most of the time to join.
+TEST_F(Crowd, SparesItsLeaderAndStillReclaimsInTime) {
+  join(256, 500ms);
+  const Machine leader = world.servers().leader(0).machine();
+  const auto packets = [&] { return of_all([&](Machine peer) { return wires().packets(peer, leader); }); };
+  const auto calls = [&] { return of_all([&](Machine peer) { return wires().calls(peer); }); };
+
+  const std::uint64_t packets_before = packets();
+  world.run_for(400ms);
+  EXPECT_LT(packets() - packets_before, 256 * 6);
+
+  const auto lock = [&](std::size_t peer) {
+    return processes[peer]->async([&, peer] { return tables[peer].domain("held", 4096)->lock().value(); });
+  };
+  const Guard held = lock(3).get();
+  Task<Guard> heir = lock(200);
+  processes[3]->pause();
+  while (revoked == 0) world.run_for(1ms);
+  const Time revoked_at = world.now();
+  const Guard inherited = heir.get();
+  EXPECT_TRUE(inherited.dirty());
+  EXPECT_LT(world.now() - revoked_at, 250ms);
+
+  const std::uint64_t calls_before = calls();
+  for (const Process* process : processes) wires().cut(process->number(), leader, 300ms);
+  world.run_for(500ms);
+  EXPECT_LT(calls() - calls_before, 16);
+
+  wires().cut(processes[7]->number(), kAnyMachine, 1400ms);
+  world.run_for(1600ms);
+  EXPECT_EQ(revoked, 1);
   world.shut_down();
 }
 

@@ -34,7 +34,8 @@ LeaderSearch::LeaderSearch(Remote& remote, const Attach& attach, Signal& ready, 
   leader_ = known.address;
   if (reason == Reason::silence) start = std::max(start, searches_.next_alarm());
   const bool leader_first = reason == Reason::first_use && !known.address.empty();
-  const Time others_start = leader_first ? start + kHeadStart + 4 * remote.round_trip() : start;
+  const Time others_start =
+      leader_first ? start + kHeadStart + 4 * remote.round_trip() + remote.patience_of_crowd() : start;
   for (const std::string& address : remote.mirrors(attach.stripe))
     target_at(address, others_start).listed = true;
   for (const std::string& address : remote.heard_mirrors(attach.stripe)) target_at(address, others_start);

@@ -97,7 +97,9 @@ class LeaderSearch {
   void wait_for(Target& target, Time now);
   // No call to that server is due before then.
   Time spared_until(const Target& target) const;
-  Duration distance() const { return 4 * remote_.round_trips(attach_.stripe).shortest(); }
+  Duration distance() const {
+    return 4 * remote_.round_trips(attach_.stripe).shortest() + remote_.patience_of_crowd();
+  }
   Duration pause(Target& target, Duration scouts_longest);
 
   Remote& remote_;

@@ -9,6 +9,7 @@
 #include "fabric/word/request_queue.hpp"
 #include "fabric/word/round_trips.hpp"
 #include "fabric/word/searches.hpp"
+#include "fabric/word/silence_timer.hpp"
 
 namespace fablock::detail::word {
 
@@ -73,6 +74,9 @@ class Remote {
   // Whether a leader has said that none of the stripe's servers is of a release before format 4.
   bool upgraded(std::uint32_t stripe) const { return stripes_[stripe].upgraded; }
   Searches& searches(std::uint32_t stripe) { return stripes_[stripe].searches; }
+  void note_crowd(int factor) { crowd_factor_.store(factor, std::memory_order_relaxed); }
+  // How much longer than usual a server may say nothing before anybody calls again.
+  Duration patience_of_crowd() const { return kSuspectAfter * (crowd_factor_.load() - 1); }
   // As Pool::start_name().
   std::uint64_t start_name() const;
   void recovered(Time time) { raise_to(recovered_at_, time); }
@@ -118,6 +122,7 @@ class Remote {
   mutable std::mutex mutex_;  // For the region, what has been heard of the servers, and their positions.
   RegionId region_;
   std::atomic<Time> recovered_at_{Time::min()};
+  std::atomic<int> crowd_factor_{1};
   Average round_trip_;
 };
 

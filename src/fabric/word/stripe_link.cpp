@@ -225,7 +225,8 @@ Time StripeLink::next_departure() {
 
 Time StripeLink::overdue_at() const {
   if (queue_.in_flight() == 0) return kNever;
-  return last_heard_ + (kSuspectAfter + round_trips().shortest()) * (1 << fruitless_moves_);
+  return last_heard_ + (kSuspectAfter + round_trips().shortest()) * (1 << fruitless_moves_) +
+         remote_.patience_of_crowd();
 }
 
 Time StripeLink::next_look() const { return waiting_since_.load() == kNever ? kNever : silence_.next_look(); }

@@ -27,6 +27,7 @@ class WordPool : public Pool {
   const PoolSpec& spec() const override { return spec_; }
   Costs costs() const override;
   Time recovered_at() const override { return remote_.recovered_at(); }
+  void note_crowd(int factor) override { remote_.note_crowd(factor); }
   std::uint64_t start_name() const override { return remote_.start_name(); }
   bool silent_for(std::uint32_t stripe, Duration length) const override {
     return links_[stripe]->silent(length);

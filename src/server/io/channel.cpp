@@ -28,7 +28,7 @@ void configure(tcp::socket& socket) {
   set(IPPROTO_TCP, TCP_NODELAY, 1);
   set(IPPROTO_TCP, TCP_USER_TIMEOUT, static_cast<int>(kLinkTimeout.count()));
   set(SOL_SOCKET, SO_KEEPALIVE, 1);
-  set(IPPROTO_TCP, TCP_KEEPIDLE, 1);
+  set(IPPROTO_TCP, TCP_KEEPIDLE, 10);  // A crowd has thousands of idle connections.
   set(IPPROTO_TCP, TCP_KEEPINTVL, 1);
   fcntl(socket.native_handle(), F_SETFD, FD_CLOEXEC);
 }
