@@ -1,6 +1,7 @@
 #include "cli/command.hpp"
 
 #include <fmt/core.h>
+#include <sys/resource.h>
 
 #include <charconv>
 #include "fabric/locate.hpp"
@@ -30,6 +31,13 @@ std::string check_size(std::string& word) {
 }
 
 }  // namespace
+
+void allow_many_connections() {
+  rlimit limit{};
+  getrlimit(RLIMIT_NOFILE, &limit);
+  limit.rlim_cur = limit.rlim_max;
+  setrlimit(RLIMIT_NOFILE, &limit);
+}
 
 Deadline deadline_after(const Patience& patience) {
   return patience ? Deadline(*patience).from(Deadline::Clock::now()) : Deadline::never();

@@ -20,6 +20,7 @@ Action declare_cluster(CLI::App& command, std::span<char* const> words);
 Action declare_init(CLI::App& command);
 Action declare_serve(CLI::App& command);
 Action declare_steward(CLI::App& command);
+Action declare_relay(CLI::App& command);
 Action declare_backup(CLI::App& command);
 Action declare_restore(CLI::App& command);
 Action declare_append(CLI::App& command);
@@ -38,6 +39,9 @@ Action declare_self_test(CLI::App& command);
 
 // Gives an argument of `run` with any option that flock(1) has too written in full.
 std::string spell_out_flock_option(const std::string& word);
+
+// Raises the limit on open files as far as it may go.
+void allow_many_connections();
 
 struct RegionArguments {
   std::string path;

@@ -1,6 +1,5 @@
 #include <fmt/core.h>
 #include <poll.h>
-#include <sys/resource.h>
 #include <sys/stat.h>
 #include <sysexits.h>
 #include <unistd.h>
@@ -34,13 +33,6 @@ struct ServeArguments {
   // others' rows, two round trips further away. Turn it on to compare. See journal/steward-processes.md.
   bool no_steward = false;
 };
-
-void allow_many_connections() {
-  rlimit limit{};
-  getrlimit(RLIMIT_NOFILE, &limit);
-  limit.rlim_cur = limit.rlim_max;
-  setrlimit(RLIMIT_NOFILE, &limit);
-}
 
 // Memory may be short only for a moment. If it stays so, the server ends as in a crash, which loses nothing.
 void wait_for_memory() {

@@ -1,13 +1,16 @@
 #include "platform/network.hpp"
 
 #include <algorithm>
+#include <asio/generic/stream_protocol.hpp>
 #include <asio/ip/tcp.hpp>
 #include <asio/post.hpp>
+#include <asio/steady_timer.hpp>
 
 #include "platform/fail.hpp"
 #include "platform/fork.hpp"
 #include "platform/names.hpp"
 #include "platform/no_cancel.hpp"
+#include "platform/relay_socket.hpp"
 #include "platform/system.hpp"
 #include "platform/tasks.hpp"
 
@@ -15,6 +18,9 @@ namespace fablock::detail {
 namespace {
 
 using asio::ip::tcp;
+using AnyStream = asio::generic::stream_protocol;
+
+constexpr std::chrono::milliseconds kWaitForRelay{100};
 
 // In place of code.message(). A loop may still run while the process exits, when Asio's error categories have
 // been destroyed.
@@ -35,6 +41,21 @@ class TcpStream : public std::enable_shared_from_this<TcpStream> {
       if (found.empty()) return self->break_off("its name cannot be looked up");
       std::ranges::stable_sort(found, {}, [](const auto& one) { return one.address().is_v6(); });
       self->connect(found[choice % found.size()]);
+    });
+  }
+
+  void connect_by_relay(const HostAndPort& address, std::size_t choice) {
+    if (!reach_relay(address)) return connect(address, choice);
+    const auto timer = std::make_shared<asio::steady_timer>(io_, kWaitForRelay);
+    timer->async_wait([self = shared_from_this(), waiting = std::weak_ptr(timer)](std::error_code code) {
+      if (!waiting.expired()) self->socket_.cancel(code);
+    });
+    socket_.async_read_some(asio::buffer(*buffer_, 1), [self = shared_from_this(), timer, address, choice](
+                                                           const std::error_code& code, std::size_t) {
+      if (self->ready_ == nullptr) return;
+      if (!code) return self->begin();
+      const Result<> begun = attempt([&] { self->connect(address, choice); });
+      if (!begun) self->break_off(begun.error().what());
     });
   }
 
@@ -74,15 +95,30 @@ class TcpStream : public std::enable_shared_from_this<TcpStream> {
  private:
   using Buffer = std::array<std::byte, 128 * 1024>;
 
+  std::error_code open(const AnyStream& protocol) {
+    std::error_code code;
+    socket_.close(code);
+    const int descriptor = ::socket(protocol.family(), SOCK_STREAM | SOCK_CLOEXEC | SOCK_NONBLOCK, 0);
+    if (descriptor < 0) return {errno, std::system_category()};
+    if (socket_.assign(protocol, descriptor, code)) ::close(descriptor);
+    return code;
+  }
+
+  bool reach_relay(const HostAndPort& server) {
+    const AnyStream::endpoint relay = relay_socket_for(server);
+    return !open(relay.protocol()) && ::connect(socket_.native_handle(), relay.data(), relay.size()) == 0 &&
+           leads_to_own_user(socket_.native_handle());
+  }
+
+  void begin() {
+    connected_ = socket_.native_handle();
+    tell();
+  }
+
   void connect(const tcp::endpoint& address) {
     if (ready_ == nullptr) return;
-    const int descriptor = ::socket(address.protocol().family(), SOCK_STREAM | SOCK_CLOEXEC, 0);
-    if (descriptor < 0) return break_off(std::system_category().message(errno));
-    std::error_code code;
-    if (socket_.assign(address.protocol(), descriptor, code)) {
-      ::close(descriptor);
-      return break_off(reason_for(code));
-    }
+    std::error_code code = open(address.protocol());
+    if (code) return break_off(reason_for(code));
     socket_.set_option(tcp::no_delay(true), code);
     socket_.async_connect(address, [self = shared_from_this(), address](std::error_code failure) {
       // With no server on a local port, the kernel may give this end that very port, and connect it to
@@ -91,9 +127,7 @@ class TcpStream : public std::enable_shared_from_this<TcpStream> {
         self->socket_.set_option(tcp::socket::linger(true, 0), failure);
         failure = asio::error::connection_refused;
       }
-      if (failure) return self->break_off(reason_for(failure));
-      self->connected_ = self->socket_.native_handle();
-      self->tell();
+      failure ? self->break_off(reason_for(failure)) : self->begin();
     });
   }
 
@@ -114,7 +148,7 @@ class TcpStream : public std::enable_shared_from_this<TcpStream> {
   }
 
   asio::io_context& io_;
-  tcp::socket socket_;
+  AnyStream::socket socket_;
   Signal* ready_;  // Null once it is closed.
   const Maker maker_{system_platform()};
   std::atomic<int> connected_{-1};  // The descriptor.
@@ -139,21 +173,29 @@ class TcpSocket final : public Socket {
 
 class SystemNetwork final : public Network {
  public:
+  explicit SystemNetwork(bool by_relay)
+      : relayed_(by_relay ? nullptr : std::make_unique<SystemNetwork>(true)) {}
+
+  Network& relayed() override { return relayed_ ? *relayed_ : *this; }
+
   std::unique_ptr<Socket> connect(const HostAndPort& address, std::size_t choice, Signal& ready) override
       try {
     auto stream = std::make_shared<TcpStream>(Task::current()->loop().io(), ready);
-    stream->connect(address, choice);
+    relayed_ ? stream->connect(address, choice) : stream->connect_by_relay(address, choice);
     return std::make_unique<TcpSocket>(std::move(stream));
   } catch (const std::system_error& error) {  // Asio may be short of descriptors.
     fail(Errc::unavailable, error.what());
   }
+
+ private:
+  const std::unique_ptr<SystemNetwork> relayed_;  // Null if this is that one.
 };
 
 }  // namespace
 
 Network& system_network() {
   // Never destroyed: a peer's threads may still run while the process exits.
-  static auto* const network = new SystemNetwork;
+  static auto* const network = new SystemNetwork(/*by_relay=*/false);
   return *network;
 }
 

@@ -31,6 +31,10 @@ class Network {
   // `ready` is raised when a send() that took too little, or a receive() that gave nothing, is worth
   // repeating.
   virtual std::unique_ptr<Socket> connect(const HostAndPort& address, std::size_t choice, Signal& ready) = 0;
+
+  // The same network, through this host's relay if it has one that answers. That may hold bytes back for a
+  // few milliseconds, so that they share a packet with other processes'.
+  virtual Network& relayed() { return *this; }
 };
 
 // TCP, on the loop of the calling task.

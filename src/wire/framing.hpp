@@ -9,6 +9,8 @@ namespace fablock::detail::word {
 
 class Framing {
  public:
+  static constexpr std::size_t kGreetingBytes = 48;
+
   // `limit` is the longest message that it takes in, once the other end has sent a first short one.
   Framing(Side side, const Secret& secret, std::size_t limit = kMaxMessageBytes);
 
@@ -38,6 +40,7 @@ class Framing {
     std::uint32_t sealed = 0;
     std::array<unsigned char, 32> zeros{};
   };
+  static_assert(sizeof(Greeting) == kGreetingBytes);
 
   // Gives what follows the greeting.
   View take_greeting(View bytes);

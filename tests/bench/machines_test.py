@@ -44,9 +44,9 @@ def run_on_loopback(tmp_path, options, flags):
         subprocess.run([SCRIPT, "stop", *common], check=True)
 
 
-@pytest.mark.parametrize("mirrors", [1, 3])
-def test_the_hosts_rows_are_all_verified(tmp_path, mirrors):
-    report = run_on_loopback(tmp_path, f"--mirrors {mirrors}", "--rate 500 --seconds 1")
+@pytest.mark.parametrize("options", ["--mirrors 1", "--mirrors 3", "--mirrors 3 --relay"])
+def test_the_hosts_rows_are_all_verified(tmp_path, options):
+    report = run_on_loopback(tmp_path, options, "--rate 500 --seconds 1")
     assert report["appends_verified"] == report["appends"] > 0
     assert report["lost_peers"] == 0
 

@@ -21,9 +21,11 @@ constexpr std::size_t kMostCalls = 4;  // To one server. The oldest is kept, in 
 
 }  // namespace
 
-LeaderSearch::LeaderSearch(Remote& remote, const Attach& attach, Signal& ready, Reason reason, Time start)
+LeaderSearch::LeaderSearch(Remote& remote, const Attach& attach, Route route, Signal& ready, Reason reason,
+                           Time start)
     : remote_(remote),
       attach_(attach),
+      route_(route),
       ready_(ready),
       searches_(remote.searches(attach.stripe)),
       entry_(searches_, attach.urgent != 0),
@@ -185,7 +187,8 @@ void LeaderSearch::dial(Target& target, Time now) try {
   target.dialled = true;
   target.candidate.reset();
   const Endpoint endpoint{target.address, target.choice++};
-  ask(target, target.calls.emplace_back(Dial{remote_.connect(endpoint, ready_), endpoint.choice, now}), now);
+  ask(target,
+      target.calls.emplace_back(Dial{remote_.connect(endpoint, route_, ready_), endpoint.choice, now}), now);
 } catch (const Error& error) {
   failed(target, error, now);
 }

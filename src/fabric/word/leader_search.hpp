@@ -32,7 +32,7 @@ class LeaderSearch {
     Welcome welcome;
   };
 
-  LeaderSearch(Remote& remote, const Attach& attach, Signal& ready, Reason reason, Time start);
+  LeaderSearch(Remote& remote, const Attach& attach, Route route, Signal& ready, Reason reason, Time start);
 
   // Call it when `ready` is raised, at due(), and now and then for news of other searches. It fails if the
   // link may never attach.
@@ -104,6 +104,7 @@ class LeaderSearch {
 
   Remote& remote_;
   const Attach attach_;
+  const Route route_;
   Signal& ready_;
   Searches& searches_;
   const Searches::Entry entry_;

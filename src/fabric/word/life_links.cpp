@@ -10,7 +10,11 @@ LifeLinks::LifeLinks(Remote& remote, const Attach& attach, const std::atomic<Lif
     own.urgent = index / stripes_ == 1 ? 1 : 0;
     if (index >= 2 * stripes_) own.stream = ~main(own.stripe).stream();
     if (index >= 3 * stripes_) own.stream ^= 1;
-    links_.push_back(std::make_unique<StripeLink>(remote, own, [this](const Error& error) { end(error); }));
+    // No heartbeat and no lock ever waits for a relay.
+    const bool carries_parcels = index >= 3 * stripes_ && own.role == Role::peer && !is_office_seat(own.seat);
+    const auto on_refusal = [this](const Error& error) { end(error); };
+    links_.push_back(std::make_unique<StripeLink>(remote, own, on_refusal,
+                                                  carries_parcels ? Route::relayed : Route::direct));
   }
 }
 

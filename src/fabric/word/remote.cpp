@@ -25,8 +25,9 @@ void Remote::hear_mirrors(std::uint32_t stripe, std::vector<std::string> address
     known.heard_mirrors = std::move(addresses);
 }
 
-std::unique_ptr<Connection> Remote::connect(const Endpoint& endpoint, Signal& ready) const {
-  return std::make_unique<Connection>(network_, endpoint.address, endpoint.choice, secret_, ready);
+std::unique_ptr<Connection> Remote::connect(const Endpoint& endpoint, Route route, Signal& ready) const {
+  Network& network = route == Route::relayed ? network_.relayed() : network_;
+  return std::make_unique<Connection>(network, endpoint.address, endpoint.choice, secret_, ready);
 }
 
 void Remote::expect(const RegionId& region) {

@@ -26,6 +26,9 @@ struct Endpoint {
   std::size_t choice = 0;  // Among the addresses of its host.
 };
 
+// Whether a link may go through its host's relay.
+enum class Route : std::uint8_t { direct, relayed };
+
 class SavedPositions;
 
 class Remote {
@@ -39,7 +42,7 @@ class Remote {
   // Where the stripe's leader last said that they are. Any may have moved since the URL was written.
   std::vector<std::string> heard_mirrors(std::uint32_t stripe) const;
   void hear_mirrors(std::uint32_t stripe, std::vector<std::string> addresses);
-  std::unique_ptr<Connection> connect(const Endpoint& endpoint, Signal& ready) const;
+  std::unique_ptr<Connection> connect(const Endpoint& endpoint, Route route, Signal& ready) const;
 
   // From now on a server must hold this region.
   void expect(const RegionId& region);

@@ -28,10 +28,12 @@ Attach with_stream(Attach attach, Platform& platform) {
 
 }  // namespace
 
-StripeLink::StripeLink(Remote& remote, const Attach& attach, std::function<void(const Error&)> on_refusal)
+StripeLink::StripeLink(Remote& remote, const Attach& attach, std::function<void(const Error&)> on_refusal,
+                       Route route)
     : remote_(remote),
       platform_(remote.platform()),
       attach_(with_stream(attach, platform_)),
+      route_(route),
       on_refusal_(std::move(on_refusal)),
       ready_(platform_) {
   queue_.bar(remote.pending_check(attach.stripe));
@@ -329,7 +331,8 @@ void StripeLink::answered(const Reply& reply) {
 void StripeLink::note_successor(const std::string& address) {
   if (std::ranges::count(remote_.heard_mirrors(attach_.stripe), address) == 0) return;
   const Time now = platform_.now();
-  search_.emplace(remote_, attach_, ready_, LeaderSearch::Reason::lost, now).await_successor(address, now);
+  search_.emplace(remote_, attach_, route_, ready_, LeaderSearch::Reason::lost, now)
+      .await_successor(address, now);
 }
 
 // A silent server keeps its connection meanwhile, since it may be only slow.
@@ -356,7 +359,7 @@ void StripeLink::search() {
     const Reason reason = connection_               ? Reason::silence
                           : lost_ && !next_is_known ? Reason::lost
                                                     : Reason::first_use;
-    search_.emplace(remote_, attach_, ready_, reason, start);
+    search_.emplace(remote_, attach_, route_, ready_, reason, start);
   }
   if (std::optional<LeaderSearch::Found> found = search_->step(now)) return adopt(*std::move(found));
   std::string trouble = search_->trouble();

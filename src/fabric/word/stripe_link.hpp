@@ -22,7 +22,8 @@ class StripeLink {
  public:
   // `on_refusal` runs on the link's task, and must end() it. Without one, a refusal fails only the requests
   // that are queued.
-  StripeLink(Remote& remote, const Attach& attach, std::function<void(const Error&)> on_refusal = {});
+  StripeLink(Remote& remote, const Attach& attach, std::function<void(const Error&)> on_refusal = {},
+             Route route = Route::direct);
   ~StripeLink() { stop(); }
 
   Platform& platform() const { return platform_; }
@@ -106,6 +107,7 @@ class StripeLink {
   Remote& remote_;
   Platform& platform_;
   const Attach attach_;
+  const Route route_;
   const std::function<void(const Error&)> on_refusal_;
   Signal ready_;
 

@@ -1,7 +1,5 @@
 #include "server/io/channel.hpp"
 
-#include <fcntl.h>
-#include <netinet/tcp.h>
 #include <poll.h>
 
 #include <asio/connect.hpp>
@@ -13,32 +11,10 @@
 namespace fablock::detail::server {
 namespace {
 
-// A connection whose other end has acknowledged no packet for this long is dropped. The kernel of a paused
-// process still acknowledges, but only until its buffer is full.
-constexpr std::chrono::milliseconds kLinkTimeout{3000};
 constexpr std::size_t kSmallReadBytes = 4 << 10, kLargeReadBytes = 256 << 10;
 constexpr std::size_t kMaxInboxBytes = 256 << 10;
 // A sender that has queued this much may be waiting to hear that it has gone.
 constexpr std::size_t kBacklogBytes = 64 << 10;
-
-void configure(tcp::socket& socket) {
-  const auto set = [&](int level, int option, int value) {
-    setsockopt(socket.native_handle(), level, option, &value, sizeof value);
-  };
-  set(IPPROTO_TCP, TCP_NODELAY, 1);
-  set(IPPROTO_TCP, TCP_USER_TIMEOUT, static_cast<int>(kLinkTimeout.count()));
-  set(SOL_SOCKET, SO_KEEPALIVE, 1);
-  set(IPPROTO_TCP, TCP_KEEPIDLE, 10);  // A crowd has thousands of idle connections.
-  set(IPPROTO_TCP, TCP_KEEPINTVL, 1);
-  fcntl(socket.native_handle(), F_SETFD, FD_CLOEXEC);
-}
-
-// Asio's own messages cannot be had while the process exits.
-Error broken(const std::error_code& code) {
-  return {
-      code == asio::error::connection_refused ? Errc::not_found : Errc::unavailable,
-      code == asio::error::eof ? "the connection was closed" : std::system_category().message(code.value())};
-}
 
 }  // namespace
 
@@ -57,7 +33,7 @@ void Channel::on_own_thread(void (Channel::*step)()) {
 
 // The socket must have no operation under way.
 bool Channel::move_if_asked() {
-  if (destination_ == nullptr || awaiting_room_) return false;
+  if (destination_ == nullptr || awaiting_room_ || lane_) return false;
   const std::lock_guard wire_lock(wire_mutex_);
   std::error_code code;
   const tcp protocol = socket_.local_endpoint(code).protocol();
@@ -70,8 +46,9 @@ bool Channel::move_if_asked() {
   return true;
 }
 
-void Channel::accept(Screen screen) {
+void Channel::accept(Screen screen, asio::io_context& for_trunk) {
   screen_ = std::move(screen);
+  if (!lane_) for_trunk_ = &for_trunk;
   on_own_thread(&Channel::begin);
 }
 
@@ -94,8 +71,8 @@ void Channel::connect(asio::io_context& context, const std::string& address, Scr
 }
 
 void Channel::begin() {
-  if (!socket_.is_open()) return;
-  configure(socket_);
+  if (closed_) return;
+  if (!lane_) configure(socket_);
   input_.resize(kSmallReadBytes);
   {
     const std::lock_guard lock(wire_mutex_);
@@ -107,10 +84,20 @@ void Channel::begin() {
 
 void Channel::read() {
   if (move_if_asked()) return on_own_thread(&Channel::read);
-  socket_.async_read_some(asio::buffer(input_.data(), input_.size()),
-                          [self = shared_from_this()](const std::error_code& code, std::size_t size) {
-                            code ? self->end(broken(code)) : self->receive(size);
-                          });
+  auto then = [self = shared_from_this()](const std::error_code& code, std::size_t size) {
+    code ? self->end(broken(code)) : self->receive(size);
+  };
+  if (lane_) return lane_->read(input_, std::move(then));
+  socket_.async_read_some(asio::buffer(input_.data(), input_.size()), std::move(then));
+}
+
+void Channel::become_first_lane(View first_bytes) {
+  if (closed_) return;
+  {
+    const std::lock_guard lock(wire_mutex_);
+    lane_ = std::make_shared<Trunk>(std::move(socket_), events_.lane_opened)->accept(first_bytes);
+  }
+  read();
 }
 
 void Channel::screen_callee() {
@@ -121,6 +108,13 @@ void Channel::screen_callee() {
 }
 
 void Channel::receive(std::size_t size) {
+  asio::io_context* const for_trunk = std::exchange(for_trunk_, nullptr);
+  if (for_trunk != nullptr && static_cast<char>(input_[0]) == kTrunkMagic[0]) {
+    move_to(*for_trunk);
+    move_if_asked();
+    return asio::post(own_thread(), std::bind_front(&Channel::become_first_lane, shared_from_this(),
+                                                    View(input_).first(size)));
+  }
   if (callee_screen_) {
     if (const Result<> passed = attempt([this] { screen_callee(); }); !passed) return end(passed.error());
     flush();
@@ -135,6 +129,7 @@ void Channel::receive(std::size_t size) {
 // A server that answered calls which were given up would never reach those that are not.
 bool Channel::abandoned() {
   const std::lock_guard lock(wire_mutex_);
+  if (lane_) return lane_->has_ended();
   pollfd caller{socket_.native_handle(), POLLRDHUP, 0};
   return !open_ || (screen_ && poll(&caller, 1, 0) > 0);
 }
@@ -163,7 +158,7 @@ void Channel::parse() {
     while (const std::optional<View> message = framing_.take_message()) {
       if (screen_) {
         lock.unlock();
-        allowed_ = std::exchange(screen_, {})(socket_);
+        allowed_ = std::exchange(screen_, {})(lane_ ? *lane_->socket() : socket_);
         lock.lock();
       }
       allowed_ == Intent::write ? inbox_.push(*message) : inbox_.push(as_readers(*message));
@@ -215,10 +210,19 @@ void Channel::write() {
   if (!done) return end(done.error());
   if (*done) return;
   awaiting_room_ = true;
-  socket_.async_wait(tcp::socket::wait_write, [self = shared_from_this()](const std::error_code&) {
+  const auto then = [self = shared_from_this()](const auto&... /*failure*/) {
     self->awaiting_room_ = false;
     self->write();
-  });
+  };
+  lane_ ? lane_->await_room(then) : socket_.async_wait(tcp::socket::wait_write, then);
+}
+
+std::size_t Channel::put_on_wire(View bytes) {
+  if (lane_) return lane_->send(bytes);
+  const ssize_t size =
+      ::send(socket_.native_handle(), bytes.data(), bytes.size(), MSG_NOSIGNAL | MSG_DONTWAIT);
+  if (size < 0 && errno != EAGAIN) throw broken({errno, std::system_category()});
+  return std::max<ssize_t>(size, 0);
 }
 
 Result<bool> Channel::write_some() {
@@ -231,16 +235,13 @@ Result<bool> Channel::write_some() {
     lock.unlock();
     while (const std::optional<View> message = sending_.pop()) framing_.send(*message);
     const View output = open_ ? framing_.output() : View();
-    const ssize_t size = output.empty() ? 0
-                                        : ::send(socket_.native_handle(), output.data(), output.size(),
-                                                 MSG_NOSIGNAL | MSG_DONTWAIT);
-    if (size < 0 && errno != EAGAIN) throw broken({errno, std::system_category()});
+    const std::size_t size = output.empty() ? 0 : put_on_wire(output);
     if (size > 0) framing_.sent(size);
     lock.lock();
     framed_bytes_ = framing_.unsent_bytes();
     drained = framed_bytes_ == 0 && backlogged_;
     backlogged_ = framed_bytes_ > 0;
-    return size == std::ssize(output);
+    return size == output.size();
   });
   if (drained) events_.drained();
   return done;

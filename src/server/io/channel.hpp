@@ -1,20 +1,18 @@
-// One TCP connection that carries messages. Its socket's thread does the system calls and the encryption,
-// and any thread may make the public calls. Handshakes take far longer than messages and come in storms, so
-// they are left to another thread.
+// One connection that carries messages: a TCP socket, or a lane of a relay's trunk. Its socket's thread does
+// the system calls and the encryption, and any thread may make the public calls. Handshakes take far longer
+// than messages and come in storms, so they are left to another thread.
 #pragma once
 
-#include <asio/ip/tcp.hpp>
 #include <atomic>
 #include <mutex>
 
 #include "server/core/environment.hpp"
 #include "server/io/local_user.hpp"
 #include "server/io/message_queue.hpp"
+#include "server/io/trunk.hpp"
 #include "wire/framing.hpp"
 
 namespace fablock::detail::server {
-
-using asio::ip::tcp;
 
 class Channel : public std::enable_shared_from_this<Channel> {
  public:
@@ -27,18 +25,22 @@ class Channel : public std::enable_shared_from_this<Channel> {
     std::function<void(bool served_first)> arrived;  // There are messages to take.
     Step drained;                                    // A backlog has gone.
     std::function<void(const Error&)> broke;
+    Trunk::OnLane lane_opened;  // The caller is a relay, and has another client.
   };
 
-  Channel(tcp::socket socket, asio::io_context& handshakes, word::Side side, const word::Secret& secret,
-          Events events)
+  // With a lane, the socket is a closed one of the same thread.
+  Channel(tcp::socket socket, std::shared_ptr<Lane> lane, asio::io_context& handshakes, word::Side side,
+          const word::Secret& secret, Events events)
       : events_(std::move(events)),
         handshakes_(handshakes),
         socket_(std::move(socket)),
+        lane_(std::move(lane)),
         framing_(side, secret) {}
 
   // One of these comes first. The second takes HOST:PORT, and sends no message until the screen has allowed
   // the other end to write.
-  void accept(Screen screen);
+  // If the caller is a relay, all of its lanes go to that context, and stay there.
+  void accept(Screen screen, asio::io_context& for_trunk);
   // The context is that of its socket.
   void connect(asio::io_context& context, const std::string& address, Screen screen);
 
@@ -68,6 +70,7 @@ class Channel : public std::enable_shared_from_this<Channel> {
   bool move_if_asked();
   void begin();
   void read();
+  void become_first_lane(View first_bytes);
   void screen_callee();
   void receive(std::size_t size);
   // Says whether there is something to send.
@@ -76,6 +79,7 @@ class Channel : public std::enable_shared_from_this<Channel> {
   bool abandoned();
   void parse();
   void write();
+  std::size_t put_on_wire(View bytes);
   // What the socket takes at once. True if that was all that it has to take for now.
   Result<bool> write_some();
   void end(const Error& error);
@@ -91,9 +95,11 @@ class Channel : public std::enable_shared_from_this<Channel> {
   Intent allowed_ = Intent::write;
   Bytes input_;
   bool awaiting_room_ = false, closed_ = false;
+  asio::io_context* for_trunk_ = nullptr;  // Until its first bytes have come.
 
   std::mutex wire_mutex_;  // For these, and held across system calls.
   tcp::socket socket_;
+  std::shared_ptr<Lane> lane_;
   word::Framing framing_;
   MessageQueue sending_;
   bool open_ = false;

@@ -2,6 +2,8 @@
 
 #include <fcntl.h>
 
+#include <asio/post.hpp>
+
 #include "wire/url.hpp"
 
 namespace fablock::detail::server {
@@ -64,7 +66,7 @@ Sockets::Connection* Sockets::find(ConnectionId connection) {
   return found == connections_.end() ? nullptr : &found->second;
 }
 
-ConnectionId Sockets::add(tcp::socket socket, word::Side side, Handler& handler) {
+ConnectionId Sockets::add(tcp::socket socket, word::Side side, Handler& handler, std::shared_ptr<Lane> lane) {
   const ConnectionId id = ++last_id_;
   const auto drained = [this, id] {
     if (const Connection* const found = find(id)) found->handler->on_drained(id);
@@ -75,11 +77,15 @@ ConnectionId Sockets::add(tcp::socket socket, word::Side side, Handler& handler)
   };
   Channel::Events events{
       arrived, [this, drained] { loop_.post(drained); },
-      [this, id](const Error& error) { loop_.post([this, id, error] { broke(id, error); }); }};
+      [this, id](const Error& error) { loop_.post([this, id, error] { broke(id, error); }); },
+      [this](const std::shared_ptr<Lane>& opened) {
+        loop_.post([this, opened] { take_in_if_room(opened); });
+      }};
   asio::io_context& handshakes =
       side == word::Side::client ? loop_.dialling_context() : loop_.handshake_context(id);
-  connections_[id] = {
-      std::make_shared<Channel>(std::move(socket), handshakes, side, secret_, std::move(events)), &handler};
+  connections_[id] = {std::make_shared<Channel>(std::move(socket), std::move(lane), handshakes, side, secret_,
+                                                std::move(events)),
+                      &handler};
   return id;
 }
 
@@ -132,11 +138,17 @@ void Sockets::accept() {
   });
 }
 
-void Sockets::take_in(tcp::socket socket) {
+// Lanes cost their opener next to nothing, so they push no stranger out.
+void Sockets::take_in_if_room(const std::shared_ptr<Lane>& lane) {
+  if (strangers_.size() < kMaxStrangers) return take_in(tcp::socket(lane->thread()), lane);
+  asio::post(lane->thread(), [lane] { lane->close(); });
+}
+
+void Sockets::take_in(tcp::socket socket, std::shared_ptr<Lane> lane) {
   if (strangers_.size() >= kMaxStrangers) close(strangers_.begin()->first);
-  const ConnectionId id = add(std::move(socket), word::Side::server, *listener_);
+  const ConnectionId id = add(std::move(socket), word::Side::server, *listener_, std::move(lane));
   strangers_[id] = loop_.now();
-  find(id)->channel->accept(screen_);
+  find(id)->channel->accept(screen_, loop_.socket_context(id % loop_.socket_threads()));
 }
 
 // A busy server's turns are long. With one caller a turn, a new steward would wait for seconds behind a

@@ -51,14 +51,15 @@ class Sockets : public Network {
   };
 
   Connection* find(ConnectionId connection);
-  ConnectionId add(tcp::socket socket, word::Side side, Handler& handler);
+  ConnectionId add(tcp::socket socket, word::Side side, Handler& handler, std::shared_ptr<Lane> lane = {});
   asio::io_context& context_for(ConnectionId connection);
   asio::io_context& next_context() { return context_for(last_id_ + 1); }
   void keep_sampling(Time last, Duration worked);
   void accept();
   void take_in_those_waiting();
   void accept_once_there_is_room();
-  void take_in(tcp::socket socket);
+  void take_in(tcp::socket socket, std::shared_ptr<Lane> lane = {});
+  void take_in_if_room(const std::shared_ptr<Lane>& lane);
   void patrol();
   void drop_strangers(Time arrived_before);
   void deliver(ConnectionId connection);

@@ -1,0 +1,28 @@
+// Where a host's programs find the relay that carries their connections to one server.
+#pragma once
+
+#include <sys/socket.h>
+#include <unistd.h>
+
+#include <asio/local/stream_protocol.hpp>
+
+#include "platform/fail.hpp"
+#include "platform/hash.hpp"
+#include "platform/network.hpp"
+
+namespace fablock::detail {
+
+// An abstract name, which goes when its relay does. The relay sends one byte to each caller that it takes.
+inline asio::local::stream_protocol::endpoint relay_socket_for(const HostAndPort& server) {
+  const std::string address = text(server.host, ":", server.port);
+  return '\0' + text("fablock-relay-", geteuid(), "-", hash(std::span(address)));
+}
+
+// Anybody may take or call such a name, and a server with no secret trusts whoever owns a connection.
+inline bool leads_to_own_user(int descriptor) {
+  ucred other{};
+  socklen_t size = sizeof other;
+  return getsockopt(descriptor, SOL_SOCKET, SO_PEERCRED, &other, &size) == 0 && other.uid == geteuid();
+}
+
+}  // namespace fablock::detail

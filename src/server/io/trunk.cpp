@@ -1,0 +1,238 @@
+#include "server/io/trunk.hpp"
+
+#include <asio/connect.hpp>
+#include <asio/post.hpp>
+#include <asio/write.hpp>
+
+#include "platform/names.hpp"
+#include "wire/framing.hpp"
+#include "wire/url.hpp"
+
+namespace fablock::detail::server {
+namespace {
+
+using namespace std::chrono_literals;
+using Clock = std::chrono::steady_clock;
+using word::Reader;
+
+constexpr std::size_t kLargestPiece = UINT16_MAX, kInputBytes = 2 * kLargestPiece;
+constexpr std::uint16_t kCreditStep = 32 << 10;
+// A relay gathers its lanes' bytes for longer the more of them there are, and not at all for one. See
+// journal/relay.md.
+constexpr Duration kGatheringForALane = 500us, kLongestGathering = 4ms;
+constexpr Duration kLongestUnanswered = 500ms;
+
+View magic() { return std::as_bytes(std::span(kTrunkMagic)); }
+
+}  // namespace
+
+Lane::Lane(const std::shared_ptr<Trunk>& trunk, std::uint32_t number)
+    : trunk_(trunk), thread_(trunk->thread_), number_(number) {}
+
+std::shared_ptr<const tcp::socket> Lane::socket() const {
+  const std::shared_ptr<Trunk> trunk = trunk_.lock();
+  if (!trunk || trunk->ended_) throw broken(asio::error::eof);
+  return {trunk, &trunk->socket_};
+}
+
+void Lane::read(std::span<std::byte> into, OnRead then) {
+  into_ = into;
+  on_read_ = std::move(then);
+  call_back();
+}
+
+void Lane::await_room(Step then) {
+  on_room_ = std::move(then);
+  call_back();
+}
+
+void Lane::call_back() {
+  if (on_room_ && (credit_ > 0 || ended_)) asio::post(thread_, std::exchange(on_room_, {}));
+  if (!on_read_ || (arrived_.empty() && !ended_)) return;
+  const std::size_t size = std::min(arrived_.size(), into_.size());
+  std::copy_n(arrived_.begin(), size, into_.begin());
+  arrived_.erase(arrived_.begin(), arrived_.begin() + static_cast<std::ptrdiff_t>(size));
+  const std::error_code code = size == 0 ? asio::error::eof : std::error_code();
+  asio::post(thread_, std::bind_front(std::exchange(on_read_, {}), code, size));
+
+  for (credit_owed_ += size; credit_owed_ >= kCreditStep && !ended_; credit_owed_ -= kCreditStep)
+    trunk_.lock()->queue({number_, TrunkHead::kCredit, kCreditStep});
+}
+
+std::size_t Lane::send(View bytes) {
+  const std::shared_ptr<Trunk> trunk = trunk_.lock();
+  if (!trunk || ended_) return bytes.size();
+  const std::size_t taken = std::min<std::size_t>(bytes.size(), credit_);
+  credit_ -= taken;
+  for (std::size_t sent = 0; sent < taken; sent += kLargestPiece) {
+    const View piece = bytes.subspan(sent, std::min(taken - sent, kLargestPiece));
+    trunk->queue({number_, TrunkHead::kData, static_cast<std::uint16_t>(piece.size())}, piece);
+  }
+  return taken;
+}
+
+void Lane::close() {
+  ended_ = true;
+  arrived_.clear();
+  call_back();
+  const std::shared_ptr<Trunk> trunk = trunk_.lock();
+  if (trunk && trunk->lanes_.erase(number_) > 0) trunk->queue({number_, TrunkHead::kClose});
+}
+
+Trunk::Trunk(tcp::socket socket, OnLane on_lane)
+    : socket_(std::move(socket)), on_lane_(std::move(on_lane)), input_(kInputBytes) {}
+
+// It has lanes left only if its context is being destroyed. Their callbacks would keep their owners alive.
+Trunk::~Trunk() {
+  for (const auto& [number, lane] : lanes_) {
+    lane->ended_ = true;
+    lane->on_read_ = {};
+    lane->on_room_ = {};
+  }
+}
+
+std::shared_ptr<Lane> Trunk::add_lane() {
+  const std::uint32_t number = next_lane_++;
+  return lanes_[number] = std::make_shared<Lane>(shared_from_this(), number);
+}
+
+std::shared_ptr<Lane> Trunk::accept(View first_bytes) {
+  std::shared_ptr<Lane> first = add_lane();
+  first->credit_ -= word::Framing::kGreetingBytes;
+  awaits_magic_ = true;
+  std::ranges::copy(first_bytes, input_.begin());
+  filled_ = first_bytes.size();
+  asio::post(thread_, [self = shared_from_this()] { self->parse(); });
+  return first;
+}
+
+std::shared_ptr<Lane> Trunk::connect(asio::io_context& context, const std::string& address) {
+  const Bytes head_of_greeting = word::message(TrunkHead{0, TrunkHead::kData, word::Framing::kGreetingBytes});
+  std::ranges::copy(head_of_greeting, input_.begin());
+  filled_ = head_of_greeting.size();
+  word::put_bytes(queued_, magic());
+  write_is_due_ = true;
+
+  const auto connected = [self = shared_from_this()](const std::error_code& code,
+                                                     const tcp::endpoint& theirs) {
+    std::error_code ignored;
+    if (code || self->socket_.local_endpoint(ignored) == theirs) return self->end();
+    configure(self->socket_);
+    self->read();
+    self->write();
+  };
+  const auto [host, port] = word::split_address(address);
+  look_up(context, host, port,
+          [this, connected](const Endpoints& found) { asio::async_connect(socket_, found, connected); });
+  return add_lane();
+}
+
+std::shared_ptr<Lane> Trunk::open_lane() {
+  if (const std::lock_guard lock(mutex_); unanswered_since_ < Clock::now() - kLongestUnanswered)
+    return nullptr;
+  if (lanes_.empty() || lanes_.size() >= kMaxLanes / 2 || next_lane_ == UINT32_MAX) return nullptr;
+  queue({next_lane_, TrunkHead::kOpen});
+  return add_lane();
+}
+
+void Trunk::read() {
+  socket_.async_read_some(asio::buffer(input_.data() + filled_, input_.size() - filled_),
+                          [self = shared_from_this()](const std::error_code& code, std::size_t size) {
+                            self->filled_ += size;
+                            code || self->ended_ ? self->end() : self->parse();
+                          });
+}
+
+void Trunk::parse() {
+  View rest = View(input_).first(filled_);
+  const Result<> parsed = attempt([&] {
+    if (awaits_magic_ && rest.size() >= magic().size()) {
+      if (!std::ranges::equal(rest.first(magic().size()), magic())) Reader::malformed("this is no trunk");
+      rest = rest.subspan(magic().size());
+      awaits_magic_ = false;
+    }
+    for (Reader reader(rest); !awaits_magic_ && rest.size() >= sizeof(TrunkHead); rest = reader.rest()) {
+      const auto head = reader.take<TrunkHead>();
+      const std::size_t size = head.kind == TrunkHead::kData ? head.size : 0;
+      if (reader.rest().size() < size) break;
+      take(head, reader.take_bytes(size));
+    }
+    const std::lock_guard lock(mutex_);
+    unanswered_since_ = kNever;
+    // Credit for bytes that have not left would let them pile up.
+    if (queued_.size() > 2 * (lanes_.size() + 1) * Lane::kWindow) Reader::malformed("a trunk is not read");
+  });
+  if (!parsed) return end();
+  std::memmove(input_.data(), rest.data(), filled_ = rest.size());
+  read();
+}
+
+void Trunk::take(const TrunkHead& head, View data) {
+  if (head.kind == TrunkHead::kOpen) {
+    if (!on_lane_ || head.lane != next_lane_ || head.lane == UINT32_MAX || lanes_.size() == kMaxLanes)
+      Reader::malformed("a lane cannot be opened");
+    return on_lane_(add_lane());
+  }
+  const auto found = lanes_.find(head.lane);
+  if (found == lanes_.end()) return;  // This end has closed it.
+  Lane& lane = *found->second;
+  if (head.kind == TrunkHead::kData &&
+      lane.arrived_.size() + lane.credit_owed_ + head.size <= Lane::kWindow) {
+    word::put_bytes(lane.arrived_, data);
+  } else if (head.kind == TrunkHead::kCredit && lane.credit_ + head.size <= Lane::kWindow) {
+    lane.credit_ += head.size;
+  } else if (head.kind == TrunkHead::kClose) {
+    lane.ended_ = true;
+  } else {
+    Reader::malformed("a lane has broken the trunk's rules");
+  }
+  lane.call_back();
+}
+
+void Trunk::queue(const TrunkHead& head, View data) {
+  const std::lock_guard lock(mutex_);
+  word::put(queued_, head);
+  word::put_bytes(queued_, data);
+  if (!data.empty() && unanswered_since_ == kNever) unanswered_since_ = Clock::now();
+  if (!std::exchange(write_is_due_, true))
+    asio::post(thread_, [self = shared_from_this()] { self->write(); });
+}
+
+// A server's answers leave together because the requests came together.
+Duration Trunk::time_between_packets() const {
+  return on_lane_ ? 0ns : std::min(kGatheringForALane * (std::ssize(lanes_) - 1), kLongestGathering);
+}
+
+void Trunk::write() {
+  std::unique_lock lock(mutex_);
+  write_is_due_ = !queued_.empty();
+  if (!write_is_due_ || ended_) {
+    lock.unlock();
+    return lanes_.empty() ? end() : void();
+  }
+  const auto go_on = [self = shared_from_this()](const std::error_code& code, auto...) {
+    code ? self->end() : self->write();
+  };
+  const Time now = Clock::now();
+  if (const Time due = written_at_ + time_between_packets(); now < due) {
+    gathering_.expires_at(due);
+    return gathering_.async_wait(go_on);
+  }
+  written_at_ = now;
+  writing_.clear();
+  writing_.swap(queued_);
+  lock.unlock();
+  asio::async_write(socket_, asio::buffer(writing_.data(), writing_.size()), go_on);
+}
+
+void Trunk::end() {
+  ended_ = true;
+  std::error_code ignored;
+  socket_.close(ignored);
+  for (const auto& [number, lane] : std::exchange(lanes_, {})) {
+    lane->ended_ = true;
+    lane->call_back();
+  }
+}
+
+}  // namespace fablock::detail::server

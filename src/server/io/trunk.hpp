@@ -1,0 +1,120 @@
+// One TCP connection between a relay and a server, which carries many clients' connections as its lanes. It
+// knows nothing of their bytes, so each client keeps its own encryption, attachment and life. A lane whose
+// reader has stopped holds up no other. docs/wire-format.md has the format.
+//
+// Every call is for the socket's thread, unless it says otherwise.
+#pragma once
+
+#include <asio/steady_timer.hpp>
+#include <atomic>
+#include <mutex>
+#include <unordered_map>
+
+#include "server/core/environment.hpp"
+#include "server/io/tcp.hpp"
+
+namespace fablock::detail::server {
+
+inline constexpr std::string_view kTrunkMagic = "Trunk 1\n";  // No client's first byte is this one's.
+
+struct TrunkHead {
+  enum Kind : std::uint16_t { kData = 1, kCredit, kOpen, kClose };
+
+  std::uint32_t lane;
+  Kind kind;
+  std::uint16_t size = 0;  // Of the data that follows, or of the credit.
+};
+
+class Trunk;
+
+class Lane {
+ public:
+  using OnRead = std::function<void(const std::error_code&, std::size_t)>;
+
+  // So many bytes may have been sent and not yet read, each way.
+  static constexpr std::size_t kWindow = 256 << 10;
+
+  Lane(const std::shared_ptr<Trunk>& trunk, std::uint32_t number);
+
+  const tcp::socket::executor_type& thread() const { return thread_; }
+  // The trunk's. Fails with Errc::unavailable if that has ended.
+  std::shared_ptr<const tcp::socket> socket() const;
+
+  // Like a socket's, these two call back later, and one of each may be under way.
+  void read(std::span<std::byte> into, OnRead then);
+  void await_room(Step then);
+  // Any thread may call these two. The first gives how many bytes it took, and is for one thread at a time.
+  // It drops them once the lane has ended, which a read then reports.
+  std::size_t send(View bytes);
+  bool has_ended() const { return ended_; }
+  // Its owner must call this, even if the other end has.
+  void close();
+
+ private:
+  friend Trunk;
+
+  void call_back();
+
+  const std::weak_ptr<Trunk> trunk_;
+  const tcp::socket::executor_type thread_;
+  const std::uint32_t number_;
+  std::atomic<std::size_t> credit_ = kWindow;
+  std::atomic<bool> ended_ = false;
+  Bytes arrived_;
+  std::size_t credit_owed_ = 0;
+  std::span<std::byte> into_;
+  OnRead on_read_;
+  Step on_room_;
+};
+
+// It keeps itself alive until its last lane is closed or its connection breaks.
+class Trunk : public std::enable_shared_from_this<Trunk> {
+ public:
+  using OnLane = std::function<void(std::shared_ptr<Lane>)>;
+
+  static constexpr std::size_t kMaxLanes = 4096;
+
+  // Only a server's has an `on_lane`, which is given each lane but the first.
+  explicit Trunk(tcp::socket socket, OnLane on_lane = {});
+  Trunk(const Trunk&) = delete;
+  ~Trunk();
+
+  // One of these comes first, and gives the first lane. A server has greeted the caller before it knows that
+  // it is a relay, so that greeting counts as this lane's.
+  std::shared_ptr<Lane> accept(View first_bytes);
+  std::shared_ptr<Lane> connect(asio::io_context& context, const std::string& address);
+  // For a relay. Null if a new trunk would do better, as when the server has stopped answering this one.
+  std::shared_ptr<Lane> open_lane();
+
+ private:
+  friend Lane;
+
+  std::shared_ptr<Lane> add_lane();
+  void read();
+  void parse();
+  void take(const TrunkHead& head, View data);
+  // Any thread may call it.
+  void queue(const TrunkHead& head, View data = {});
+  void write();
+  Duration time_between_packets() const;
+  void end();
+
+  tcp::socket socket_;
+  const tcp::socket::executor_type thread_ = socket_.get_executor();
+  const OnLane on_lane_;
+  std::unordered_map<std::uint32_t, std::shared_ptr<Lane>> lanes_;
+  std::uint32_t next_lane_ = 0;
+  bool awaits_magic_ = false, ended_ = false;
+  Bytes input_;
+  std::size_t filled_ = 0;
+  Bytes writing_;
+  Time written_at_{};
+  asio::steady_timer gathering_{thread_};
+
+  std::mutex mutex_;  // For the rest.
+  Bytes queued_;
+  bool write_is_due_ = false;
+  Time unanswered_since_ = kNever;
+};
+
+}  // namespace fablock::detail::server
