@@ -70,7 +70,7 @@ void SilenceWatch::look(Duration grace, bool restful, const ExitWatch& exits) {
   }
   seats = with_the_silent(std::move(seats));
   const std::size_t watched = seats.size();
-  std::map<Seat, Stripes> obstacles = member_.obstacles.take();
+  std::map<Seat, Stripes> obstacles = unmatched_.add_to(member_.obstacles.take(), member_.platform.now());
   for (const auto& [seat, stripes] : obstacles) {
     if (member_.roster.state(seat).live() && std::ranges::find(seats, seat) == seats.end())
       seats.push_back(seat);
@@ -86,6 +86,7 @@ void SilenceWatch::look(Duration grace, bool restful, const ExitWatch& exits) {
     const Life life = member_.roster.state(seats[i]).life;
     const LostStripe lost = beats[i].life == life ? beats[i].lost_stripe : LostStripe{};
     const bool obstructs = (obstacles[seats[i]] & only_stripe(lost.number)) != 0;
+    if (lost.number == 0 || obstructs) unmatched_.forget(seats[i]);
     if (i >= watched && !obstructs) continue;
     const auto known = silences_.find(seats[i]);
     Silence silence = known != silences_.end() && known->second.life() == life

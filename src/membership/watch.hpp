@@ -7,6 +7,7 @@
 #include "membership/assistant.hpp"
 #include "membership/evictor.hpp"
 #include "membership/member.hpp"
+#include "membership/unmatched_obstacles.hpp"
 
 namespace fablock::detail {
 
@@ -40,6 +41,7 @@ class SilenceWatch {
   Member& member_;
   std::size_t width_ = kLeastWidth;
   bool restful_ = false;
+  UnmatchedObstacles unmatched_;
   std::map<Seat, Silence> silences_;
   JobEnder jobs_{member_};
 };
