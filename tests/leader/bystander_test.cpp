@@ -216,7 +216,7 @@ TEST(Bystanders, NoTruncationInDoubtLandsAfterItsThreadsUnlock) {
 }
 
 // It would go on serving for as long as rows came.
-// False if the two writers never meet, or the cut comes at a moment when the row is not left in doubt.
+// False if the two writers never meet, or the cut comes at a moment when the holder does not take the row.
 bool unlock_behind_a_serving_holder(Duration rivals_delay) {
   Trial trial;
   const Column busy(trial.table.domains(Texts{"busy", "other"}, 256 * kPage)->front());
@@ -237,8 +237,12 @@ bool unlock_behind_a_serving_holder(Duration rivals_delay) {
     trial.world.run_for(5ms);
     sim::Servers& servers = trial.world.servers();
     servers.wires().cut(trial.process.number(), servers.server(1).machine(), 3s);
-    staged = busy.append(bytes("new"), kTimeout).outcome == Outcome::unknown;
-    EXPECT_TRUE(trial.process.async([&] { return leading.unlock(); }).get(3s));
+    const detail::Time back = trial.world.now() + 3s;
+    staged = busy.append(bytes("new"), kTimeout).outcome == Outcome::unknown && trial.world.now() > back - 1s;
+    // An unlock rightly gives up on a stripe that stays silent for 2 s.
+    trial.world.run_until(std::max(trial.world.now(), back - 1s));
+    const Result<> unlocked = trial.process.async([&] { return leading.unlock(); }).get(3s);
+    EXPECT_TRUE(unlocked) << unlocked.error().what();
   }
   ended = serving = true;
   own.get();
@@ -247,7 +251,9 @@ bool unlock_behind_a_serving_holder(Duration rivals_delay) {
 }
 
 TEST(Bystanders, AServingHolderEndsTheGrantThatAnUnlockWaitsFor) {
-  for (Duration delay{}; !unlock_behind_a_serving_holder(delay); delay += 100us) ASSERT_LT(delay, 2ms);
+  int staged = 0;
+  for (Duration delay{}; delay < 1ms; delay += 100us) staged += unlock_behind_a_serving_holder(delay) ? 1 : 0;
+  EXPECT_GT(staged, 0);
 }
 
 // To the rival this looks like a dead holder and a stripe that is out, which is why such a domain must wait.
