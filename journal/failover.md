@@ -46,6 +46,22 @@ The office follows 100 ms later. So the longest wait is the office's alone. A pl
 | Welcome a pool with no round, if it was welcomed in this term before | Built, and taken out. It saved a restarted steward 10 ms. But the swarm's judge saw a deposed leader's welcome go back in 1 run of 75. `bench/alternatives/unconfirmed-welcomes.patch` has it |
 | Followers move up behind the leader for every campaign | Built, and cut down to the first campaign. Two mirrors could have the same wait, and in one seed of the search they stayed in step for 20 s |
 
+## On processes
+
+These ran on loopback with TLS and a disk, with 8 peers and 30,000 rows a second, on 32 cores with a load average of about 100 from other work. With no fault the longest wait was 82 ms, so they are rough. SIGSTOP stood for a destroyed machine. Each figure is one run.
+
+| Longest wait, ms | Machine destroyed | Leader stopped | Steward killed |
+|---|---|---|---|
+| Before | 443, 457 | 434, 802 | 248, 287 |
+| With the changes above | 399, 408, 467, 551, 572 | 102, 104, 124, 142 | 172, 190, 235 |
+| And a failover is not taken for an overload | 255, 287 | 56, 111 | Not run |
+
+The second row was far worse than the simulator's. A trace showed a mirror serving at 145 ms and its steward at 230 to 250, so the rest was the senders'. They pace themselves by how late their packets are answered, and the packets that had waited for the election raised their pause from 4 ms to 55.
+The simulator had hidden it, because each sample can only double that delay, and there it began at zero. With a leader that already answers 2 ms late, it gives 514 ms without the fix, and under 250 with it.
+The average wait for verdicts had the same fault, and [the tick](tick.md) now counts one stall once.
+
+One simulated run with 256 senders lost its leader's machine with a wait of 300 ms, 14 calls for each peer, and no peer revoked. Nothing here was run with 1,024.
+
 ## What is left
 
 - The aims for a lost machine and a planned stop are missed. The election takes 145 ms of the first. The second is a chain of about 15 round trips, and then one more turn for the runs that a new term bounces.

@@ -24,6 +24,13 @@ TEST_F(LongestWait, WhenTheLeadersMachineIsDestroyed) {
   EXPECT_EQ(stripe.stewards_revoked, 1);
 }
 
+TEST_F(LongestWait, WhenALeaderThatWasAlreadyBusyIsDestroyed) {
+  stripe.world.servers().wires().set_distance(stripe.server(0).machine(), 2ms);
+  stripe.world.run_for(300ms);
+  stripe.destroy(0);
+  EXPECT_LT(stripe.longest_wait_after(800ms), 250);
+}
+
 TEST_F(LongestWait, WhenTheLeaderIsKilled) {
   stripe.server(0).kill();
   stripe.steward(0).kill();

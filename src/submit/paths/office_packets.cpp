@@ -12,7 +12,8 @@ void OfficeLink::receive(Packets& packets) {
       if (signs.size != 0) {
         mailbox->signs.see(sender.outbox.map(), packet.batch.result(signs), packet.sent, context_.platform);
         tick_.note_senders(mailbox->signs.senders().value_or(tenure_->member->roster.live_count()));
-        tick_.note_answer(now - packet.sent);
+        // A packet that has waited for a new leader says nothing of that one's load.
+        if (packet.sent >= tenure_->member->pool.recovered_at()) tick_.note_answer(now - packet.sent);
       }
       for (std::span<const RunVerdict> verdicts;
            !(verdicts = sender.outbox.decide(packet.batch, poll, now)).empty();) {
