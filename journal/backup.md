@@ -22,6 +22,8 @@ and those after the first refusal are given back before the wait.
 
 A leader never unlocks, so waiting for every lock would never end. Long holds are found first, while the backup holds nothing.
 
+[Large data](large-data.md) later widened those windows, and has newer figures than the ones below.
+
 ## Costs
 
 4,096 columns and 256 MiB of older rows, with four Python processes appending at Zipf 0.99 as fast as they can. These are single runs in /dev/shm, on a 32-core VM
