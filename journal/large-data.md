@@ -52,3 +52,24 @@ The simulator had three mirrors 1 ms apart, and 32 writers that hold a random co
 The guess was that round trips would set the pause on loopback too. The backup's one thread does: switching between a thousand tasks misses the cache at every step. Fewer round trips cut the unlocking of 4,096 columns from 315 to 129 ms there.
 
 Unlocking every column before its rows are copied would be shorter still. But one truncation anywhere would then spoil each round.
+
+## On a machine with nothing else to do
+
+These are single runs on 32 cores and ext4. The steal was 3% of the busy time in the first row, none in the second, and 13% in the third.
+
+| Seconds | Plain copy | `check` | `backup` | `restore` of the backup |
+|---|---:|---:|---:|---:|
+| 20 GB by path, not cached | 53.2 | 4.8 | 30.1 | 10.9 |
+| 3 GB by path, cached | 2.7 | 0.3 | 2.1 | 1.0 |
+| 5 GB through three mirrors on loopback | 9.3 | 7.9 | 7.1 | 1.4 |
+| Before: 3 GB by path, cached | 2.1 | 4.5 | 10.8 | 8.8 |
+| Before: 0.5 GB through mirrors, with 37% steal | 2.1 | 5.4 | 3.8 | 2.3 |
+| 0.3 GB in rows of 64 bytes, on `direct` in memory | 0.51 | 0.07 | 0.38 | 0.27 |
+
+The cached `cp` took 1.4 s before its sync. The cold one spent all its time on the processor, so it is a kind yardstick. The backup of 3 GB had 21 MiB resident, against 5,757 before.
+Under four writers on 4,096 columns it held up a `submit` for 46 ms and a `lock()` for 50.
+
+The other runs with writers reached their time limits before they had a result, with the old code too. Creating 4,096 columns on a real disk is the likely cause, though it was not timed there.
+So the pause was not measured at 20 GB or on quiet mirrors, nor were a refill and a served restore at 5 GB.
+On the busy machine, `lock()` through mirrors waited 192 and 278 ms in two runs, so the 250 ms is not yet sure there. A served restore of 1 GB and 4,096 columns took 8.4 s, against 2.7 s for a socket copy, before it was spared one scan.
+It still reads the rows twice, and the servers read their pages twice more, so it probably misses half the speed of a copy.
