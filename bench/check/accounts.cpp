@@ -40,6 +40,10 @@ RowId Accounts::Stream::next_id(std::size_t columns, bool alone) {
   return {number, alone ? 1U : 0U, columns - 1, number_, accounts_.part_};
 }
 
+void Accounts::Stream::prefetch(std::uint32_t domain) const {
+  __builtin_prefetch(&accounts_.word(number_, domain, /*is_short=*/false), /*for writing*/ 1);
+}
+
 void Accounts::Stream::acknowledge(const Placement& row) {
   std::atomic<Account>& word = accounts_.word(number_, row.domain, row.is_short());
   Account account = word.load(std::memory_order_relaxed);

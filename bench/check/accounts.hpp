@@ -72,6 +72,7 @@ class Accounts {
   class Stream {
    public:
     RowId next_id(std::size_t columns, bool alone);
+    void prefetch(std::uint32_t domain) const;
     // For each of the row's columns, one of these two, or neither if it was refused.
     void acknowledge(const Placement& row);
     void except(const Placement& row, bool committed);

@@ -71,6 +71,10 @@ class Arrivals {
   Arrivals(const Plan& plan, std::uint32_t peer, std::uint32_t worker, Duration from = {});
 
   std::optional<Request> next();
+  // That of a request which will soon come, if it is known. It is for prefetching.
+  std::optional<std::uint32_t> coming_domain() const {
+    return taken_ + 1 < drawn_ ? std::optional(block_[taken_ + 1].domain) : std::nullopt;
+  }
 
  private:
   struct Arrival {

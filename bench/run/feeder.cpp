@@ -1,11 +1,13 @@
 #include "run/feeder.hpp"
 
+#include "platform/prefetch.hpp"
 #include "run/truncator.hpp"
 
 namespace fablock::bench {
 namespace {
 
 constexpr Duration kLookEvery = std::chrono::microseconds(2);  // The most that this adds to a wait.
+constexpr std::size_t kAccountsFetchedAhead = 16;
 
 }  // namespace
 
@@ -60,7 +62,15 @@ void Feeder::collect(Deadline deadline) {
   sink_->take(taken_, deadline);
   if (taken_.empty()) return;
   const Duration time = now();
-  for (const auto& [tag, receipt] : taken_) conclude(tag, receipt, time);
+  for (std::size_t next = 0, ahead = 0; next < taken_.size(); ++next) {
+    for (; ahead < std::min(next + kAccountsFetchedAhead, taken_.size()); ++ahead) {
+      const std::uint64_t later = taken_[std::min(ahead + kAccountsFetchedAhead, taken_.size() - 1)].tag;
+      if (later < pending_.size()) detail::prefetch(pending_[later]);
+      if (const std::uint64_t tag = taken_[ahead].tag; tag < pending_.size() && pending_[tag].id != 0)
+        stream_.prefetch(board_.plan.domains(pending_[tag].request).front());
+    }
+    conclude(taken_[next].tag, taken_[next].receipt, time);
+  }
   if (!turned_away_.empty()) resubmit_to_full_columns();
 }
 

@@ -32,6 +32,13 @@ class ProbedFabric final : public detail::Fabric {
     count(lines_in(size));
     fabric_->flush(address, size);
   }
+  void post_all(std::span<const detail::Post> posts) override {
+    if (counted.act_at != ThreadCount{}.act_at)
+      return Fabric::post_all(posts);  // A fault may come between two.
+    for (const detail::Post& post : posts) count(lines_in(post.bytes.size()));
+    fabric_->post_all(posts);
+  }
+  void reserve(Address address, std::size_t size) override { fabric_->reserve(address, size); }
   void invalidate(Address address, std::size_t size) override {
     count(lines_in(size));
     fabric_->invalidate(address, size);

@@ -80,7 +80,7 @@ class RealHost final : public Host {
                settings_.peers * settings_.workers <= kMostSpinnersOnACore * cores.for_peers()),
         tick_(settings_, settings_.networked()
                              ? settings_.peers / std::max(settings_.parts, 1U) / cores.for_peers()
-                             : 1),
+                             : settings_.peers / cores.for_peers() / 2),
         platform_(witness) {}
 
   Result<Table> open() override {

@@ -1,6 +1,7 @@
 #include "run/worker.hpp"
 
 #include "fabric/fabric.hpp"
+#include "platform/prefetch.hpp"
 #include "run/feeder.hpp"
 #include "run/gather.hpp"
 
@@ -122,6 +123,7 @@ void Worker::submit_arrivals() {
   bool in_time = true;
   for (Arrivals coming = arrivals(); const std::optional<Request> request = next(coming);) {
     if (!request->appends()) continue;
+    if (const auto domain = coming.coming_domain()) detail::prefetch(peer_.columns[*domain]);
     in_time = in_time && feeder.wait_until(request->at) < last_call;
     if (!in_time) {
       feeder.miss(*request);

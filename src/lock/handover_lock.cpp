@@ -107,10 +107,18 @@ bool HandoverLock::lock(const Call& call) {
     if (record_.holder_epoch() != pace.epoch()) {
       pace.moved(record_.holder_epoch(), queues ? view_.seats_ahead(record_.cursor) : 0);
       attempt_.behind_since = view_.now();
+      if (attempt_.visit.passed != 0 && call.has_another_way && call.has_another_way()) return leave_queue();
     }
     if (may_enter && view_.tuning().waits_outside(view_.now() - attempt_.behind_since)) step_outside();
     if (needs_repair(call.manner)) repair(pace);
   }
+}
+
+// It looks once more, since a grant to a request that is withdrawn stops the domain until a repair.
+bool HandoverLock::leave_queue() {
+  if (poll_twice() && try_enter()) return true;
+  view_.mark("lock.left_queue");
+  return false;
 }
 
 // False unless the office is in the way. The first request goes alone, since a steward is most often there.

@@ -84,6 +84,7 @@ class HandoverLock final : public DomainLock {
   bool stays_outside() const;
   bool served_by_the_living();
   bool rows_are_taken();
+  bool leave_queue();
   bool ask_office(const Call& call);
   bool needs_repair(Manner manner);
   bool note_stillness();

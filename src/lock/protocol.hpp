@@ -38,6 +38,8 @@ struct Call {
   std::optional<std::array<std::uint32_t, 2>> stamps{};
   Epoch floor = 0;                // A grant below it skips to it.
   OfficeAsker* office = nullptr;  // Without one it can only wait for an office to let go.
+  // Asked when a grant has passed the caller. It leaves if its rows need not wait for the lock after all.
+  std::function<bool()> has_another_way{};
 
   bool is_stranger(const Record& record) const {
     return stamps && std::ranges::count(*stamps, record.cargo.stamp) == 0;

@@ -68,6 +68,12 @@ std::thread start_system_thread(std::string_view name, std::function<void()> bod
   fail(Errc::system, "cannot start thread ", name, ": ", error.what());
 }
 
+void unpin_this_thread() {
+  cpu_set_t cores;
+  if (!calls_are_filtered() && sched_getaffinity(getpid(), sizeof cores, &cores) == 0)
+    sched_setaffinity(0, sizeof cores, &cores);
+}
+
 void run_in_child(ChildFiles files, const std::function<void()>& body) {
   constexpr std::size_t kStackBytes = 64 << 10;
   std::vector<std::byte> stack(kStackBytes);

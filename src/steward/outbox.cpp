@@ -51,7 +51,7 @@ void OfficeOutbox::add_row(std::span<const std::byte> row) {
   add_rows(row);
 }
 
-std::optional<ParcelId> OfficeOutbox::cut(Time now) {
+std::optional<ParcelId> OfficeOutbox::cut(Time now, bool could_visit) {
   if (open_.runs == 0) return std::nullopt;
   // A sender that keeps up uses only the first pages of its rings.
   if (undecided() == 0) {
@@ -67,6 +67,7 @@ std::optional<ParcelId> OfficeOutbox::cut(Time now) {
                     .number = next_,
                     .floor = floor_,
                     .undecided = undecided(),
+                    .could_visit = could_visit,
                     .bytes = static_cast<std::uint32_t>(open_.bytes.size()),
                     .runs = open_.runs,
                     .first_verdict = static_cast<std::uint16_t>(verdicts_end_ % limits_.verdicts)};
@@ -151,8 +152,9 @@ void OfficeOutbox::add_reads(AccessBatch& batch, OutboxPoll& poll) const {
     return poll.is_strict() ? batch.read(address, size) : batch.read_relaxed(address, size);
   };
   poll.first = oldest_;
-  poll.parcels = undecided();
-  for (std::uint32_t i = 0; i < poll.parcels; ++i)
+  const bool has_seals = has_seen_a_seal() && !poll.is_strict();
+  poll.parcels = has_seals ? sealed_ - oldest_ : undecided();
+  for (std::uint32_t i = 0; i < poll.parcels && !has_seals; ++i)
     poll.seals[i] = read(map_.seal(seat_, oldest_ + i), Seal::kBytes);
   batch.fence();
   std::size_t ahead = reads_ahead_ ? 0 : kVerdictsReadAhead;
@@ -170,6 +172,7 @@ void OfficeOutbox::add_reads(AccessBatch& batch, OutboxPoll& poll) const {
 std::optional<Seal> OfficeOutbox::seal_in(AccessBatch& batch, const OutboxPoll& poll,
                                           ParcelNumber number) const {
   if (number - poll.first >= poll.parcels) return std::nullopt;
+  if (poll.seals[number - poll.first].size == 0) return kept(number).seal;
   const auto seal = decode_seal(map_, seat_, number, batch.result(poll.seals[number - poll.first]));
   return seal && seal->parcel == kept(number).id ? seal : std::nullopt;
 }
@@ -178,6 +181,7 @@ bool OfficeOutbox::find_verdicts(AccessBatch& batch, const OutboxPoll& poll) {
   if (oldest_ - poll.first >= poll.parcels) return false;
   verdicts_.resize(kept(oldest_).runs);
   const std::optional<Seal> seal = seal_in(batch, poll, oldest_);
+  refused_ = seal && seal->verdicts == 0;
   if (seal && decode_verdicts(*seal, batch.result(poll.verdicts[oldest_ - poll.first]), verdicts_))
     return true;
 
@@ -194,7 +198,7 @@ bool OfficeOutbox::find_verdicts(AccessBatch& batch, const OutboxPoll& poll) {
 std::span<const RunVerdict> OfficeOutbox::decide(AccessBatch& batch, const OutboxPoll& poll, Time now) {
   if (!find_verdicts(batch, poll)) {
     keeps_up_ = oldest_ != poll.first;
-    while (seal_in(batch, poll, sealed_)) ++sealed_;
+    while (const std::optional<Seal> seal = seal_in(batch, poll, sealed_)) kept(sealed_++).seal = *seal;
     poll.is_strict() ? void(strict_poll_is_out_ = false) : void(--polls_);
     return {};
   }

@@ -42,7 +42,7 @@ class OfficeOutbox {
   void add_rows(PackedRows rows);
   void add_row(std::span<const std::byte> row);
   // Ends the parcel, unless it has no runs.
-  std::optional<ParcelId> cut(Time now);
+  std::optional<ParcelId> cut(Time now, bool could_visit = false);
 
   // Counts those that have been cut.
   std::uint32_t undecided() const { return next_ - oldest_; }
@@ -67,6 +67,8 @@ class OfficeOutbox {
   // The verdicts of the oldest undecided parcel, one for each run, which last until the next call. Call it
   // until it gives none, which ends the poll.
   std::span<const RunVerdict> decide(AccessBatch& batch, const OutboxPoll& poll, Time now);
+  // Whether those verdicts sent the whole parcel to the locks, unjudged.
+  bool was_refused() const { return refused_; }
   // On memory a poll reads verdicts only once another has found their seal. This says that one has.
   bool has_seen_a_seal() const { return !reads_ahead_ && sealed_ != oldest_; }
 
@@ -81,6 +83,7 @@ class OfficeOutbox {
     std::uint32_t offset = 0;
     std::uint32_t first_verdict = 0;  // It wraps as an offset does.
     std::uint16_t runs = 0;
+    Seal seal;  // Once `sealed_` has passed it.
   };
 
   Kept& kept(ParcelNumber number) { return parcels_[number % OfficeMap::kWindow]; }
@@ -113,7 +116,7 @@ class OfficeOutbox {
   bool strict_poll_is_due_ = false, strict_poll_is_out_ = false;
   bool keeps_up_ = true;  // A parcel was decided while the last poll was out.
   bool repeats_oldest_ = false;
-  bool dismissed_ = false;
+  bool dismissed_ = false, refused_ = false;
   std::vector<RunVerdict> verdicts_;
 };
 

@@ -59,9 +59,10 @@ struct ParcelCover {
   std::uint64_t checksum = 0;  // Of the rest of the parcel, and the ring's address.
   Life life = 0;
   ParcelNumber number = 0;
-  Epoch floor : kEpochBits = 0;      // The least epoch that the sender's life accepts: see clock_floor.hpp.
-  std::uint64_t undecided : 16 = 0;  // The sender had the verdicts of all earlier parcels but so many.
-  std::uint32_t bytes = 0;           // With the cover, and without the padding.
+  Epoch floor : kEpochBits = 0;       // The least epoch that the sender's life accepts: see clock_floor.hpp.
+  std::uint64_t undecided : 15 = 0;   // The sender had the verdicts of all earlier parcels but so many.
+  std::uint64_t could_visit : 1 = 0;  // It sends only because the office has its columns.
+  std::uint32_t bytes = 0;            // With the cover, and without the padding.
   std::uint16_t runs = 0;
   std::uint16_t first_verdict = 0;  // The sender chooses their place, since it knows which it has read.
 

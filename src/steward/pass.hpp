@@ -20,6 +20,8 @@ class StewardPass {
   bool has_room_for(const ParcelCover& parcel) const;
   // One sender's parcels must come side by side.
   void judge(Seat sender, const SoundParcel& parcel, Time now);
+  // In its place, for a pass that is to end in write_refusals().
+  void refuse(Seat sender, const SoundParcel& parcel) { parcels_.push_back({sender, parcel}); }
 
   // The writes as far as the journal, which are all that may need new pages. The parcels' bytes must still be
   // there.

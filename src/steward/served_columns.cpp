@@ -13,6 +13,8 @@ using State = ServedColumn::State;
 constexpr std::chrono::seconds kContestedFor{1};
 // Long enough for one of its rows to take the lock, which repairs the column.
 constexpr std::chrono::milliseconds kRefusedFor{50};
+// For so long, the senders of a column that is being erased need not all queue for its lock.
+constexpr std::chrono::milliseconds kTimeToErase{100};
 
 DomainEntry entry_of(DomainIndex index, const ColumnPlace& place) {
   return {{}, index, place.generation, place.extent, place.origin, place.dataset};
@@ -28,7 +30,8 @@ std::uint64_t most_lines_used(const Bounds& bounds, std::uint64_t capacity) {
 }  // namespace
 
 ServedColumns::ServedColumns(Term& term, std::function<bool(Seat, Life)> known_revoked)
-    : map_(term.map()),
+    : platform_(term.platform()),
+      map_(term.map()),
       erases_in_turns_(!term.pool().costs().network),
       locks_(term.platform(), term.pool(), term.fabric(), map_,
              {std::bind_front(&ServedColumns::admit, this), std::move(known_revoked)}),
@@ -37,9 +40,11 @@ ServedColumns::ServedColumns(Term& term, std::function<bool(Seat, Life)> known_r
 
 ServedColumn* ServedColumns::add(DomainIndex index) {
   if (!map_.has_column(index)) return nullptr;
-  if (index >= by_index_.size()) by_index_.resize(index + 1);
+  const std::size_t place = index / stride_;
+  remainder_ = index % stride_;
+  if (place >= by_place_.size()) by_place_.resize(place + 1);
   columns_.emplace_back().index = index;
-  return by_index_[index] = &columns_.back();
+  return by_place_[place] = &columns_.back();
 }
 
 ServedColumns::Standing ServedColumns::take(ServedColumn& column, const RunHeader& run, Epoch floor,
@@ -56,7 +61,8 @@ ServedColumns::Standing ServedColumns::take(ServedColumn& column, const RunHeade
     const TakeState state = locks_.take(column.index, column.floor);
     if (state == TakeState::busy || state == TakeState::refused) {
       column.contested_until = now + kContestedFor;
-      return state == TakeState::busy ? Standing::busy : Standing::refused;
+      const bool soon_ends = column.erasing_since && now - *column.erasing_since < kTimeToErase;
+      return state == TakeState::busy || soon_ends ? Standing::busy : Standing::refused;
     }
     if (state == TakeState::held) move_in(column, now);
   }
@@ -68,7 +74,8 @@ ServedColumns::Standing ServedColumns::take(ServedColumn& column, const RunHeade
 // It declines whatever Owner::prepare_for_rows() or Owner::require_room() would have work or an error for.
 std::optional<ColumnPlace> ServedColumns::admit(DomainIndex index, const Record& record,
                                                 const ColumnLines& lines) {
-  const ServedColumn& column = *find(index);
+  ServedColumn& column = *find(index);
+  const std::optional<Time> erasing_since = std::exchange(column.erasing_since, std::nullopt);
   const Layout& layout = map_.layout();
   std::optional<DomainEntry> entry = decode_extent_copy(layout, index, column.generation, lines[1]);
   const Position tail = tail_of(record.cargo);
@@ -76,7 +83,11 @@ std::optional<ColumnPlace> ServedColumns::admit(DomainIndex index, const Record&
   if (record.cargo != Cargo{tail, entry->stamp()}) return std::nullopt;  // [admit-cargo]
   entry->origin = column.origin;
   const Result<bool> is_plain_column = attempt([&] {
-    if (decode_head_line(layout, *entry, lines[0]).erasing && erases_in_turns_) return false;
+    // A dataset says so from its first packing on, though nobody is at work.
+    if (decode_head_line(layout, *entry, lines[0]).erasing && erases_in_turns_ && !entry->dataset) {
+      column.erasing_since = erasing_since.value_or(platform_.now());
+      return false;
+    }
     if (decode_deliveries(layout, *entry, lines[1]).tail > tail || tail < entry->origin) return false;
     if (tail != entry->origin) return true;
     if (record.holder_epoch() >= kLeastRestoredEpoch && !entry->dataset) return false;

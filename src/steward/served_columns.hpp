@@ -52,6 +52,7 @@ struct ServedColumn {
   // Until then, no parcel waits for it.
   Time contested_until = Time::min();
   Time refused_until = Time::min();
+  std::optional<Time> erasing_since{};
 };
 
 // Only advance() makes accesses, on the stripe's main stream, and it never waits. Not thread-safe.
@@ -69,7 +70,10 @@ class ServedColumns {
 
   // Null if the office has no such index. The result lasts as long as this does.
   ServedColumn* find(DomainIndex index) {
-    return index < by_index_.size() && by_index_[index] != nullptr ? by_index_[index] : add(index);
+    const std::size_t place = index / stride_;
+    const bool is_known =
+        place < by_place_.size() && by_place_[place] != nullptr && index % stride_ == remainder_;
+    return is_known ? by_place_[place] : add(index);
   }
   // Sets about taking the run's column if need be. A higher floor than any before ends its being ready, so
   // call this for each run as it arrives, and not first in a pass.
@@ -114,11 +118,15 @@ class ServedColumns {
   void post_checks();
   void see_checks(Time now);
 
+  Platform& platform_;
   const OfficeMap map_;
   const bool erases_in_turns_;
   OfficeColumns locks_;
   std::deque<ServedColumn> columns_;
-  std::vector<ServedColumn*> by_index_;
+  // Its indices all leave that remainder.
+  const std::uint32_t stride_ = map_.shards() * map_.layout().geometry().stripes;
+  std::uint32_t remainder_ = 0;
+  std::vector<ServedColumn*> by_place_;
 
   const std::shared_ptr<BatchStream> stream_;
   AccessBatch batch_;

@@ -9,10 +9,13 @@
 
 #include "lock/office/requests.hpp"
 #include "lock/office/rest.hpp"
+#include "platform/prefetch.hpp"
 #include "steward/farewells.hpp"
 #include "steward/in_flight.hpp"
 #include "steward/inbox.hpp"
 #include "steward/pass.hpp"
+#include "steward/round.hpp"
+#include "steward/worth.hpp"
 
 namespace fablock::detail {
 namespace {
@@ -29,11 +32,21 @@ constexpr Duration kIdleTimeBeforeLettingGo = 1s;
 constexpr Duration kLoadInterval = 20ms, kIdleLoadInterval = 1s;
 // On memory, so many steps of the columns' locks take a free column, and look at its tail.
 constexpr int kAdvancesInAStep = 8;
+// There it offers its core between passes by sleeping. After a yield, a busy program would keep it for a
+// slice.
+constexpr int kPassesInARound = 4;
+constexpr Duration kShortestRest = 20us;
 
 struct LookNote {
   ReadSlot heads{}, rest{};
   bool polls_requests = false;
   std::vector<RingFetch> fetches{};
+};
+
+struct ArrivedRun {
+  ServedColumn* column;
+  RunHeader run;
+  Epoch floor;
 };
 
 OfficeInbox open_inbox(Term& term) {
@@ -52,6 +65,7 @@ class Steward::Work {
       : term_(term),
         platform_(term.platform()),
         map_(term.map()),
+        on_memory_(!term.pool().costs().network),
         shortest_tick_(term.pool().costs().network ? kShortestTickOverNetwork : kShortestTickOnMemory),
         stream_(open_stream(term.fabric(), map_.stripe())),
         looks_(term.pool().spec(), map_.stripe(), kMostLooks),
@@ -84,13 +98,15 @@ class Steward::Work {
   void run(const std::stop_token& stop, Duration idle_limit) {
     stop_ = stop;
     last_parcel_ = platform_.now();
+    worth_.start(counts_.rows, last_parcel_);
     while (!stop.stop_requested()) {
       const Time due = step();
       const Duration idle = inbox_.has_parcels() ? Duration{} : now_ - last_parcel_;
       if (idle >= idle_limit) return;
       if (idle >= kIdleTimeBeforeLettingGo && !rest_.keeping(now_) && std::exchange(may_have_columns_, false))
         columns_.let_go_of_all();
-      wait(due);
+      if (on_memory_) review_worth();
+      on_memory_ ? rest(due) : wait(due);
     }
   }
 
@@ -106,8 +122,23 @@ class Steward::Work {
   }
 
   const StewardCounts& counts() const { return counts_; }
+  std::uint64_t rows() const { return rows_.load(std::memory_order_relaxed); }
 
  private:
+  // Only while no parcel waits, since each must be judged as it was received.
+  void review_worth() {
+    if (inbox_.has_parcels() || rest_.keeping(now_)) return;
+    refuses_ = !worth_.is_worth_serving(counts_.rows, now_);
+    if (refuses_ && std::exchange(may_have_columns_, false)) columns_.let_go_of_all();
+  }
+
+  // On memory. Parcels are left to gather, since a column costs a pass the same for one row as for many.
+  void rest(Time due) {
+    if (!columns_.idle() && due <= now_) return platform_.sleep_until(due);
+    const Time gathered = now_ + round_among(senders_) / kPassesInARound;
+    platform_.sleep_until(std::max({due, gathered, platform_.now() + kShortestRest}));
+  }
+
   // Each look at the heads may bring a fetch.
   Duration tick() const {
     const Duration idle = now_ - std::max(last_parcel_, last_request_);
@@ -118,7 +149,7 @@ class Steward::Work {
   // The line may go blank, so it is written again even if nothing has changed.
   void tell_of_load(AccessBatch& batch) {
     if (now_ < load_told_at_ + (counts_.passes == passes_told_ ? kIdleLoadInterval : kLoadInterval)) return;
-    add_load(batch, map_, term_.id(), counts_, inbox_.count_senders());
+    add_load(batch, map_, term_.id(), counts_, senders_ = inbox_.count_senders());
     load_told_at_ = now_;
     passes_told_ = counts_.passes;
   }
@@ -146,6 +177,7 @@ class Steward::Work {
       for (const RingFetch& fetch : look.note.fetches)
         inbox_.see_fetch(fetch, look.batch.result(fetch.bytes),
                          [this](const SoundParcel& parcel) { on_arrival(parcel); });
+      take_columns_of_arrivals();
       if (look.note.heads.size != 0) {
         inbox_.see_heads(look.batch.result(look.note.heads));
         rest_.see_poll(look.batch.result(look.note.rest), now_);
@@ -159,11 +191,25 @@ class Steward::Work {
     });
   }
 
-  // Its columns are taken at once, so that the waits of a sender's parcels do not add up.
   void on_arrival(const SoundParcel& parcel) {
     last_parcel_ = now_;
+    if (!parcel.cover().could_visit) worth_.note_demand();
+    if (refuses_) return;
     may_have_columns_ = true;
-    std::ignore = last_awaited_run(parcel);
+    parcel.for_each_run([&](const RunHeader& run, PackedRows) {
+      ServedColumn* const column = columns_.find(run.index);
+      if (column == nullptr || !pass_.may_carry(run)) return;
+      prefetch(*column);
+      arrivals_.push_back({column, run, parcel.cover().floor});
+    });
+  }
+
+  // At once, so that the waits of a sender's parcels do not add up.
+  void take_columns_of_arrivals() {
+    for (const auto& [column, run, floor] : arrivals_) {
+      if (columns_.want(*column, run, floor, now_) == ServedColumns::Standing::ready) prefetch(*column->held);
+    }
+    arrivals_.clear();
   }
 
   // The last of its runs whose column is being taken, if any.
@@ -181,7 +227,8 @@ class Steward::Work {
            columns_.want(*column, run, parcel.cover().floor, now_) == ServedColumns::Standing::coming;
   }
 
-  // Columns are taken in order. Going through every waiting parcel at each step would leave no time to take them.
+  // Columns are taken in order. Going through every waiting parcel at each step would leave no time to take
+  // them.
   bool awaits_a_column(Seat sender, const SoundParcel& parcel) {
     std::optional<RunHeader>& awaited = awaited_[sender];
     if (!awaited || !awaits_its_column(*awaited, parcel)) awaited = last_awaited_run(parcel);
@@ -191,9 +238,9 @@ class Steward::Work {
   // False if the pass is full.
   bool judge_parcels_of(Seat sender) {
     while (const std::optional<SoundParcel> parcel = inbox_.next(sender, farewells_.dismissed(sender))) {
-      if (awaits_a_column(sender, *parcel)) break;
+      if (!refuses_ && awaits_a_column(sender, *parcel)) break;
       if (!pass_.has_room_for(parcel->cover())) return false;
-      pass_.judge(sender, *parcel, now_);
+      refuses_ ? pass_.refuse(sender, *parcel) : pass_.judge(sender, *parcel, now_);
       inbox_.pass(sender);
     }
     return true;
@@ -210,7 +257,8 @@ class Steward::Work {
       if (!has_room) break;
     }
     const bool judged = pass_.parcels() > 0;
-    if (judged) write_pass(batch);
+    if (judged) refuses_ ? pass_.write_refusals(batch, counts_) : write_pass(batch);
+    rows_.store(counts_.rows, std::memory_order_relaxed);
     batch.fence();  // [seals-before-reassurance]
     inbox_.add_reassurances(batch);
     farewells_.add_to(batch);
@@ -243,6 +291,7 @@ class Steward::Work {
   Term& term_;
   Platform& platform_;
   const OfficeMap map_;
+  const bool on_memory_;
   const Duration shortest_tick_;
   const std::shared_ptr<BatchStream> stream_;
   BatchesInFlight<LookNote> looks_;
@@ -253,8 +302,13 @@ class Steward::Work {
   RequestReader requests_;
   RestReader rest_;
   ServedColumns columns_;
+  std::vector<ArrivedRun> arrivals_;
   StewardPass pass_;
   StewardCounts counts_;
+  std::atomic<std::uint64_t> rows_{0};
+  std::uint32_t senders_ = 0;
+  Worth worth_;
+  bool refuses_ = false;
 
   std::vector<std::optional<RunHeader>> awaited_{map_.seats()};
   std::stop_token stop_;
@@ -274,5 +328,6 @@ Time Steward::step() { return work_->step(); }
 void Steward::run(const std::stop_token& stop, Duration idle_limit) { work_->run(stop, idle_limit); }
 bool Steward::resign(Time deadline) { return work_->resign(deadline); }
 const StewardCounts& Steward::counts() const { return work_->counts(); }
+std::uint64_t Steward::rows() const { return work_->rows(); }
 
 }  // namespace fablock::detail

@@ -28,6 +28,8 @@ class Steward {
   bool resign(Time deadline = kNever);
 
   const StewardCounts& counts() const;
+  // The rows of those. Any thread may ask.
+  std::uint64_t rows() const;
 
  private:
   class Work;

@@ -84,7 +84,6 @@ Submission queue_job(Submitter& submitter, NewJob& made, const SubmitOptions& op
 Result<Submission> queue_for(const Column& column, const SubmitOptions& options, const FillJob& fill,
                              Room room) {
   const OpenDomain& open = *Access::open(column.domain());
-  __builtin_prefetch(&open.attachment);
   __builtin_prefetch(&open.entry().dataset);
   return peer_of(column).call([&] {
     Submitter& submitter = Submitter::of(peer_of(column));

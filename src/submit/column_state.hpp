@@ -19,24 +19,31 @@ class ColumnState {
   const Job* first() const { return waiting.empty() ? nullptr : waiting.front().get(); }
   // For the first job. It leaves out what only the paths know: whether each accepts that job.
   Situation situation(const SubmitContext& context, Time now) const;
+  // Asks the processor for the part that every row uses, and for the queue's, which follows it.
+  void prefetch() const {
+    const auto* const first = reinterpret_cast<const std::byte*>(&tries);
+    detail::prefetch(first, reinterpret_cast<const std::byte*>(this + 1) - first + 2 * kLineBytes);
+  }
 
   const std::shared_ptr<OpenDomain> open;
   Packer packer;  // For a dataset. The holder of its lock uses it.
   KnownOpenings openings;
 
   // What this peer has learnt of the column's lock.
-  Tries tries;
-  SeenTail last_tail;  // When this peer unlocked it after a visit, or read its record to find a holder.
+  std::optional<std::pair<Epoch, Error>> damage;  // That hold cannot be made to end.
   Traffic traffic;
   std::optional<OfferTarget> target;
+  Tries tries;
+  SeenTail last_tail;  // When this peer unlocked it after a visit, or read its record to find a holder.
   bool may_be_served = true;  // Nothing has shown otherwise since its last target, or its first use.
 
-  // For the paths that send parcels.
+  // For the paths that send parcels. The first three are the entry's, which lies in another page.
+  const DomainIndex index = entry().index;
+  const std::uint64_t generation = entry().generation;
+  const Position origin = entry().origin;
   std::uint32_t undecided = 0;  // Runs.
   bool listed = false;          // The path knows that it has jobs to send.
   bool bounced = false;         // The office has failed to commit a run, so no more may follow it.
-  // That hold cannot be made to end, since its lock is damaged.
-  std::optional<std::pair<Epoch, Error>> damage;
 
  protected:
   Jobs waiting;  // Only the queue changes it.

@@ -4,6 +4,7 @@
 #include <stop_token>
 
 #include "platform/task_set.hpp"
+#include "submit/demand.hpp"
 #include "submit/memory.hpp"
 #include "submit/pacing.hpp"
 #include "submit/queue_lock.hpp"
@@ -47,8 +48,10 @@ class SubmitContext {
   const Layout layout;
   const bool over_network;
   QueueMutex mutex{platform};
-  AppendCounts counts;                     // The mutex guards it.
-  std::atomic<bool> lock_can_serve{true};  // Not so under a lock that knows nothing of offers.
+  Demand demand;
+  AppendCounts counts;                            // The mutex guards it.
+  std::atomic<bool> lock_can_serve{true};         // Not so under a lock that knows nothing of offers.
+  std::atomic<std::uint32_t> threads_serving{0};  // Offices, on memory.
   TaskSet tasks{platform};
 
  private:

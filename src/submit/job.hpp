@@ -9,6 +9,7 @@
 #include "fablock/submit.hpp"
 #include "offer/parcel.hpp"
 #include "packed/packer.hpp"
+#include "platform/prefetch.hpp"
 #include "submit/losses.hpp"
 #include "submit/open_source.hpp"
 #include "table/fence.hpp"
@@ -64,7 +65,7 @@ struct Job {
   }
 
   // These are fixed once it is queued.
-  boost::container::small_vector<std::byte, 72> rows;  // Packed. A joint job has one for each column.
+  boost::container::small_vector<std::byte, 88> rows;  // Packed. A joint job has one for each column.
   std::optional<Bytes> lent;  // In place of them: the large row of a caller that waits, and writes it itself.
   std::shared_ptr<const Bulk> bulk;  // In place of them: a dataset's rows that are written as blocks.
   std::uint64_t lines = 0;           // That the rows take in a column.
@@ -102,14 +103,6 @@ struct Job {
 };
 
 using Jobs = std::list<std::shared_ptr<Job>>;
-
-// A job behind a backlog, or a column that seldom has rows, has long left the processor's cache. Its lines
-// are then best fetched side by side.
-template <class Object>
-void prefetch(const Object& object) {
-  for (std::size_t at = 0; at < sizeof object; at += kLineBytes)
-    __builtin_prefetch(reinterpret_cast<const std::byte*>(&object) + at, /*for writing*/ 1);
-}
 
 // Whether work that has met this error should go on, if need be in the next life.
 inline bool passes(const Error& error) {

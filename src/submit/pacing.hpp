@@ -51,6 +51,9 @@ inline constexpr Duration kRestEvery = 50us;
 // So many submits, each so soon after the last, are a burst.
 inline constexpr std::uint32_t kBurstCalls = 4;
 inline constexpr Duration kBurstGap = 10us;
+// After so many such waits in a row, a caller whose rows are with a steward yields and does not sleep.
+inline constexpr std::uint32_t kShortWaitsOfAHurry = 16;
+inline constexpr Duration kShortWait = 150us;
 
 // ---- On memory, the task ----
 
@@ -79,6 +82,9 @@ inline constexpr std::size_t kColumnsForAnOffice = 8;
 // Rows go again for this long while somebody else has their column. It is enough for a truncation, behind
 // which all senders would otherwise queue.
 inline Duration send_again_for(const Costs& costs) { return std::max<Duration>(100ms, 128 * costs.access); }
+// On memory the senders give up one at a time, this far apart. The office never queues, and a queue of them
+// all would never empty, since each has to get a core in its turn.
+inline constexpr Duration kBetweenSendersThatQueue = 20ms;
 // A sender that has heard nothing for this long looks whether the office has a steward.
 inline Duration wait_for_steward(Duration usual_wait) { return std::max<Duration>(10ms, 2 * usual_wait); }
 // It goes on looking for this long after it last needed to.

@@ -39,6 +39,7 @@ struct RunAnswer {
   Outcome outcome;
   std::optional<Token> token{};
   std::optional<Error> cause{};
+  bool by_steward = false;
   bool cause_lasts = false;  // For a run in doubt: another try would only meet it again.
 };
 

@@ -20,7 +20,10 @@ class JobRun {
   auto begin() const { return boost::make_indirect_iterator(jobs_.begin()); }
   auto end() const { return boost::make_indirect_iterator(jobs_.end()); }
   // Whether the caller of any has left with a token.
-  bool any_abandoned() const { return std::ranges::any_of(jobs_, &Job::abandoned); }
+  bool any_abandoned() const {
+    // This is the first look at them since they were sent, and all of each is soon needed.
+    return std::ranges::any_of(jobs_, [](const auto& job) { return prefetch(*job), job->abandoned; });
+  }
 
   // Fills in the receipts of offered jobs, whose rows the token's hold has put side by side from that
   // position on.

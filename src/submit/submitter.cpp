@@ -36,12 +36,12 @@ void Submitter::prefer(std::unique_ptr<Path> path) {
 }
 
 void Submitter::dispatch(Lock& lock, ColumnQueue& column, Time now) {
-  if (offices.is_for_every_row() ||
+  if (offices.is_for_every_row() || context.demand.stands(now) ||
       (context.over_network && queue.busy_columns(lock) >= pacing::kColumnsForAnOffice))
     offices.use_for(lock, column, now);
-  Situation situation = column.situation(context, now);
-  situation.office_accepts = offices.accepts(column, *column.first());
-  situation.fits_mailbox = mailboxes_.accepts(column, *column.first());
+  const bool office_accepts = offices.accepts(column, *column.first());
+  Situation situation = office_accepts ? Situation{.office_accepts = true} : column.situation(context, now);
+  situation.fits_mailbox = !office_accepts && mailboxes_.accepts(column, *column.first());
   situation.preferred_path_accepts = preferred_ && preferred_->accepts(column, *column.first());
   const Way way = choose_way(situation);
 
@@ -55,6 +55,12 @@ void Submitter::dispatch(Lock& lock, ColumnQueue& column, Time now) {
                 : offers              ? static_cast<Path*>(&mailboxes_)
                                       : &visits_;
   column.path->take_column(lock, column, way, now);
+}
+
+Time Submitter::send(Time now) {
+  if (const Time due = offices.note_caller(); due > now) return due;
+  const Helping helping(helpers_);
+  return context.stopping() ? kNever : offices.send_as_caller(now);
 }
 
 Time Submitter::drive() {
@@ -71,6 +77,7 @@ void Submitter::leave_work_to_tasks() {
 }
 
 void Submitter::help() {
+  if (offices.note_caller() != kNever) send(context.platform.now());
   drive();
   leave_work_to_tasks();
 }

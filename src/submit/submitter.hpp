@@ -46,6 +46,7 @@ class Submitter final : public std::enable_shared_from_this<Submitter>, Dispatch
 
  private:
   void dispatch(Lock& lock, ColumnQueue& column, Time now) override;
+  Time send(Time now) override;
   Time drive() override;
   void leave_work_to_tasks() override;
 

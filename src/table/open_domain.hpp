@@ -111,6 +111,8 @@ class Holding : public std::enable_shared_from_this<Holding> {
   Blank blank_{*tenure_->member, entry_};
 };
 
+struct ColumnQueue;
+
 // One for each domain that a peer has open, whatever the number of handles.
 class OpenDomain : public std::enable_shared_from_this<OpenDomain> {
  public:
@@ -138,7 +140,7 @@ class OpenDomain : public std::enable_shared_from_this<OpenDomain> {
   // The error of a wait that has run out, which it counts. It reads the region to name the holder.
   Error timed_out(std::string cause);
 
-  Attachment attachment;
+  std::atomic<ColumnQueue*> queue{nullptr};  // Of its rows, from the first on. The peer's RowQueue owns it.
 
  private:
   std::shared_ptr<Holding> bound();

@@ -1,4 +1,5 @@
 // The steward that `fablock serve` starts, and `fablock steward`.
+#include "submit/submitter.hpp"
 #include "tests/server/served.hpp"
 #include "tests/support/stewards.hpp"
 
@@ -104,6 +105,62 @@ TEST(StewardCommand, IsAPeerOnTheDirectBackEnd) {
   steward.child().send(SIGTERM);
   EXPECT_EQ(steward.child().wait(), 0);
   EXPECT_TRUE(user.state().closed());
+}
+
+// A peer whose rows all go to stewards, as if its visits had fallen behind.
+struct HurriedPeer {
+  explicit HurriedPeer(const TemporaryRegion& region) : table(Table::open(region.path()).value()) {
+    detail::Submitter::of(detail::Access::peer(table)).offices.use_for_every_row();
+  }
+
+  AppendCounts send(std::size_t rows) const {
+    for (std::size_t row = 0; row < rows; ++row) column.submit(std::as_bytes(std::span(&row, 1))).value();
+    flush(table, Deadline::never()).value();
+    return append_counts(table);
+  }
+
+  const Table table;
+  const Column column{table.domain("rows", 64 << 10).value()};
+};
+
+FormatOptions with_one_office(Backend backend) {
+  FormatOptions options = with_offices(backend);
+  options.peers = 4;
+  options.dead_after = std::chrono::seconds(20);
+  return options;
+}
+
+TEST(StewardCommand, CarriesRowsOnMemory) {
+  for (const Backend backend : {Backend::shim, Backend::direct}) {
+    const TemporaryRegion region(with_one_office(backend));
+    const Command steward({"steward", region.path()});
+    OfficeUser user(region.path());
+    const HurriedPeer peer(region);
+    const auto carries_a_row = [&] {
+      std::this_thread::sleep_for(std::chrono::milliseconds(50));  // So that the column lasts.
+      const detail::TermLine term = user.state().term;
+      const std::uint64_t offered = append_counts(peer.table).offered;
+      return peer.send(1).offered > offered && term.rank == Rank::standalone &&
+             user.state().term.id == term.id;
+    };
+    EXPECT_TRUE(eventually(carries_a_row));
+    EXPECT_EQ(peer.column.read()->rows.size(), append_counts(peer.table).rows);
+  }
+}
+
+TEST(SendersOnTheDirectBackEnd, ServeAndSucceedOneThatWasKilled) {
+  const TemporaryRegion region(with_one_office(Backend::direct));
+  Child([&] {
+    const HurriedPeer peer(region);
+    peer.send(100);
+    return raise(SIGKILL);
+  }).wait();
+  const detail::TermLine left = OfficeUser(region.path()).state().term;
+  EXPECT_TRUE(left.open && left.rank == Rank::sender);
+
+  const HurriedPeer peer(region);
+  EXPECT_EQ(peer.send(100).offered, 100);
+  EXPECT_EQ(peer.column.read()->rows.size(), 200);
 }
 
 TEST(StewardCommand, RefusesAStripeThatTheRegionLacks) {

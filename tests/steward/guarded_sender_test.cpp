@@ -59,7 +59,7 @@ TEST_P(GuardedSender, HasATrueReceiptAndStaysAheadOfItsSuccessorWhereverItIsRevo
     Leading scene(options());
     scene.delay_the_steward();
     scene.process.at_step(
-        step, [&] { scene.process.pause(); }, "fablock-task");
+        step, [&] { scene.process.pause(); }, GetParam() ? "fablock-task" : "task");  // Whichever sends.
     auto sent = scene.process.async([&] { return scene.bound.submit(bytes("row"))->wait(10s).value(); });
     const detail::Time began = scene.world.now();
     EXPECT_TRUE(scene.world.run_until([&] { return scene.process.paused(); }));

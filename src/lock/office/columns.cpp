@@ -7,8 +7,11 @@ namespace {
 
 // Passes wait behind a batch, so it is kept to about a millisecond.
 constexpr std::size_t kLinesInABatch = 8192;
-// Unless so many columns are wanted that most parcels wait for one. Then fewer round trips get them in sooner.
+// Unless so many columns are wanted that most parcels wait for one. Then fewer round trips get them in
+// sooner.
 constexpr std::size_t kColumnsOfARush = 2048, kLinesInARush = 4 * kLinesInABatch;
+// Behind a backlog one pass can fill a dataset's log, and that stay was not wasted.
+constexpr std::uint64_t kLinesWorthACommit = 128;
 
 }  // namespace
 
@@ -40,7 +43,10 @@ void OfficeColumns::lend(DomainIndex index) {
   if (!map_.has_column(index)) return;
   Entry& entry = entries_[index];
   entry.policy.asked_for(platform_.now());
-  if (entry.held) entry.policy.lent(platform_.now(), entry.held->commits());
+  if (entry.held) {
+    const std::uint64_t lines = entry.held->tail() - entry.last_seen.value().cargo.value;
+    entry.policy.lent(platform_.now(), entry.held->commits() + lines / kLinesWorthACommit);
+  }
   let_go(index);
 }
 

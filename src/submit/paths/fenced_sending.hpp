@@ -5,7 +5,7 @@
 
 namespace fablock::detail {
 
-// It belongs to the link's task.
+// It belongs to the link's driver.
 class FencedSending {
  public:
   // Around each packing. A guard that is lost from the first call on is released only after the runs that

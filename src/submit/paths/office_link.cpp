@@ -4,9 +4,10 @@
 
 namespace fablock::detail {
 
-bool OfficeLink::use(Lock& lock, Time now) {
+bool OfficeLink::use(Lock& lock, const ColumnState& column, Time now) {
   prepare(lock, now);
   if (stage_ == Stage::preparing) stage_ = Stage::in_use;
+  shards_.add(column.index);
   return is_in_use();
 }
 
@@ -14,12 +15,15 @@ void OfficeLink::prepare(Lock& lock, Time now) {
   if (stage_ != Stage::unused || now < paused_until_) return;
   stage_ = Stage::preparing;
   wanted_since_ = now;
+  context_.over_network ? shards_.add_all() : shards_.clear();
   wake_task(lock);
 }
 
 void OfficeLink::add(Lock& lock, ColumnState& column, Time due) {
   if (column.bounced || std::exchange(column.listed, true)) return;
   due == Time{} ? arrived_.push_back(&column) : void(resting_.emplace_back(due, &column));
+  if (driver_ == Driver::nobody)
+    due_.store(std::min(this->due(), std::max(due, pace_.next_send())), std::memory_order_relaxed);
   wake_task(lock);
 }
 
@@ -46,7 +50,7 @@ void OfficeLink::run() {
     const std::uint32_t ticket = nudges_;
     if (context_.stopping()) return;
     const Result<Time> due = attempt_in_memory([&] {
-      const Time next = step();
+      const Time next = context_.over_network ? step() : step_beside_callers();
       context_.leave_work_to_tasks();
       if (next != kNever) sleep(ticket, next);
       return next;
@@ -64,7 +68,7 @@ Time OfficeLink::step() {
   receive(relaxed_);
   receive(strict_);
   open_mailboxes();
-  for (Mailbox& mailbox : mailboxes_) mailbox.sender.fenced.declare_if_wanted(*tenure_);
+  declare_if_wanted();
   const Time now = context_.platform.now();
   send(now);
   return review(now);
@@ -74,7 +78,7 @@ Time OfficeLink::step() {
 void OfficeLink::sleep(std::uint32_t ticket, Time until) {
   if (until <= context_.platform.now()) {
     context_.platform.sleep_until(until);  // The other tasks get their turns.
-  } else if (!relaxed_.empty() && awaits_verdicts()) {
+  } else if (context_.over_network && !relaxed_.empty() && awaits_verdicts()) {
     std::ignore = relaxed_.front().ticket.wait({.deadline = until});
   } else {
     context_.platform.wait(nudges_, ticket, until);
@@ -93,7 +97,7 @@ Time OfficeLink::review(Time now) {
       const bool known = heard >= wanted_since_ || volunteer.has_seen_steward_since(lock, wanted_since_);
       const bool overdue = !undecided.empty() && now - std::max(heard, undecided.front().sent) >
                                                      pacing::wait_for_steward(tick_.usual_wait());
-      if (undecided.empty() ? !known && stage_ != Stage::unused
+      if (undecided.empty() ? !known && stage_ != Stage::unused && context_.over_network
                             : (overdue || !known) && mailboxes_[shard].signs.call_for_a_look(now))
         volunteer.find_steward(lock, tenure_, now);
       served &= known;
@@ -164,7 +168,8 @@ void OfficeLink::find_offices(const std::shared_ptr<Tenure>& tenure) {
   Member& member = *tenure->member;
   const Costs costs = member.pool.costs();
   std::vector<OfficeMap> offices;
-  if (tenure->locks.protocol().admits_offices() && member.pool.has_office_seats(stripe_))
+  if (tenure->locks.protocol().admits_offices() &&
+      (member.pool.has_office_seats(stripe_) || member.pool.spec().backend == Backend::direct))
     offices = offices_on(tenure->locks.office_spaces(), member.fabric, costs, stripe_);
   request_clock_floor(tenure->locks);
   member.fabric.fence();
@@ -266,6 +271,7 @@ void OfficeLink::close(const Error& error) {
 }
 
 void OfficeLink::forget_life() {
+  due_ = kNever;
   relaxed_.clear();
   strict_.clear();
   spare_.clear();

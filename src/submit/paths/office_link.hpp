@@ -4,9 +4,11 @@
 
 #include "fabric/batch_stream.hpp"
 #include "steward/sender_log.hpp"
+#include "submit/paths/memory_pace.hpp"
 #include "submit/paths/office_sender.hpp"
 #include "submit/paths/steward_signs.hpp"
 #include "submit/paths/tick.hpp"
+#include "submit/paths/used_shards.hpp"
 #include "submit/paths/volunteer.hpp"
 
 namespace fablock::detail {
@@ -17,21 +19,31 @@ class OfficeLink {
       : context_(context), rows_(rows), departure_(departure), stripe_(stripe) {}
 
   // Rows go to the offices from now on. False if they cannot.
-  bool use(Lock& lock, Time now);
+  bool use(Lock& lock, const ColumnState& column, Time now);
   // The same once a steward serves, so that no row waits for one to be found.
   void prepare(Lock& lock, Time now);
-  // The mutex is held for these two.
+  // The mutex is held for these.
   bool is_in_use() const { return stage_ == Stage::in_use; }
+  bool is_in_use_for(const ColumnState& column) const { return is_in_use() && shards_.cover(column.index); }
+  std::uint32_t place() const { return place_; }  // Among the live peers, on memory.
   bool can_carry(const Job& job) const { return OfficeSender::can_carry(job, largest_run_); }
 
   // Takes a column that has jobs, and sends none of them before that time.
   void add(Lock& lock, ColumnState& column, Time due = {});
+  // On memory, for a thread that calls the library. Both say when the next packet is due.
+  Time due() const { return due_.load(std::memory_order_relaxed); }
+  Time send_as_caller(Time now);
+  // While they come, the task keeps out of their way.
+  void note_caller() { attended_.store(true, std::memory_order_relaxed); }
   // As Path's.
   void stop();
   void close(const Error& error);
 
+  bool for_every_row = false;  // See OfficePath::use_for_every_row().
+
  private:
   enum class Stage : std::uint8_t { unused, preparing, in_use };
+  enum class Driver : std::uint8_t { task, caller, nobody };
 
   // Of one life, in one office.
   struct Mailbox {
@@ -79,11 +91,21 @@ class OfficeLink {
   void receive(Packets& packets);
   void deal_columns(const Lock& lock, Time now);
   void open_mailboxes();
+  void declare_if_wanted();
   void close_mailboxes();
+  // On memory a steward that falls behind gets fewer and larger parcels, and its senders poll for only one.
+  bool may_pack(const OfficeSender& sender) const { return context_.over_network || !sender.has_runs(); }
   void send(Time now);
   Time next_packet(const Lock& lock) const;
   Packet& new_packet();
   void post(Packets& packets, Time now);
+
+  // On memory, in office_callers.cpp. The second is false while a caller is sending.
+  Time step_beside_callers();
+  bool take_from_callers();
+  void leave_to_callers(const Lock& lock);
+  // Gives the number of offices that it has asked.
+  std::uint32_t poll_memory(Time now);
 
   SubmitContext& context_;
   RowSource& rows_;
@@ -96,18 +118,25 @@ class OfficeLink {
   Time wanted_since_{};
   Time paused_until_ = Time::min();
   std::size_t largest_run_ = ParcelLimits::kLargestRow;  // A guess, until the offices have been found.
+  UsedShards shards_{context_.layout};
+  std::uint32_t place_ = 0;
   std::vector<ColumnState*> arrived_;
   std::vector<std::pair<Time, ColumnState*>> resting_;  // After a bounce.
   std::deque<Volunteer> volunteers_;                    // By shard.
   bool has_task_ = false;
   bool task_is_alert_ = false;  // It will look again within a tick.
+  Driver driver_ = Driver::task;
+  std::atomic<Time> due_{kNever};      // For callers. It can be read without the mutex.
+  std::atomic<bool> attended_{false};  // One has come since the task's last step.
+  std::optional<Error> failure_;       // One has met it, and the task must recover.
 
-  // These belong to the task.
+  // These belong to the driver.
   std::shared_ptr<Tenure> tenure_;
   std::shared_ptr<BatchStream> stream_;
   std::deque<Mailbox> mailboxes_;  // By shard. With no `tenure_`, they are those of a life that has ended.
   Packets relaxed_, strict_, spare_;
   Tick tick_;
+  MemoryPace pace_;
   Time last_busy_{};
   struct Period {
     Time began{};

@@ -22,6 +22,7 @@ void OfficeLink::receive(Packets& packets) {
         ++period_.parcels;
         mailbox->log.keep([&] {
           Lock lock(context_.mutex);
+          if (!context_.over_network && sender.outbox.was_refused()) shards_.remove(sender.outbox.map());
           return sender.decide(lock, verdicts, now);
         }());
       }
@@ -33,11 +34,13 @@ void OfficeLink::receive(Packets& packets) {
 void OfficeLink::deal_columns(const Lock& /*lock*/, Time now) {
   const OfficeMap& map = mailboxes_.front().sender.outbox.map();
   const auto deal = [&](ColumnState* column) {
-    OfficeSender& sender = mailboxes_[map.shard_of(column->entry().index)].sender;
+    OfficeSender& sender = mailboxes_[map.shard_of(column->index)].sender;
     period_.overlapped |= sender.has_rows() || sender.has_runs();
     sender.add(*column);
+    if (const Job* first = column->first()) prefetch(*first);
   };
   std::erase_if(resting_, [&](const auto& rest) { return rest.first <= now && (deal(rest.second), true); });
+  std::ranges::for_each(arrived_, &ColumnState::prefetch);
   std::ranges::for_each(arrived_, deal);
   arrived_.clear();
 }
@@ -52,7 +55,12 @@ void OfficeLink::open_mailboxes() {
   }
 }
 
+void OfficeLink::declare_if_wanted() {
+  for (Mailbox& mailbox : mailboxes_) mailbox.sender.fenced.declare_if_wanted(*tenure_);
+}
+
 void OfficeLink::close_mailboxes() {
+  due_ = kNever;
   Fabric& fabric = tenure_->member->fabric;
   const ScopedDeadline bounded(fabric, kFarOff);
   for (Mailbox& mailbox : mailboxes_) {
@@ -69,42 +77,47 @@ Time OfficeLink::next_packet(const Lock& /*lock*/) const {
   Time oldest = kNever;
   for (const Mailbox& mailbox : mailboxes_) {
     const OfficeSender& sender = mailbox.sender;
-    if (sender.outbox.has_seen_a_seal()) return Time{};
-    if (sender.has_rows()) rows_at = Time{};
+    if (sender.has_rows() && may_pack(sender)) rows_at = Time{};
     if (sender.has_runs()) oldest = std::min(oldest, sender.undecided().front().sent);
   }
   for (auto rest = resting_.begin(); rest != resting_.end() && rows_at != Time{}; ++rest)
     rows_at = std::min(rows_at, rest->first);
+  if (!context_.over_network)
+    return std::min(std::max(rows_at, pace_.next_send()), oldest == kNever ? kNever : pace_.next_poll());
   if (oldest == kNever) return std::max(rows_at, tick_.next_send());
   const Time send = std::max(rows_at, tick_.next_send(oldest));
   return rows_at == Time{} ? send : std::min(send, tick_.next_poll(oldest));
 }
 
 void OfficeLink::send(Time now) {
+  if (next_packet(Lock(context_.mutex)) > now || !std::ranges::all_of(mailboxes_, &Mailbox::open)) return;
+  const std::uint32_t polled = context_.over_network ? 0 : poll_memory(now);
   {
     Lock lock(context_.mutex);
-    if (next_packet(lock) > now || !std::ranges::all_of(mailboxes_, &Mailbox::open)) return;
     deal_columns(lock, now);
     for (Mailbox& mailbox : mailboxes_) {
+      if (!may_pack(mailbox.sender)) continue;
       mailbox.sender.fenced.begin_packing(*tenure_, now);
+      mailbox.sender.could_visit = !context_.over_network && !for_every_row && !context_.demand.stands(now);
       mailbox.sender.pack(lock, now);
       mailbox.sender.fenced.end_packing();
     }
   }
   const Pool& pool = tenure_->member->pool;
+  std::uint32_t sent_to = 0;
   Packet& packet = new_packet();
   for (Mailbox& mailbox : mailboxes_) {
     OfficeOutbox& outbox = mailbox.sender.outbox;
     if (outbox.resend_if_due(now, pool.recovered_at(), tick_.length()))
       context_.platform.mark("office_link.resends", stripe_);
+    if (outbox.has_writes()) ++sent_to;
     outbox.add_writes(packet.batch);
-    if (const auto poll = outbox.add_poll(packet.batch)) {
-      packet.polls.push_back(
-          {&mailbox, *poll,
-           context_.over_network ? StewardSigns::add_read(packet.batch, outbox.map()) : ReadSlot{}});
-    }
+    if (!context_.over_network) continue;
+    if (const auto poll = outbox.add_poll(packet.batch))
+      packet.polls.push_back({&mailbox, *poll, StewardSigns::add_read(packet.batch, outbox.map())});
   }
-  tick_.note_packet(now, packet.batch.writes(), departure_);
+  context_.over_network ? tick_.note_packet(now, sent_to != 0, departure_)
+                        : pace_.note_packet(now, mailboxes_.size(), polled, sent_to, tick_.usual_wait());
   post(relaxed_, now);
 
   for (Mailbox& mailbox : mailboxes_) {

@@ -9,7 +9,8 @@ OfficePath::OfficePath(SubmitContext& context, RowSource& rows) : context_(conte
 
 bool OfficePath::accepts(const ColumnState& column, const Job& job) const {
   const OfficeLink& link = link_of(column);
-  return link.is_in_use() && !column.tries.off_office && !column.tries.must_wait && link.can_carry(job);
+  const bool must_wait = column.tries.must_wait && context_.over_network;
+  return link.is_in_use_for(column) && !column.tries.off_office && !must_wait && link.can_carry(job);
 }
 
 // Somebody else has a column that has bounced. Its rows go again for a while, and then queue for the lock,
@@ -19,7 +20,9 @@ void OfficePath::take_column(Lock& lock, ColumnState& column, Way /*way*/, Time 
   if (tries.bounced_since == kNever) return link_of(column).add(lock, column);
   const Duration age = now - tries.bounced_since;
   const Costs costs = context_.peer.pool().costs();
-  if (age < pacing::send_again_for(costs) && column.first()->deadline - now > pacing::look_for(costs) / 2)
+  const Duration patience =
+      pacing::send_again_for(costs) + link_of(column).place() * pacing::kBetweenSendersThatQueue;
+  if (age < patience && column.first()->deadline - now > pacing::look_for(costs) / 2)
     return link_of(column).add(lock, column, now + std::min(age / 4, pacing::kLazyTick));
   tries.off_office = true;
   rows_.hand_back(lock, column, now);
@@ -34,7 +37,42 @@ void OfficePath::note_meeting(Lock& lock, const ColumnState& column, Time now) {
 }
 
 bool OfficePath::use_for(Lock& lock, const ColumnState& column, Time now) {
-  return link_of(column).use(lock, now);
+  return link_of(column).use(lock, column, now);
+}
+
+bool OfficePath::finds_steward(Member& member, const ColumnState& column, Time now) {
+  const auto is_late = [&](const Lock&) {
+    return column.first() != nullptr && now - column.first()->queued_at >= Demand::kLate &&
+           !column.tries.off_office;
+  };
+  {
+    const Lock lock(context_.mutex);
+    if (!is_late(lock)) return false;
+    if (accepts(column, *column.first())) return true;
+    if (now < next_look_ || !link_of(column).can_carry(*column.first())) return false;
+    next_look_ = now + pacing::kLazyTick;
+  }
+  const std::optional<OfficeMap> map =
+      office_of(member.office_spaces, member.fabric, member.pool.costs(), column.index);
+  const TermLine term = map ? decode_term(*map, read_line(member.fabric, map->term())) : TermLine{};
+  if (!term.open || term.rank == Rank::passer_by) return false;
+  Lock lock(context_.mutex);
+  return is_late(lock) && use_for(lock, column, now) && accepts(column, *column.first());
+}
+
+Time OfficePath::note_caller() {
+  Time first = kNever;
+  for (Stripe& stripe : stripes_) {
+    stripe.link.note_caller();
+    first = std::min(first, stripe.link.due());
+  }
+  return first;
+}
+
+Time OfficePath::send_as_caller(Time now) {
+  Time first = kNever;
+  for (Stripe& stripe : stripes_) first = std::min(first, stripe.link.send_as_caller(now));
+  return first;
 }
 
 void OfficePath::stop() {

@@ -19,6 +19,10 @@ class OfficePath final : public Path {
   void stop() override;
   void close(const Error& error) override;
 
+  // As OfficeLink's, for all stripes. The first says when a packet is due.
+  Time note_caller();
+  Time send_as_caller(Time now);
+
   // What the other paths have met. The column has other writers:
   void note_meeting(Lock& lock, const ColumnState& column, Time now);
   // Visits have fallen behind, or an office has the column. False if its stripe's offices cannot be used.
@@ -26,10 +30,15 @@ class OfficePath final : public Path {
   bool is_in_use(const Lock& /*lock*/, const ColumnState& column) const {
     return link_of(column).is_in_use();
   }
+  // On memory, for a visit that others have passed: whether the column's rows can go to a steward instead.
+  // One that others have asked for cannot have the column until its visitors stay away.
+  bool finds_steward(Member& member, const ColumnState& column, Time now);
 
   // For tests, which cannot wait for a demand. It comes before the peer's first row.
-  void use_for_every_row() { for_every_row_ = true; }
-  bool is_for_every_row() const { return for_every_row_; }
+  void use_for_every_row() {
+    for (Stripe& stripe : stripes_) stripe.link.for_every_row = true;
+  }
+  bool is_for_every_row() const { return stripes_.front().link.for_every_row; }
 
  private:
   struct Stripe {
@@ -41,16 +50,18 @@ class OfficePath final : public Path {
     std::uint32_t meetings = 0;
   };
 
-  OfficeLink& link_of(const ColumnState& column) { return stripes_[context_.stripe_of(column.entry())].link; }
+  OfficeLink& link_of(const ColumnState& column) {
+    return stripes_[context_.layout.stripe_of(column.index)].link;
+  }
   const OfficeLink& link_of(const ColumnState& column) const {
-    return stripes_[context_.stripe_of(column.entry())].link;
+    return stripes_[context_.layout.stripe_of(column.index)].link;
   }
 
   SubmitContext& context_;
   RowSource& rows_;
   SharedDeparture departure_;
   std::deque<Stripe> stripes_;
-  bool for_every_row_ = false;
+  Time next_look_{};  // For a steward. The queue's mutex guards it.
 };
 
 }  // namespace fablock::detail

@@ -3,6 +3,11 @@
 #include "column/sent.hpp"
 
 namespace fablock::detail {
+namespace {
+
+constexpr std::size_t kFetchedAhead = 8;  // Columns.
+
+}  // namespace
 
 bool OfficeSender::carries(const Job& job) const {
   return can_carry(job, outbox.largest_run()) && fenced.allows(job.fence) &&
@@ -11,9 +16,12 @@ bool OfficeSender::carries(const Job& job) const {
 
 void OfficeSender::pack(Lock& lock, Time now) {
   const auto has_more = [&](const ColumnState& column) {
+    if (is_probing(column) && column.undecided != 0) return false;
     return !column.bounced && column.first() != nullptr && carries(*column.first());
   };
   while (!listed_.empty()) {
+    if (listed_.size() > kFetchedAhead) listed_[kFetchedAhead]->prefetch();
+    if (listed_.size() > kFetchedAhead / 2) prefetch(listed_[kFetchedAhead / 2]->first(), sizeof(Job));
     ColumnState& column = *listed_.front();
     if (column.first() != nullptr && fenced.wants_declaration_for(column.first()->fence)) break;
     if (has_more(column) && !pack_run(lock, column) && has_more(column)) {
@@ -33,18 +41,19 @@ void OfficeSender::pack(Lock& lock, Time now) {
 
 bool OfficeSender::pack_run(Lock& lock, ColumnState& column) {
   if (outbox.room() == 0) return false;
+  constexpr std::size_t kBytesOfAProbe = 1024;
+  const std::size_t most = is_probing(column) ? std::max(kBytesOfAProbe, column.first()->bytes()) : SIZE_MAX;
   JobRun& jobs = runs_.emplace_back(UndecidedRun{&column, {}}).jobs;
-  jobs = rows_.take(lock, column, Job::Place::offered, outbox.room(),
+  jobs = rows_.take(lock, column, Job::Place::offered, std::min(outbox.room(), most),
                     [&](const Job& job) { return carries(job); });
   if (jobs.empty()) return runs_.pop_back(), false;
   ++uncut_runs_;
-  const DomainEntry& entry = column.entry();
   const auto marks_clean = [](const Job& job) { return job.clears_notice(/*dirty=*/true); };
   if (std::any_of(jobs.begin(), jobs.end(), [](const Job& job) { return job.fence.has_guards(); }))
     runs_.back().sending = fenced.sending();  // [run-keeps-guards]
-  outbox.begin_run({.index = entry.index,
-                    .generation = entry.generation,
-                    .origin = entry.origin,
+  outbox.begin_run({.index = column.index,
+                    .generation = column.generation,
+                    .origin = column.origin,
                     .fresh = column.undecided++ == 0,
                     .marks_clean = std::any_of(jobs.begin(), jobs.end(), marks_clean),
                     .fenced = runs_.back().sending != nullptr,
@@ -54,13 +63,13 @@ bool OfficeSender::pack_run(Lock& lock, ColumnState& column) {
 }
 
 bool OfficeSender::cut(Time now) {
-  const std::optional<ParcelId> id = outbox.cut(now);
+  const std::optional<ParcelId> id = outbox.cut(now, could_visit);
   if (!id) return false;
   parcels_.push_back({*id, uncut_runs_, now});
   SentRun sent{.shard = outbox.map().shard(), .sender = sender_.seat, .parcel = *id};
   for (auto run = runs_.end() - uncut_runs_; run != runs_.end(); ++run, ++sent.run) {
-    const DomainEntry& entry = run->column->entry();
-    const Token column{outbox.map().salt(), entry.index, entry.generation, 0, run->column->last_tail.tail};
+    const ColumnState& state = *run->column;
+    const Token column{outbox.map().salt(), state.index, state.generation, 0, state.last_tail.tail};
     std::uint64_t lines = 0;
     for (Job& job : run->jobs) {
       sent.lines_before =
@@ -72,9 +81,14 @@ bool OfficeSender::cut(Time now) {
   return true;
 }
 
+void OfficeSender::prefetch_oldest_runs() const {
+  for (std::size_t run = 0; run < std::min(runs_.size(), kFetchedAhead); ++run) runs_[run].prefetch();
+}
+
 KeptFates OfficeSender::decide(Lock& lock, std::span<const RunVerdict> verdicts, Time now) {
   KeptFates to_keep;
   for (std::uint32_t run = 0; run < verdicts.size(); ++run) {
+    if (run + kFetchedAhead < verdicts.size()) runs_[kFetchedAhead].prefetch();
     if (runs_.front().jobs.any_abandoned())
       add_fates(to_keep, parcels_.front().id, run, verdicts.subspan(run, 1));
     end_oldest_run(lock, answer_for(runs_.front(), verdicts[run], now), now);
@@ -87,11 +101,10 @@ KeptFates OfficeSender::decide(Lock& lock, std::span<const RunVerdict> verdicts,
 RunAnswer OfficeSender::answer_for(UndecidedRun& run, const RunVerdict& verdict, Time now) const {
   ColumnState& column = *run.column;
   if (verdict.kind == RunVerdict::committed) {
-    const DomainEntry& entry = column.entry();
-    run.jobs.place({outbox.map().salt(), entry.index, entry.generation, verdict.epoch}, verdict.position,
+    run.jobs.place({outbox.map().salt(), column.index, column.generation, verdict.epoch}, verdict.position,
                    verdict.dirty);
     column.last_tail = {.tail = verdict.position};
-    return RunAnswer::committed();
+    return {.outcome = Outcome::committed, .by_steward = true};
   }
   column.bounced = true;
   if (verdict.kind == RunVerdict::in_doubt) {

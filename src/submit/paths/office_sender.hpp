@@ -26,7 +26,8 @@ class OfficeSender {
   OfficeSender(RowSource& rows, const OfficeMap& map, const Member& member, Epoch floor)
       : outbox(map, member.seat, member.life, floor, member.pool.costs()),
         rows_(rows),
-        sender_{member.seat, member.life} {}
+        sender_{member.seat, member.life},
+        on_memory_(!member.pool.costs().network) {}
 
   // Whether an office whose runs have at most so many bytes could take that job.
   static bool can_carry(const Job& job, std::size_t largest_run) {
@@ -41,6 +42,7 @@ class OfficeSender {
 
   const std::deque<SentParcel>& undecided() const { return parcels_; }
   bool has_runs() const { return !runs_.empty(); }
+  void prefetch_oldest_runs() const;
   // These are the oldest parcel's. It gives those that a token may ask for, since a caller has left with one.
   KeptFates decide(Lock& lock, std::span<const RunVerdict> verdicts, Time now);
 
@@ -53,14 +55,24 @@ class OfficeSender {
 
   OfficeOutbox outbox;
   FencedSending fenced;
+  bool could_visit = false;  // For the covers of its parcels.
 
  private:
   struct UndecidedRun {
     ColumnState* column;
     JobRun jobs;
     Leftovers::Sending sending{};  // If it is fenced.
+
+    void prefetch() const {
+      column->prefetch();
+      detail::prefetch(jobs.front());
+    }
   };
 
+  // On memory, sending a backlog again and again to a column that bounces would take the sender's whole core.
+  bool is_probing(const ColumnState& column) const {
+    return on_memory_ && column.tries.bounced_since != kNever;
+  }
   bool carries(const Job& job) const;
   // False if the parcel has no room for its first job.
   bool pack_run(Lock& lock, ColumnState& column);
@@ -72,6 +84,7 @@ class OfficeSender {
 
   RowSource& rows_;
   const SeatedLife sender_;
+  const bool on_memory_;
   std::deque<ColumnState*> listed_;
   std::deque<UndecidedRun>
       runs_;  // Those of the undecided parcels, and then of the one that is being packed.

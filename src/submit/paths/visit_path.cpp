@@ -67,8 +67,13 @@ void VisitPath::visit(ColumnState& column, Job* leader, Time deadline) {
   bool committed = false;
   std::optional<Convoy> convoy;
   const Result<> visited = attempt_in_memory([&] {
-    const std::optional<Call> call = plan_visit(column, member, asked_after, leader, deadline);
+    std::optional<Call> call = plan_visit(column, member, asked_after, leader, deadline);
     if (!call) return;
+    const auto finds_steward = [&] {
+      return mailboxes_.offices.finds_steward(member, column, context_.platform.now());
+    };
+    if (call->manner != Manner::look && !context_.over_network)
+      call->has_another_way = std::cref(finds_steward);
     const Time until = brief ? kNever : deadline;
     const std::shared_ptr<Holding> holding = column.open->bind(tenure, until);
     const Visit visit = holding->visit(*call);
@@ -115,7 +120,8 @@ std::optional<Call> VisitPath::plan_visit(ColumnState& column, const Member& mem
   }
   const Job* first = column.first();
   if (first == nullptr || first->joint() || ((first->lent || leader != nullptr) && first != leader) ||
-      !first->fence.may_land_in(life_id(member)) || context_.stopping()) {
+      !first->fence.may_land_in(life_id(member)) || context_.stopping() ||
+      (!context_.over_network && mailboxes_.offices.accepts(column, *first))) {
     rows_.hand_back(lock, column, now);
     return std::nullopt;
   }
@@ -149,9 +155,11 @@ void VisitPath::turned_away(ColumnState& column, Member& member, const Call& cal
   std::optional<OfferTarget> target =
       record ? mailboxes_.target_from(*record, column, member, now) : std::nullopt;
   if (target && !mailboxes_.exchange_of(column).find_mailboxes(member)) target.reset();
+  if (record && !context_.over_network) mailboxes_.offices.finds_steward(member, column, now);
   Lock lock(context_.mutex);
   Tries& tries = column.tries;
   tries.stalled = true;
+  if (record) context_.demand.note_meeting();
   if (record) {
     // The grants that went by between two tries count as one, and as none if this peer was not running.
     const Epoch epoch = record->holder_epoch();

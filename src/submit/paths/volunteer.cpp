@@ -1,6 +1,7 @@
 #include "submit/paths/volunteer.hpp"
 
 #include "fabric/silence_limit.hpp"
+#include "platform/threads.hpp"
 
 namespace fablock::detail {
 
@@ -8,7 +9,7 @@ void Volunteer::find_steward(Lock& lock, const std::shared_ptr<Tenure>& tenure, 
   asked_at_ = now;
   if (task_ || now < resting_until_ || context_.stopping()) return;
   const auto body = [this, tenure, stop = task_.emplace().get_token()] {
-    std::ignore = attempt_in_memory([&] { run(*tenure->member, stop); });
+    std::ignore = attempt_in_memory([&] { run(*tenure, stop); });
     const Lock lock(context_.mutex);
     task_.reset();
   };
@@ -17,7 +18,8 @@ void Volunteer::find_steward(Lock& lock, const std::shared_ptr<Tenure>& tenure, 
 
 std::uint64_t Volunteer::count_rows(const Lock& /*lock*/) {
   if (steward_ == nullptr) return 0;
-  const std::uint64_t rows = steward_->counts().rows - std::exchange(rows_counted_, steward_->counts().rows);
+  const std::uint64_t rows = steward_->rows() - rows_counted_;
+  rows_counted_ += rows;
   context_.counts.served += rows;
   return rows;
 }
@@ -33,7 +35,8 @@ bool Volunteer::is_asked() {
 }
 
 // Whatever fails, the next look shows who has the office.
-void Volunteer::run(Member& member, const std::stop_token& stop) {
+void Volunteer::run(Tenure& tenure, const std::stop_token& stop) {
+  Member& member = *tenure.member;
   Platform& platform = context_.platform;
   Candidacy candidacy(platform, member.pool, member.fabric, map_, Rank::sender);
   Nomination nomination(member, map_);
@@ -42,14 +45,16 @@ void Volunteer::run(Member& member, const std::stop_token& stop) {
   watches_nominee_ =
       platform.random() % std::max(member.roster.live_count() >> rests_, 1U) < pacing::kFirstWatchers;
   while (!stop.stop_requested() && !member.over && is_asked()) {
-    if (!attempt_in_memory([&] { watch(candidacy, nomination, member, stop); })) vacant_since_ = kNever;
+    if (!attempt_in_memory([&] { watch(candidacy, nomination, tenure, stop); })) vacant_since_ = kNever;
     if (!stop.stop_requested()) platform.sleep_until(platform.now() + OfficeWatch::kInterval);
   }
 }
 
-void Volunteer::watch(Candidacy& candidacy, Nomination& nomination, Member& member,
+void Volunteer::watch(Candidacy& candidacy, Nomination& nomination, Tenure& tenure,
                       const std::stop_token& stop) {
+  const Member& member = *tenure.member;
   std::unique_ptr<Stewardship> held;
+  std::unique_ptr<Term> as_peer;  // Where an office has no seat.
   {
     const ScopedDeadline bounded(member.fabric, kFarOff);
     const Interruption resigned(stop, "the office is no longer wanted");
@@ -59,10 +64,32 @@ void Volunteer::watch(Candidacy& candidacy, Nomination& nomination, Member& memb
     if (office.served()) rests_ = 0;
     vacant_since_ = office.held ? kNever : std::min(vacant_since_, now);
     if (office.held || (office.term.rank > Rank::sender && now - vacant_since_ < pacing::kHeadStart)) return;
+    // Peers that serve fewer offices come first, so that the work is spread over the hosts.
+    if (now - vacant_since_ < std::min(context_.threads_serving.load(), 3U) * OfficeWatch::kInterval) return;
     if (!nomination.try_win(office.term.id)) return rest();
-    held = candidacy.try_take();
+    if (member.pool.spec().backend == Backend::direct) {
+      as_peer = Term::try_take(tenure.locks.candidate(), map_, {.rank = Rank::sender});
+    } else {
+      held = candidacy.try_take();
+    }
   }
-  if (held) serve(held->term(), stop);
+  if (Term* const term = held ? &held->term() : as_peer.get())
+    context_.over_network ? serve(*term, stop) : serve_on_a_thread(*term, stop);
+}
+
+// On memory a steward waits for nothing, so as a task it would keep its own peer from sending.
+void Volunteer::serve_on_a_thread(Term& term, const std::stop_token& stop) {
+  Platform& platform = context_.platform;
+  std::atomic<std::uint32_t> ended{0};
+  const std::unique_ptr<Activity> thread = platform.start_thread("fablock-steward", [&] {
+    unpin_this_thread();
+    std::ignore = attempt_in_memory([&] { serve(term, stop); });
+    ended = 1;
+    platform.wake(&ended);
+  });
+  ++context_.threads_serving;
+  while (ended == 0) platform.wait(ended, 0, kNever);
+  --context_.threads_serving;
 }
 
 // A few go on watching, in case the nominee dies. A crowd's looks would hold it up.

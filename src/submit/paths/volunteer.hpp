@@ -26,11 +26,12 @@ class Volunteer {
   void resign(Lock& lock);
 
  private:
-  void run(Member& member, const std::stop_token& stop);
+  void run(Tenure& tenure, const std::stop_token& stop);
   bool is_asked();
-  void watch(Candidacy& candidacy, Nomination& nomination, Member& member, const std::stop_token& stop);
+  void watch(Candidacy& candidacy, Nomination& nomination, Tenure& tenure, const std::stop_token& stop);
   void rest();
   void serve(Term& term, const std::stop_token& stop);
+  void serve_on_a_thread(Term& term, const std::stop_token& stop);
 
   SubmitContext& context_;
   const OfficeMap map_;

@@ -22,6 +22,7 @@ void RowQueue::submit(NewJob& made, Deadline room) {
     throw queue_full(*made.job);
   }
   if (context_.over_network) return;
+  paths_.send(now);
   // The first visit may be another column's, which was due.
   if (!burst_.begin(now) && paths_.drive() <= now) paths_.drive();
   paths_.leave_work_to_tasks();

@@ -6,7 +6,15 @@ namespace fablock::detail {
 
 void RowQueue::answer(Lock& lock, ColumnState& column, JobRun run, const RunAnswer& answer) {
   Jobs& jobs = run.jobs_;
-  if (answer.outcome == Outcome::committed) return backlog.commit(lock, jobs);
+  if (answer.outcome == Outcome::committed) {
+    if (!context_.over_network && !run.empty()) {
+      const Duration waited = lock.now() - run.front().queued_at;
+      context_.demand.review(waited, last_serial(), lock.now());
+      if (!answer.by_steward)
+        context_.demand.note_commit(waited, run.front().serial, last_serial(), lock.now());
+    }
+    return backlog.commit(lock, jobs);
+  }
   if (answer.cause) {
     const Error& cause = *answer.cause;
     const bool in_doubt = answer.outcome == Outcome::unknown;

@@ -9,22 +9,25 @@ using Stage = ColumnQueue::Stage;
 
 ColumnQueue& RowQueue::column_of(const Domain& domain) {
   OpenDomain& open = *Access::open(domain);
-  std::atomic<ColumnQueue*>& known = open.attachment.get<std::atomic<ColumnQueue*>>();
-  if (ColumnQueue* queue = known) return *queue;
+  if (ColumnQueue* queue = open.queue) return *queue;
   // The queue's own reference must not keep the table open, as the handle's does.
-  auto fresh = std::make_unique<ColumnQueue>(open.shared_from_this());
-  std::vector<std::unique_ptr<ColumnQueue>> forgotten;
+  Generations fresh, forgotten;
+  fresh.emplace_front(open.shared_from_this());
   const Lock lock(context_.mutex);
-  if (ColumnQueue* queue = known) return *queue;
-  const auto [first, last] = columns_.equal_range(open.entry().index);
-  for (auto other = first; other != last;) {
-    const bool unused = other->second->stage == Stage::idle && other->second->open.use_count() == 1 &&
-                        other->second->entry().generation < open.entry().generation;
-    if (unused) forgotten.push_back(std::move(other->second));
-    other = unused ? columns_.erase(other) : std::next(other);
+  if (ColumnQueue* queue = open.queue) return *queue;
+  if (open.entry().index >= columns_.size()) columns_.resize(open.entry().index + 1);
+  Generations& known = columns_[open.entry().index];
+  ColumnQueue& made = fresh.front();
+  while (!known.empty()) {
+    const ColumnQueue& other = known.front();
+    const bool unused =
+        other.stage == Stage::idle && other.open.use_count() == 1 && other.generation < made.generation;
+    Generations& into = unused ? forgotten : fresh;
+    into.splice_after(into.before_begin(), known, known.before_begin());
   }
-  known = fresh.get();
-  return *columns_.emplace(open.entry().index, std::move(fresh))->second;
+  known.swap(fresh);
+  open.queue.store(&made, std::memory_order_release);
+  return made;
 }
 
 void RowQueue::enqueue(Lock& lock, NewJob& made, Time now) {
@@ -121,12 +124,11 @@ void RowQueue::take_out(Lock& lock, const std::shared_ptr<Job>& job, const Error
 Losses RowQueue::close(const Error& error) {
   decltype(columns_) columns;  // They go once the mutex has been let go.
   Lock lock(context_.mutex);
-  for (const auto& [index, column] : columns_) {
-    give_up_returned(lock, *column, error);
-    column->waiting.remove_if(
-        [&, &column = column](const auto& job) { return job->part.column != column.get(); });
-  }
-  for (const auto& [index, column] : columns_) backlog.refuse(lock, column->waiting, error);
+  for_each_column([&](ColumnQueue& column) {
+    give_up_returned(lock, column, error);
+    column.waiting.remove_if([&](const auto& job) { return job->part.column != &column; });
+  });
+  for_each_column([&](ColumnQueue& column) { backlog.refuse(lock, column.waiting, error); });
   columns.swap(columns_);
   backlog.close(lock);
   return backlog.losses(lock).take_unseen();

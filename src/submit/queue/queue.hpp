@@ -5,7 +5,7 @@
 // order.
 #pragma once
 
-#include <map>
+#include <forward_list>
 
 #include "submit/queue/backlog.hpp"
 #include "submit/queue/burst.hpp"
@@ -19,6 +19,8 @@ class Dispatcher {
 
   // Gives a path a column that has jobs, and notes which in the column.
   virtual void dispatch(Lock& lock, ColumnQueue& column, Time now) = 0;
+  // On memory: sends the packets for offices that are due, and says when there will be more.
+  virtual Time send(Time now) = 0;
   // As Path's, for each.
   virtual Time drive() = 0;
   virtual void leave_work_to_tasks() = 0;
@@ -82,6 +84,9 @@ class RowQueue final : public RowSource {
 
   // Every column that a path is given is one.
   static ColumnQueue& own(ColumnState& column) { return static_cast<ColumnQueue&>(column); }
+  void for_each_column(auto&& visit) {
+    for (Generations& generations : columns_) std::ranges::for_each(generations, visit);
+  }
   void enqueue(Lock& lock, NewJob& made, Time now);
   // For a column that has nothing undecided.
   void move_on(Lock& lock, ColumnQueue& column, Time now);
@@ -90,6 +95,9 @@ class RowQueue final : public RowSource {
   // Helps and sleeps until `ready(lock)`. False at the deadline. A `job` is all that `ready` depends on.
   template <class Ready>
   bool wait_until(Time deadline, Job* job, Ready&& ready);
+
+  // Whether callers keep waiting for less time than a sleep is worth.
+  bool is_hurried(Time deadline);
 
   // admission.cpp
   bool take_place(NewJob& made, Time now, Time deadline);
@@ -116,10 +124,12 @@ class RowQueue final : public RowSource {
   SubmitContext& context_;
   Dispatcher& paths_;
   Burst burst_;
+  std::atomic<std::uint32_t> short_waits_{0};  // In a row.
   // The mutex guards these.
   std::size_t busy_columns_ = 0;
   Time close_by_ = kNever;
-  std::multimap<DomainIndex, std::unique_ptr<ColumnQueue>> columns_;
+  using Generations = std::forward_list<ColumnQueue>;
+  std::vector<Generations> columns_;  // By index.
 };
 
 template <class Ready>
@@ -130,6 +140,7 @@ bool RowQueue::wait_until(Time deadline, Job* job, Ready&& ready) {
   bool done = false;
   bool slept = false;
   std::optional<Time> due;
+  Time next_packet = kNever;
   for (;; due = paths_.drive()) {
     const bool expired = due && platform.expired(deadline);
     const bool sleeps = due && !expired && (*due == kNever || *due > platform.now());
@@ -142,9 +153,12 @@ bool RowQueue::wait_until(Time deadline, Job* job, Ready&& ready) {
       if ((slept = sleeps)) ++sleepers;
       ticket = word;
     }
-    const bool naps = sleeps && *due == kNever;
-    if (naps) platform.wait(word, ticket, deadline);
-    if (sleeps && !naps) platform.pause(word, ticket, std::min(*due, deadline));
+    if (sleeps) {
+      const Time until = std::min({*due, next_packet, deadline});
+      const bool polls = *due != kNever || (next_packet != kNever && is_hurried(deadline));
+      polls ? platform.pause(word, ticket, until) : platform.wait(word, ticket, until);
+    }
+    if (!context_.over_network) next_packet = paths_.send(platform.now());
   }
   if (due) paths_.leave_work_to_tasks();
   return done;

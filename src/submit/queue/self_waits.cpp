@@ -44,20 +44,19 @@ void RowQueue::require_no_room_from_self(const Job& job, Waiter waiter) {
   const Lock lock(context_.mutex);
   if (job.state == Job::kDone) return;
   std::size_t stuck = 0;
-  for (const auto& [index, column] : columns_) {
+  for_each_column([&](const ColumnQueue& column) {
     const auto any = [](const Job&) { return true; };
-    if (!attempt([&, &each = *column] { require_no_wait_for_self(lock, each, waiter, any); }))
-      stuck += column->charged;
-  }
+    if (!attempt([&] { require_no_wait_for_self(lock, column, waiter, any); })) stuck += column.charged;
+  });
   if (!Backlog::fits(job, stuck)) may_wait.value();
 }
 
 void RowQueue::require_no_flush_for_self(Waiter waiter) {
   if (!has_pins(context_.platform)) return;
   const Lock lock(context_.mutex);
-  for (const auto& [index, column] : columns_) {
-    if (column->pending != column->left_offered) require_not_pinned(context_.peer, column->entry(), waiter);
-  }
+  for_each_column([&](const ColumnQueue& column) {
+    if (column.pending != column.left_offered) require_not_pinned(context_.peer, column.entry(), waiter);
+  });
 }
 
 }  // namespace fablock::detail

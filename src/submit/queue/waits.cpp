@@ -8,6 +8,13 @@ bool RowQueue::wait(Job& job, Time deadline) {
          wait_until(deadline, &job, [&](Lock&) { return job.state == Job::kDone; });
 }
 
+bool RowQueue::is_hurried(Time deadline) {
+  const bool is_short = deadline - context_.platform.now() < pacing::kShortWait;
+  const std::uint32_t count = is_short ? std::min(short_waits_.load() + 1, pacing::kShortWaitsOfAHurry) : 0;
+  short_waits_.store(count, std::memory_order_relaxed);
+  return count == pacing::kShortWaitsOfAHurry;
+}
+
 std::size_t RowQueue::take_receipts(ReceiptQueue& queue, std::vector<TaggedReceipt>& into, Time deadline) {
   const std::size_t before = into.size();
   const bool bursts = burst_.under_way(deadline) && deadline <= context_.platform.now();

@@ -1,0 +1,145 @@
+// On memory stewards come when visits fall behind, and leave with the load. In the simulator.
+#include "submit/submitter.hpp"
+#include "tests/column/scene.hpp"
+
+namespace fablock::test {
+namespace {
+
+using detail::Duration;
+
+class StewardsOnMemory : public testing::Test {
+ protected:
+  static constexpr std::size_t kColumns = 1000;
+  // Between one sender's rows. A visit takes about 6 µs.
+  static constexpr Duration kHeavy = 3us, kLight = 2ms;
+
+  struct Sender {
+    sim::Process& process;
+    Table table;
+    std::vector<Column> columns{};
+    std::uint32_t sent = 0;
+
+    std::size_t column_of(std::uint32_t row) const {
+      return detail::hash(std::span(&row, 1), process.number()) % kColumns;
+    }
+    std::string text_of(std::uint32_t row) const { return detail::text(process.number(), ":", row); }
+    void submit() {
+      columns[column_of(sent)].submit(bytes(text_of(sent))).value();
+      ++sent;
+    }
+  };
+
+  StewardsOnMemory() {
+    world.format({.peers = 8, .domains = kColumns, .size = 1 << 30, .dead_after = 1s});
+    world.on_mark([this](sim::Process& process, std::string_view branch, std::uint64_t) {
+      if (branch == "volunteer.serves") stewards.push_back(&process);
+      if (branch == "volunteer.resigns") ++resignations;
+    });
+    while (names.size() < kColumns) names.push_back(std::to_string(names.size()));
+  }
+
+  void join(std::size_t count) {
+    while (senders.size() < count) {
+      sim::Process& process = world.start_process();
+      Sender& sender = senders.emplace_back(Sender{process, process.open().value()});
+      const std::vector<Domain> domains = sender.table.domains(names, 64 << 10).value();
+      for (const Domain& domain : domains) sender.columns.emplace_back(domain);
+    }
+  }
+
+  // An open loop. It gives the number of locks that were taken.
+  std::uint64_t load(
+      Duration gap, Duration length, const std::function<void()>& meanwhile = [] {}) {
+    const std::uint64_t before = grants();
+    std::vector<sim::Task<void>> loads;
+    for (Sender& sender : senders) {
+      if (!sender.process.alive()) continue;
+      loads.push_back(sender.process.async([&, began = world.now()] {
+        for (Duration at{}; at < length; at += gap) {
+          if (world.now() < began + at) sender.process.sleep_until(began + at);
+          sender.submit();
+        }
+        flush(sender.table).value();
+      }));
+    }
+    meanwhile();
+    for (auto& each : loads) each.get();
+    return grants() - before;
+  }
+
+  std::uint64_t grants() const {
+    std::uint64_t all = 0;
+    for (const Sender& sender : senders) all += append_counts(sender.table).grants;
+    return all;
+  }
+
+  void expect_each_row_once_and_in_order() {
+    const Table reader = world.start_process().open().value();
+    std::map<std::pair<std::size_t, std::uint32_t>, Texts> found, wanted;
+    for (std::size_t column = 0; column < kColumns; ++column) {
+      for (const std::string& row : rows_unlocked(Column(reader.find(names[column]).value())))
+        found[{column, std::stoul(row)}].push_back(row);
+    }
+    for (const Sender& sender : senders) {
+      for (std::uint32_t row = 0; row < sender.sent; ++row)
+        wanted[{sender.column_of(row), sender.process.number()}].push_back(sender.text_of(row));
+    }
+    EXPECT_TRUE(found == wanted);
+  }
+
+  std::vector<sim::Process*> stewards;
+  std::size_t resignations = 0;
+  std::vector<std::string> names;
+  sim::World world;
+  std::deque<Sender> senders;
+};
+
+TEST_F(StewardsOnMemory, ComeWhenVisitsFallBehindAndLeaveWithTheLoad) {
+  join(3);
+  EXPECT_GT(load(kLight, 200ms), 250);
+  EXPECT_TRUE(stewards.empty());
+
+  load(kHeavy, 80ms);
+  ASSERT_EQ(stewards.size(), 2);
+  EXPECT_NE(stewards[0], stewards[1]);
+  EXPECT_EQ(load(kHeavy, 5ms), 0);
+
+  load(kLight, 4s);
+  EXPECT_EQ(resignations, 2);
+  EXPECT_GT(load(kLight, 200ms), 250);
+  EXPECT_EQ(stewards.size(), 2);
+  expect_each_row_once_and_in_order();
+}
+
+TEST_F(StewardsOnMemory, OneThatDiesIsReplaced) {
+  join(3);
+  load(kHeavy, 80ms);
+  ASSERT_EQ(stewards.size(), 2);
+  stewards[0]->kill();
+  const detail::Time killed = world.now();
+  EXPECT_EQ(load(kHeavy, 5ms), 0);
+  EXPECT_LT(world.now() - killed, 250ms);
+  expect_each_row_once_and_in_order();
+}
+
+TEST_F(StewardsOnMemory, ALoneWriterOnlyVisits) {
+  join(1);
+  load(kHeavy, 100ms);
+  EXPECT_TRUE(stewards.empty());
+}
+
+TEST_F(StewardsOnMemory, TheBacklogOfAPauseStartsNone) {
+  join(3);
+  load(100us, 400ms, [&] {
+    for (const Sender& sender : senders) {
+      world.run_for(20ms);
+      sender.process.pause();
+      world.run_for(100ms);
+      sender.process.resume();
+    }
+  });
+  EXPECT_TRUE(stewards.empty());
+}
+
+}  // namespace
+}  // namespace fablock::test
