@@ -47,8 +47,50 @@ The simulator's choice was wrong for a crowd. These are the headline's 64 peers 
 
 So pipelining the passes gains nothing on one machine, and a longer tick shortens the wait. The run keeps about 24 cores busy, much of it in sleeps and wake-ups, so we take the tail for waits for a core. That was not shown.
 
-A busy link's parcels are therefore at least 94 µs apart for each live peer. That counts idle peers too, so it stops at 8 ms. An idle link and a poll do not wait for it.
+A busy link's parcels were therefore set at least 94 µs apart for each live peer, up to 8 ms.
 
-## Not tried
+## A crowd, and overload
 
-The round trip of the sender's own packets says nothing of the steward or the disk.
+With 256 peers nothing finished. A profile of a collapsed run, and the counts of its marks, showed five ways in which slowness made work.
+
+| Feedback | Now |
+|---|---|
+| Every sender that waited 10 ms watched the office, with three requests each 10 ms | A poll reads the steward's heartbeat too. Only if that stops do about 8 senders look, and their number doubles every 25 ms |
+| Each poll read the verdicts of all 16 undecided parcels, up to 512 KiB, four polls at a time | It reads 8 KiB ahead, unless the last poll found something |
+| A resend made the steward fetch the sender's whole ring again | Only if it has none of that sender's parcels waiting |
+| Polls and idle links ignored the crowd's share, which stopped at 8 ms | Every packet counts against it. A quiet link saves up three |
+| A server accepted one connection in each turn of its loop | 32 |
+
+The share now goes by the senders that the steward has heard from in the last 60 ms, which it publishes. It grows as their number to the power of 0.75, which goes through the prototype's best ticks: 4 ms for 64, 11 for 256 and 32 for 1,024.
+On top of that, a link's period is at least four times the usual excess of its round trip over the shortest. A relaxed packet waits for no disk and no steward, so that excess shows a shortage of cores or bandwidth.
+
+A peer's links also send together when their ticks are near. Counting system calls had shown 3 settings of the timer and 2.5 waits for each packet.
+
+| Headline through mirrors, single runs of 3 or 4 s | Steal, % | p50, p99 in ms |
+|---|---|---|
+| Files in memory, beside other work: before; its senders' wake-ups were 122,000 a second | 0 | 10.5, 21 |
+| With the share, the heartbeat in polls and links that send together; 98,000 wake-ups for half as many packets again | 0 | 7.2, 17 |
+| On a disk, with nothing else running: without backing off; with it | 0.1; 0.5 | 8.6, 15.5; 8.7, 13.8 |
+| The same on a host that was short of cores: without; at twice the excess; at four times | 28; 29; 23 | 47, 303; 48, 112; 33, 62 |
+
+A slower tick in the steward, of 1 ms, could not be told apart from the host's steal, and was left alone.
+
+Two more causes kept large loads from starting. The steward went through every run of every waiting parcel at each step, which kept four stewards at three cores in all while 16,384 columns a stripe were being taken. It now looks at one run of each.
+And a sender always took the office first, was put out by the steward beside the leader, and was often followed by a second sender. Each takeover took up to 0.7 s on crowded cores. A server's welcome now says that it has a steward, and senders then only nominate themselves, which calls it.
+
+We first blamed TLS handshakes for that slow start. The profile had none of them near its top.
+
+## Other traffic
+
+The simulator, with 16 peers, 1,024 columns, 50,000 rows a second, two stripes of three mirrors 2 ms apart, and the stewards among the senders. One run of 1.5 s each.
+
+| Trace | p50, p99, longest in ms |
+|---|---|
+| A hot set that moves | 11.7, 17, 31 |
+| One row in 1,000 of 8 to 60 KB | 11.7, 17, 34 |
+| One peer sends half of the rows, with the first, fixed, bound on reading ahead | 11.8, 31, 51 |
+| 200 ms of rows at once | 12.0, 30, 34 |
+| 10 locks a second on busy columns; those calls | 11.8, 76, 165; 52, 60 |
+| 20 truncations a second; those calls | 11.8, 151, 255; 50, 102 |
+
+So taking a busy column from its steward is the weak case. The column stands still for about 100 ms, since asking, letting go, the repair and the taking back are each several replicated round trips.

@@ -26,7 +26,8 @@ struct ServerOptions {
   std::uint32_t mirrors = 1;                             // Of each of the pool's stripes.
   bool memory = false;                                   // As `serve --memory`.
   Duration sync_time = std::chrono::microseconds(500);
-  bool judged = false;  // Keep every write, to check that the answers are linearizable.
+  bool judged = false;       // Keep every write, to check that the answers are linearizable.
+  bool has_steward = false;  // They say so. The caller must start one.
 };
 
 struct WorldOptions {

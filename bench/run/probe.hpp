@@ -29,6 +29,7 @@ class ProbedPool final : public detail::Pool {
   }
   void persist() override { pool_->persist(); }
   bool has_office_seats(std::uint32_t stripe) const override { return pool_->has_office_seats(stripe); }
+  bool has_standby_steward(std::uint32_t stripe) const override { return pool_->has_standby_steward(stripe); }
   std::unique_ptr<detail::Fabric> attach(detail::Seat seat, detail::Life life) override;
   std::unique_ptr<detail::Fabric> observe() override { return pool_->observe(); }
   std::unique_ptr<detail::Fabric> administer() override { return pool_->administer(); }

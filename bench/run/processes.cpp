@@ -56,8 +56,9 @@ std::size_t log_capacity(const Settings& settings) {
 void start_lone_servers(Board& board, const Cores& cores) {
   start_child(board, [&] {
     become_server(board, cores);
-    const detail::word::LocalServers servers(
-        {.region = std::string(board.signals().made.get()), .memory = !board.settings.durable});
+    const detail::word::LocalServers servers({.region = std::string(board.signals().made.get()),
+                                              .memory = !board.settings.durable,
+                                              .has_steward = board.settings.starts_stewards()});
     board.signals().region.set(servers.url());
     for (;;) pause();
   });

@@ -195,6 +195,7 @@ class SteppedPool final : public detail::Pool, public std::enable_shared_from_th
   }
   Duration answering_for(std::uint32_t stripe) override { return pool_->answering_for(stripe); }
 
+  bool has_standby_steward(std::uint32_t stripe) const override { return pool_->has_standby_steward(stripe); }
   bool has_office_seats(std::uint32_t stripe) const override {
     return core_.options.office_seats && pool_->has_office_seats(stripe);
   }

@@ -124,7 +124,9 @@ void Server::start() {
                                                 server::LoneOptions{.seed = core.chance.next()});
   }
   front_end_.emplace(*process_, *process_, *consensus_,
-                     server::FrontEndOptions{servers_.label_.spec, stripe_});
+                     server::FrontEndOptions{.spec = servers_.label_.spec,
+                                             .stripe = stripe_,
+                                             .has_steward = servers_.core_.options.servers->has_steward});
 }
 
 void Server::kill() {

@@ -129,6 +129,7 @@ std::string start_lone_servers(Processes& servers, const ClusterArguments& argum
       detail::word::ServerOptions options{.region = arguments.region,
                                           .memory = arguments.memory,
                                           .stripe = stripe,
+                                          .has_steward = true,
                                           .note_keeper = detail::lone_note_keeper(arguments.region)};
       add_table_readers(options);
       return detail::word::StripeServer(options);
@@ -152,8 +153,10 @@ std::uint64_t table_id_of(const ClusterArguments& arguments) {
 void start_mirrors(Processes& servers, const ClusterArguments& arguments, const detail::Label& label,
                    const std::string& url) {
   for (mirror::Number number = 0; number < mirror::kMirrors; ++number) {
-    detail::word::ServerOptions options{
-        .region = mirror::local_file(arguments.region, number), .listen = "", .memory = arguments.memory};
+    detail::word::ServerOptions options{.region = mirror::local_file(arguments.region, number),
+                                        .listen = "",
+                                        .memory = arguments.memory,
+                                        .has_steward = true};
     if (mirror::needs_filling(options.region))
       mirror::create_blank_file(options, label, table_id_of(arguments));
     if (detail::read_label(detail::Medium(options.region)).id != label.id) {

@@ -86,6 +86,7 @@ void announce(const word::ServerOptions& options, const std::string& url, bool m
 int serve(ServeArguments& arguments) {
   word::ServerOptions& options = arguments.options;
   options.report = tell;
+  options.has_steward = !arguments.no_steward;
   allow_many_connections();
   std::set_new_handler(wait_for_memory);
   const sigset_t stops = hold_stop_signals();

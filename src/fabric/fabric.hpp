@@ -261,6 +261,8 @@ class Pool {
   // Whether that stripe's offices have seats, which the calls below then take like any other. It never waits.
   // They have none where a revocation would kill the process, or while a mirror is of an earlier release.
   virtual bool has_office_seats(std::uint32_t /*stripe*/) const { return false; }
+  // Whether its server says that a steward runs beside it. It never waits either.
+  virtual bool has_standby_steward(std::uint32_t /*stripe*/) const { return false; }
 
   // Access as that life. Several joiners may attach as the same one. Null if this process may never sit
   // there, or not now: real hardware gives seats to hosts.

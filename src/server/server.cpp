@@ -86,7 +86,7 @@ class StripeServer::Parts {
                                          : make_lone(store);
     front_end_.emplace(loop_, sockets_, *consensus_,
                        server::FrontEndOptions{file_->label().spec, options_.stripe, options_.max_connections,
-                                               note_keeper()});
+                                               note_keeper(), options_.has_steward});
     loop_.start();
     running_ = true;
     // A lone server serves once its first entry is on disk, and that job is ahead of this one.

@@ -55,6 +55,7 @@ struct ServerOptions {
   std::uint32_t stripe = 0;
   unsigned threads = 0;  // For sockets. 0 means one for every two cores, up to 8.
   std::size_t max_connections = 8192;
+  bool has_steward = false;   // The caller runs one beside it. Senders then leave the office to that.
   std::size_t log_bytes = 0;  // From 4 to 256 MiB, when the file is first served. 0 picks a size.
   std::size_t cache_bytes = std::size_t{256} << 20;
   // Hears what an operator should know. Any thread may call it.

@@ -10,7 +10,7 @@ namespace {
 
 using namespace std::chrono_literals;
 
-// Meanwhile a sender serves, so no row waits for this.
+// The first rows after a minute with none may wait for this.
 constexpr Duration kLookEvery = 20ms;
 constexpr Duration kLookForUpgradeEvery = 1s;
 constexpr Duration kLongestLook = 1s, kLongestTake = 10s, kLongestResignation = 5s;
@@ -57,9 +57,10 @@ class Watcher {
     }
     AccessBatch batch(standby_.pool.spec(), map_.stripe());
     const ReadSlot slot = batch.read_relaxed(map_.term(), kLineBytes);
+    const ReadSlot nominee = batch.read_volatile(map_.nominee(), kLineBytes);
     if (stream_->post(batch).wait({.deadline = deadline}) != WaitEnd::done) return false;
     const TermLine term = decode_term(map_, line_of(batch, slot));
-    return term.open && term.rank != Rank::passer_by;
+    return term.open ? term.rank != Rank::passer_by : line_of(batch, nominee)[0] == nomination_after(term.id);
   }
 
   void serve(Pool& pool) {

@@ -93,6 +93,9 @@ inline constexpr Duration kWatchOfficeFor = 20ms;
 inline constexpr std::uint32_t kFirstWatchers = 8;
 // The others leave the one that has been chosen to take it this long.
 inline constexpr Duration kTimeForANominee = 100ms;
+// A steward that stands by has this long to take an idle office. A sender that went first would only delay
+// it.
+inline constexpr Duration kTimeForAStandby = 500ms;
 // If the last steward was no sender, its successor has this long to come first.
 inline constexpr Duration kHeadStart = 30ms;
 // Where a stripe has none that can be used. Its mirrors may yet be upgraded.

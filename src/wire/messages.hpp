@@ -111,7 +111,8 @@ struct Welcome {
   std::uint8_t profile = 0;
   // kRegionFormat once the stripe has no mirror of an earlier release, and until then 0.
   std::uint8_t format = 0;
-  std::uint16_t reserved = 0;
+  std::uint8_t has_steward = 0;  // A steward's process runs beside this server. Only speed rests on it.
+  std::uint8_t reserved = 0;
   // How much of kRecoverySpread is left since this server took over. Peers may still be looking for it.
   std::uint64_t settling_us = 0;
 

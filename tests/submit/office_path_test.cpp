@@ -1,6 +1,7 @@
 // When senders use an office, and how they keep it served with no set-up, in the simulator.
 #include "sim/check/samples.hpp"
 #include "sim/net/servers.hpp"
+#include "steward/standby.hpp"
 #include "submit/submitter.hpp"
 #include "tests/column/scene.hpp"
 
@@ -23,7 +24,8 @@ class SendersOffice : public testing::Test {
     Texts sent{};  // To each column.
   };
 
-  SendersOffice() {
+  explicit SendersOffice(bool has_steward = false)
+      : world({.servers = {{.round_trip = kRoundTrip, .sync_time = 20us, .has_steward = has_steward}}}) {
     world.format({.peers = 20, .domains = 16, .size = 64 << 20, .dead_after = 1s});
     world.on_mark([this](sim::Process& process, std::string_view branch, std::uint64_t) {
       ++marks[std::string(branch)];
@@ -85,9 +87,38 @@ class SendersOffice : public testing::Test {
 
   std::map<std::string, int> marks;
   sim::Process* steward = nullptr;
-  sim::World world{{.servers = {{.round_trip = kRoundTrip, .sync_time = 20us}}}};
+  sim::World world;
   std::deque<Sender> senders;
 };
+
+class SendersAndAStandby : public SendersOffice {
+ protected:
+  SendersAndAStandby() : SendersOffice(/*has_steward=*/true) { join(4); }
+};
+
+TEST_F(SendersAndAStandby, NoSenderTakesTheOfficeFirst) {
+  sim::Process& process = world.start_process();
+  const std::stop_source stop;
+  sim::Task<void> standby = process.async([&] {
+    const std::shared_ptr<detail::Pool> pool = process.pool();
+    detail::OfficeSpaces spaces(world.layout());
+    detail::Standby{process.platform(), *pool, offices_on(spaces, *pool->observe(), pool->costs(), 0).at(0),
+                    detail::Rank::beside_leader, [&](const auto& serve) { serve(*pool); }}
+        .run(stop.get_token());
+  });
+  EXPECT_LT(round(), 150 * kRoundTrip);
+  for (int turn = 0; turn < 8; ++turn) round();
+  EXPECT_TRUE(is_delegated(senders[0].columns.back()));
+  EXPECT_EQ(steward, nullptr);
+  stop.request_stop();
+  standby.get();
+}
+
+TEST_F(SendersAndAStandby, ASenderServesIfItNeverComes) {
+  EXPECT_LT(round(), 700 * kRoundTrip);
+  EXPECT_NE(steward, nullptr);
+  expect_each_row_once_and_in_order();
+}
 
 TEST_F(SendersOffice, ALoneWriterOnlyVisits) {
   join(1);

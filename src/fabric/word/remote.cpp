@@ -96,6 +96,7 @@ void Remote::found_leader(std::uint32_t stripe, const Endpoint& endpoint, const 
     return;
   }
   stripes_[stripe].leader = endpoint;
+  stripes_[stripe].has_steward = welcome.has_steward != 0;
   stripes_[stripe].upgraded = welcome.format != 0 || (upgraded(stripe) && welcome.term == term(stripe));
   stripes_[stripe].term = welcome.term;
   stripes_[stripe].term_name = welcome.term_name;

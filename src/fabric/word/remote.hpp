@@ -76,6 +76,7 @@ class Remote {
                     std::uint64_t position);
   // Whether a leader has said that none of the stripe's servers is of a release before format 4.
   bool upgraded(std::uint32_t stripe) const { return stripes_[stripe].upgraded; }
+  bool has_steward(std::uint32_t stripe) const { return stripes_[stripe].has_steward; }
   Searches& searches(std::uint32_t stripe) { return stripes_[stripe].searches; }
   void note_crowd(int factor) { crowd_factor_.store(factor, std::memory_order_relaxed); }
   // How much longer than usual a server may say nothing before anybody calls again.
@@ -103,7 +104,7 @@ class Remote {
     std::vector<std::string> heard_mirrors{};
     std::function<RequestTicket()> check{};  // It is set before any other thread has the pool.
     std::atomic<bool> checked{true};
-    std::atomic<bool> upgraded{false};
+    std::atomic<bool> upgraded{false}, has_steward{false};
     Endpoint leader{};
     SavedPositions* saved = nullptr;
     std::uint64_t term_name = 0;

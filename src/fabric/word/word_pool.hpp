@@ -34,6 +34,7 @@ class WordPool : public Pool {
   }
   Duration answering_for(std::uint32_t stripe) override;
   bool has_office_seats(std::uint32_t stripe) const override { return remote_.upgraded(stripe); }
+  bool has_standby_steward(std::uint32_t stripe) const override { return remote_.has_steward(stripe); }
   std::unique_ptr<Fabric> attach(Seat seat, Life life) override;
   std::unique_ptr<Fabric> observe() override;
   std::unique_ptr<Fabric> administer() override;

@@ -34,6 +34,9 @@ TermLine load_term(Fabric& fabric, const OfficeMap& map);
 // The same for a line that a batch has read. A closed term proves nothing if the read was a relaxed one.
 TermLine decode_term(const OfficeMap& map, const Line& line);
 
+// The first word of the nominee's line, once a sender wants a term to follow the one with that id.
+inline std::uint64_t nomination_after(std::uint64_t term_id) { return ~term_id; }
+
 // `seat` may be the office's own. A life of 0 lowers the flag.
 Address flag_line(const OfficeMap& map, Seat seat);
 void post_flag(Fabric& fabric, const OfficeMap& map, Seat seat, Life life);

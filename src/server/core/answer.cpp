@@ -84,7 +84,7 @@ void answer(const word::Attach& client, const Request& request, const StripeView
     word::put(reply,
               word::Welcome{client.region, stripe.applied().term, state.lineage.newest(), spec.stripe_bytes,
                             spec.table_bytes, state.first_served, spec.seats,
-                            static_cast<std::uint8_t>(spec.profile), greeting.format, 0,
+                            static_cast<std::uint8_t>(spec.profile), greeting.format, greeting.has_steward, 0,
                             static_cast<std::uint64_t>(greeting.settling / std::chrono::microseconds(1))});
   }
 }

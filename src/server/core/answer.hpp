@@ -11,6 +11,7 @@ namespace fablock::detail::server {
 struct Greeting {
   Duration settling{};
   std::uint8_t format = 0;
+  bool has_steward = false;
 };
 
 // Fails unless the client means this region, and fills in what it has yet to learn of it.

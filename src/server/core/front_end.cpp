@@ -426,7 +426,7 @@ void FrontEnd::make_reply(const Client& client) {
   Greeting greeting;
   if (first.request.verb == Verb::attach)
     greeting = {std::max(settled_at_ - loop_.now(), Duration{}),
-                upgraded_ ? word::kRegionFormat : std::uint8_t{0}};
+                upgraded_ ? word::kRegionFormat : std::uint8_t{0}, options_.has_steward};
   answer(*client.attach, first.request, stripe, greeting, reply_);
   add_what_no_store_knows(first.request);
 }

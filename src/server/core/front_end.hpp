@@ -26,6 +26,7 @@ struct FrontEndOptions {
   std::uint32_t stripe = 0;
   std::size_t max_connections = 8192;
   std::function<Bytes(View)> note_keeper{};
+  bool has_steward = false;
 };
 
 class FrontEnd : private Network::Handler, private Consensus::Listener {

@@ -2,6 +2,8 @@
 
 #include <cstring>
 
+#include "lock/office/term_lines.hpp"
+
 namespace fablock::detail {
 namespace {
 
@@ -12,7 +14,7 @@ constexpr int kTripsToTake = 48;
 }  // namespace
 
 bool Nomination::try_win(std::uint64_t term) {
-  const Line mine{~term, member_.seat, member_.life};
+  const Line mine{nomination_after(term), member_.seat, member_.life};
   const Line found = read();
   const Time now = member_.platform.now();
   if (std::exchange(seen_, found) != found) seen_since_ = now;

@@ -123,7 +123,7 @@ void OfficeLink::send(Time now) {
   for (Mailbox& mailbox : mailboxes_) {
     if (!mailbox.sender.outbox.needs_strict_poll()) continue;
     Packet& strict = new_packet();
-    strict.polls.emplace_back(&mailbox, mailbox.sender.outbox.add_strict_poll(strict.batch));
+    strict.polls.push_back({&mailbox, mailbox.sender.outbox.add_strict_poll(strict.batch), {}});
     post(strict_, now);
   }
 }

@@ -67,6 +67,10 @@ void Volunteer::watch(Candidacy& candidacy, Nomination& nomination, Tenure& tenu
     // Peers that serve fewer offices come first, so that the work is spread over the hosts.
     if (now - vacant_since_ < std::min(context_.threads_serving.load(), 3U) * OfficeWatch::kInterval) return;
     if (!nomination.try_win(office.term.id)) return rest();
+    // It comes when it sees the nominee.
+    if (office.closed() && member.pool.has_standby_steward(map_.stripe()) &&
+        now - vacant_since_ < pacing::kTimeForAStandby)
+      return;
     if (member.pool.spec().backend == Backend::direct) {
       as_peer = Term::try_take(tenure.locks.candidate(), map_, {.rank = Rank::sender});
     } else {

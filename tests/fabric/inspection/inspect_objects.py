@@ -21,7 +21,7 @@ KEEPS_FILES_OF_ITS_OWN = "restore/notes.cpp.o"
 
 HARMLESS_C = re.compile(
     r"_?_?(mem(cpy|move|set|cmp|chr)|str(n?len|n?cmp|chr))(_chk)?|bcmp|abort|pthread_self"
-    r"|(l?l?round|lrint|ceil|floor|log2?|ilogb|(ld)?exp|pow)f?|realloc|free"
+    r"|(l?l?round|lrint|ceil|floor|log2?|ilogb|(ld)?exp|pow)f?|malloc|realloc|free"
     r"|__cxa_\w+|_Unwind_\w+|__gxx_personality_v0|__dso_handle|__stack_chk_fail|__assert_fail|__tls_get_addr"
     r"|__libc_single_threaded|_GLOBAL_OFFSET_TABLE_|__popcountdi2|__u?(div|mod)ti3"
     r"|pthread_mutex_(un|try)?lock|pthread_rwlock_(rd|wr|un)lock|pthread_once|__once_proxy|__dynamic_cast"
