@@ -9,28 +9,39 @@ using namespace py::literals;
 using detail::SourceAccess;
 using Offset = std::uint64_t;
 
-Receipt append_row(const Column::Source& source, py::handle row, Offset offset, Timeout timeout) {
+// The source must hear of a call even if an argument has the wrong type, so pybind11 converts only the
+// offset.
+template <class T>
+T as(py::handle argument, const char* name) try {
+  return argument.cast<T>();
+} catch (const py::cast_error&) {
+  throw py::type_error(detail::text("'", name, "' cannot be this ", Py_TYPE(argument.ptr())->tp_name));
+}
+
+Receipt append_row(const Column::Source& source, py::handle row, Offset offset, py::handle timeout) {
   SourceAccess::expect(source, offset);
   const Buffer buffer(row);
-  return append_by(source.column().domain(), buffer.bytes().size(), timeout,
+  return append_by(source.column().domain(), buffer.bytes().size(), as<Timeout>(timeout, "timeout"),
                    [&](Deadline deadline) { return source.append(buffer.bytes(), offset, deadline); });
 }
 
-SharedSubmission submit_row(const Column::Source& source, py::handle row, Offset offset, Timeout timeout,
-                            OptionalReceipts receipts, std::uint64_t tag) {
+SharedSubmission submit_row(const Column::Source& source, py::handle row, Offset offset, py::handle timeout,
+                            py::handle receipts, py::handle tag) {
   SourceAccess::expect(source, offset);
   const Buffer buffer(row);
   return submit_by(
-      source.column().domain(), buffer.bytes().size(), timeout, receipts, tag,
+      source.column().domain(), buffer.bytes().size(), as<Timeout>(timeout, "timeout"),
+      as<OptionalReceipts>(receipts, "receipts"), as<std::uint64_t>(tag, "tag"),
       [&](const SubmitOptions& options) { return source.submit(buffer.bytes(), offset, options); });
 }
 
-SharedSubmission submit_many(const Column::Source& source, const std::vector<py::object>& rows, Offset offset,
-                             Timeout timeout, OptionalReceipts receipts, std::uint64_t tag) {
+SharedSubmission submit_many(const Column::Source& source, py::handle rows, Offset offset, py::handle timeout,
+                             py::handle receipts, py::handle tag) {
   SourceAccess::expect(source, offset);
-  const Buffers buffers(rows);
+  const Buffers buffers(as<std::vector<py::object>>(rows, "rows"));
   return submit_by(
-      source.column().domain(), buffers.size(), timeout, receipts, tag,
+      source.column().domain(), buffers.size(), as<Timeout>(timeout, "timeout"),
+      as<OptionalReceipts>(receipts, "receipts"), as<std::uint64_t>(tag, "tag"),
       [&](const SubmitOptions& options) { return source.submit(buffers.bytes(), offset, options); });
 }
 
@@ -44,13 +55,16 @@ SharedSubmission place_row(const Column::Source& source, const SharedCaller& cal
           PeerName(source.column().domain())};
 }
 
-Receipt append_typed(const Dataset::Source& source, py::handle rows, Offset offset, Timeout timeout) {
-  return append_to(source.dataset(), SourceAccess::step(source, offset), rows, timeout);
+Receipt append_typed(const Dataset::Source& source, py::handle rows, Offset offset, py::handle timeout) {
+  const detail::SourceStep step = SourceAccess::step(source, offset);
+  return append_to(source.dataset(), step, rows, as<Timeout>(timeout, "timeout"));
 }
 
-SharedSubmission submit_typed(const Dataset::Source& source, py::handle rows, Offset offset, Timeout timeout,
-                              OptionalReceipts receipts, std::uint64_t tag) {
-  return submit_to(source.dataset(), SourceAccess::step(source, offset), rows, timeout, receipts, tag);
+SharedSubmission submit_typed(const Dataset::Source& source, py::handle rows, Offset offset,
+                              py::handle timeout, py::handle receipts, py::handle tag) {
+  const detail::SourceStep step = SourceAccess::step(source, offset);
+  return submit_to(source.dataset(), step, rows, as<Timeout>(timeout, "timeout"),
+                   as<OptionalReceipts>(receipts, "receipts"), as<std::uint64_t>(tag, "tag"));
 }
 
 SharedSubmission place_typed(const Dataset::Source& source, const SharedCaller& caller, py::handle rows,

@@ -15,7 +15,7 @@ void require_source_name(std::string_view name) {
   if (name.empty() || name.size() > kMaxSourceNameBytes)
     fail(Errc::invalid_argument, "a source's name has 1 to ", kMaxSourceNameBytes, " bytes, not ",
          name.size());
-  if (std::ranges::any_of(name, [](unsigned char letter) { return letter < ' '; }))
+  if (std::ranges::any_of(name, [](unsigned char letter) { return letter < ' ' || letter == '\x7f'; }))
     fail(Errc::invalid_argument, "a source's name may have no control character");
 }
 

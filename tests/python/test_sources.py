@@ -51,6 +51,16 @@ def test_a_failed_call_may_be_made_again_but_not_skipped(table, other, target):
     assert target(table).source("a").offset == 1
 
 
+@pytest.mark.parametrize("argument", ["timeout", "receipts", "tag"])
+def test_an_argument_of_the_wrong_type_counts_as_a_failed_call(table, target, argument):
+    source = target(table).source("a")
+    source.submit(target.row(1), 1, timeout=PATIENCE, receipts=table.receipts(), tag=7)
+    with pytest.raises(TypeError, match=argument):
+        source.submit(target.row(2), 2, **{argument: "text"})
+    with pytest.raises(fablock.SourceClosed):
+        source.submit(target.row(3), 3)
+
+
 def test_no_row_lands_behind_one_that_did_not_fit(table):
     column = table.column("x", 4096)
     source = column.source("a")

@@ -44,6 +44,7 @@ TEST_F(SourceTest, BadArgumentsAreRefusedByName) {
   EXPECT_THAT(refusal(column.source("")), HasSubstr("1 to 96 bytes"));
   EXPECT_THAT(refusal(column.source(std::string(97, 'n'))), HasSubstr("not 97"));
   EXPECT_THAT(refusal(column.source(std::string("a\0b", 3))), HasSubstr("control character"));
+  EXPECT_THAT(refusal(column.source("\x7f")), HasSubstr("control character"));
   EXPECT_THAT(refusal(column.remove_source("a"), Errc::not_found), HasSubstr("no source named 'a'"));
   EXPECT_THAT(refusal(Column(samples(peer.table, 16 << 10).domain()).source("a")), HasSubstr("is a dataset"));
   const Column plain = peer.column("plain");
