@@ -11,27 +11,12 @@
 #include "platform/job.hpp"
 #include "platform/lifeline.hpp"
 #include "platform/system.hpp"
+#include "platform/threads.hpp"
 
 namespace fablock::detail {
 namespace {
 
 constexpr std::string_view kThreadName = "fablock-exit";
-constexpr Duration kShortestSlice = std::chrono::microseconds(100);
-
-// Asks for the shortest time slice, which Linux 6.12 and later answer by running the thread sooner after it
-// wakes. Otherwise it may queue behind the very thread that unmaps the dead process.
-void ask_to_wake_promptly() {
-  if (calls_are_filtered()) return;
-  struct {
-    std::uint32_t size, policy;
-    std::uint64_t flags;
-    std::int32_t nice, priority;
-    std::uint64_t slice_ns, deadline_ns, period_ns;
-  } scheduling{};
-  if (syscall(SYS_sched_getattr, 0, &scheduling, sizeof scheduling, 0) != 0) return;
-  scheduling.slice_ns = kShortestSlice.count();
-  syscall(SYS_sched_setattr, 0, &scheduling, 0);
-}
 
 class LifelineWatch : public Activity {
  public:
@@ -46,7 +31,7 @@ class LifelineWatch : public Activity {
 
  private:
   void watch(const std::function<void()>& on_exit) {
-    ask_to_wake_promptly();
+    ask_to_wake_promptly();  // Or it may queue behind the very thread that unmaps the dead process.
     while (!stopping_ && !lifeline_.cut()) lifeline_.wait();
     waiting_ = false;
     if (!lifeline_.cut()) return;

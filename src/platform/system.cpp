@@ -98,6 +98,8 @@ void SystemPlatform::pause(const std::atomic<std::uint32_t>& word, std::uint32_t
 void SystemPlatform::wake(const std::atomic<std::uint32_t>* word) { wake_waiters(word); }
 
 std::unique_ptr<Activity> SystemPlatform::start_thread(std::string_view name, std::function<void()> body) {
+  // Behind twenty busy threads on its core, a heartbeat would wait for longer than its lease.
+  if (name == "fablock-beat") body = [beat = std::move(body)] { ask_to_wake_promptly(), beat(); };
   return std::make_unique<Thread>(name, std::move(body));
 }
 
