@@ -43,6 +43,7 @@ void Feeder::submit(const Request& request) {
   }
   const std::uint64_t tag = free_.back();
   free_.pop_back();
+  if (!free_.empty()) detail::prefetch(pending_[free_.back()]);
   pending_[tag] = {request, stream_.next_id(request.domain_count, /*alone=*/false).packed()};
   board_.intentions.note(pending_[tag].id, request.at);
   make_row(pending_[tag].id, request.bytes, row_);

@@ -131,14 +131,13 @@ std::uint32_t OfficeInbox::count_senders() {
   return senders_ = std::max(count, senders_ * 15 / 16);
 }
 
-void OfficeInbox::add_reassurances(AccessBatch& batch) {
-  std::ranges::sort(to_reassure_);
-  to_reassure_.erase(std::unique(to_reassure_.begin(), to_reassure_.end()), to_reassure_.end());
+void OfficeInbox::add_reassurances(AccessBatch& batch, CursorTable& cursors) {
   for (const Seat sender : to_reassure_) {
     if (const std::optional<SenderCursor>& cursor = boxes_[sender].judged)
-      write_cursor(batch, map_, sender, {cursor->life, cursor->next, /*sealed=*/true});
+      cursors.set(sender, {cursor->life, cursor->next, /*sealed=*/true});
   }
   to_reassure_.clear();
+  cursors.write_changes(batch);
 }
 
 }  // namespace fablock::detail

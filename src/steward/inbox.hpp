@@ -4,6 +4,7 @@
 
 #include <functional>
 
+#include "steward/cursor_table.hpp"
 #include "steward/parcel.hpp"
 
 namespace fablock::detail {
@@ -42,7 +43,7 @@ class OfficeInbox {
 
   // A sender that has waited too long may have lost a seal to damage. This tells it that no more will come,
   // by strict writes, which must follow every pass so far.
-  void add_reassurances(AccessBatch& batch);
+  void add_reassurances(AccessBatch& batch, CursorTable& cursors);
 
  private:
   struct Box {

@@ -10,8 +10,9 @@ constexpr std::chrono::milliseconds kTimeForAPacker{50};
 
 }  // namespace
 
-StewardPass::StewardPass(const OfficeMap& map, ServedColumns& columns, bool takes_fenced_rows)
-    : map_(map), limits_(map), columns_(columns), takes_fenced_rows_(takes_fenced_rows) {}
+StewardPass::StewardPass(const OfficeMap& map, ServedColumns& columns, CursorTable& cursors,
+                         bool takes_fenced_rows)
+    : map_(map), limits_(map), columns_(columns), cursors_(cursors), takes_fenced_rows_(takes_fenced_rows) {}
 
 bool StewardPass::has_room_for(const ParcelCover& parcel) const {
   return lines_ < kLinesOfAFullPass &&
@@ -144,8 +145,8 @@ void StewardPass::write_refusals(AccessBatch& batch, StewardCounts& counts) {
 
 void StewardPass::follow_journal(AccessBatch& batch) {
   batch.fence();  // [journal-before-cursors]
-  journal_.for_each_cursor(
-      [&](Seat sender, const SenderCursor& cursor) { write_cursor(batch, map_, sender, cursor); });
+  journal_.for_each_cursor([&](Seat sender, const SenderCursor& cursor) { cursors_.set(sender, cursor); });
+  cursors_.write_changes(batch);
   batch.fence();  // [cursors-before-records]
   for (std::size_t i = 0; i < grown_.size(); ++i)
     grown_[i].column->held->write_record(batch, journal_.tails[i].tail, journal_.tails[i].dirty);

@@ -3,6 +3,7 @@
 #pragma once
 
 #include "lock/office/journal.hpp"
+#include "steward/cursor_table.hpp"
 #include "steward/served_columns.hpp"
 #include "steward/steward.hpp"
 
@@ -11,7 +12,7 @@ namespace fablock::detail {
 // From the first judge() until its batch is posted, no column may be lent or let go. Not thread-safe.
 class StewardPass {
  public:
-  StewardPass(const OfficeMap& map, ServedColumns& columns, bool takes_fenced_rows);
+  StewardPass(const OfficeMap& map, ServedColumns& columns, CursorTable& cursors, bool takes_fenced_rows);
 
   std::size_t parcels() const { return parcels_.size(); }
   bool may_carry(const RunHeader& run) const {
@@ -59,6 +60,7 @@ class StewardPass {
   const OfficeMap map_;
   const ParcelLimits limits_;
   ServedColumns& columns_;
+  CursorTable& cursors_;
   const bool takes_fenced_rows_;
 
   std::vector<JudgedParcel> parcels_;

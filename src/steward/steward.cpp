@@ -49,14 +49,6 @@ struct ArrivedRun {
   Epoch floor;
 };
 
-OfficeInbox open_inbox(Term& term) {
-  const OfficeMap& map = term.map();
-  std::vector<std::byte> cursors(map.seats() * SenderCursor::kBytes);
-  const Copy copy{map.cursor(0), cursors};
-  term.fabric().read_in_order(std::array{Copies(&copy, 1)});
-  return {map, cursors};
-}
-
 }  // namespace
 
 class Steward::Work {
@@ -71,11 +63,12 @@ class Steward::Work {
         looks_(term.pool().spec(), map_.stripe(), kMostLooks),
         passes_(term.pool().spec(), map_.stripe(), kMostPasses),
         farewells_(term),
-        inbox_(open_inbox(term)),
+        cursors_(term.fabric(), map_),
+        inbox_(map_, cursors_.bytes()),
         requests_(map_),
         rest_(map_),
         columns_(term, [this](Seat seat, Life life) { return life <= farewells_.dismissed(seat); }),
-        pass_(map_, columns_, term.line().takes_fenced_rows),
+        pass_(map_, columns_, cursors_, term.line().takes_fenced_rows),
         last_parcel_(platform_.now()) {}
 
   Time step() {
@@ -260,7 +253,7 @@ class Steward::Work {
     if (judged) refuses_ ? pass_.write_refusals(batch, counts_) : write_pass(batch);
     rows_.store(counts_.rows, std::memory_order_relaxed);
     batch.fence();  // [seals-before-reassurance]
-    inbox_.add_reassurances(batch);
+    inbox_.add_reassurances(batch, cursors_);
     farewells_.add_to(batch);
     if (!batch.empty()) passes_.post(*stream_, now_);
     return judged;
@@ -298,6 +291,7 @@ class Steward::Work {
   BatchesInFlight<std::monostate> passes_;
 
   Farewells farewells_;
+  CursorTable cursors_;
   OfficeInbox inbox_;
   RequestReader requests_;
   RestReader rest_;

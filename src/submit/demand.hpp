@@ -24,7 +24,9 @@ class Demand {
     if (lag_.score <= 0) lag_ = {.began = now, .last = now, .serial = serial, .newest = newest};
     lag_.score = waited < kLate ? lag_.score - kWeightOfAPromptRun : std::min(lag_.score + 1, kHighestScore);
     lag_.length += std::min<Duration>(now - std::exchange(lag_.last, now), kLongestGap);
-    if (lag_.length < kBehindFor || lag_.meetings < kMeetings) return;
+    const bool swamped =
+        newest - lag_.newest >= std::max(kJobsOfAFlood, kJobsForEachRunInAFlood * ++lag_.runs);
+    if (lag_.length < (swamped ? kSwampedFor : kBehindFor) || lag_.meetings < kMeetings) return;
     const std::uint64_t done = serial - std::min(serial, lag_.serial);
     if (!stands(now)) rate_ = rate_of(std::max(done, newest - lag_.newest), now - lag_.began);
     until_ = now + kLongest;
@@ -50,6 +52,9 @@ class Demand {
  private:
   static constexpr std::chrono::milliseconds kBehindFor{40}, kCountEvery{250};
   static constexpr std::chrono::milliseconds kLongestGap{5};  // So one stall counts for little.
+  // It asks sooner if the queue is growing fast, since the stewards inherit that.
+  static constexpr std::chrono::milliseconds kSwampedFor{10};
+  static constexpr std::uint64_t kJobsOfAFlood = 256, kJobsForEachRunInAFlood = 3;
   static constexpr int kWeightOfAPromptRun = 2, kHighestScore = 16;
   static constexpr std::uint32_t kMeetings = 4;
   // The cause may have been a shortage of cores that has passed, so visits then get another chance.
@@ -64,7 +69,7 @@ class Demand {
   struct Lag {
     Time began{}, last{};
     Duration length{};
-    std::uint64_t serial = 0, newest = 0;
+    std::uint64_t serial = 0, newest = 0, runs = 0;
     std::uint32_t meetings = 0;
     int score = 0;
   } lag_;

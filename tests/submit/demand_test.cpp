@@ -1,4 +1,5 @@
 // On memory stewards come when visits fall behind, and leave with the load. In the simulator.
+#include "fablock/dataset.hpp"
 #include "submit/submitter.hpp"
 #include "tests/column/scene.hpp"
 
@@ -30,10 +31,11 @@ class StewardsOnMemory : public testing::Test {
   };
 
   StewardsOnMemory() {
-    world.format({.peers = 8, .domains = kColumns, .size = 1 << 30, .dead_after = 1s});
+    world.format({.peers = 8, .domains = kColumns + 1, .size = 1 << 30, .dead_after = 1s});
     world.on_mark([this](sim::Process& process, std::string_view branch, std::uint64_t) {
       if (branch == "volunteer.serves") stewards.push_back(&process);
       if (branch == "volunteer.resigns") ++resignations;
+      if (branch == "dataset.pack") ++packs;
     });
     while (names.size() < kColumns) names.push_back(std::to_string(names.size()));
   }
@@ -67,6 +69,10 @@ class StewardsOnMemory : public testing::Test {
     return grants() - before;
   }
 
+  static void ask_for_stewards(const Sender& sender) {
+    detail::Submitter::of(detail::Access::peer(sender.table)).offices.use_for_every_row();
+  }
+
   std::uint64_t grants() const {
     std::uint64_t all = 0;
     for (const Sender& sender : senders) all += append_counts(sender.table).grants;
@@ -88,7 +94,7 @@ class StewardsOnMemory : public testing::Test {
   }
 
   std::vector<sim::Process*> stewards;
-  std::size_t resignations = 0;
+  std::size_t resignations = 0, packs = 0;
   std::vector<std::string> names;
   sim::World world;
   std::deque<Sender> senders;
@@ -120,6 +126,44 @@ TEST_F(StewardsOnMemory, OneThatDiesIsReplaced) {
   EXPECT_EQ(load(kHeavy, 5ms), 0);
   EXPECT_LT(world.now() - killed, 250ms);
   expect_each_row_once_and_in_order();
+}
+
+TEST_F(StewardsOnMemory, AWaiterLeavesTheQueueThatKeepsThemOut) {
+  join(4);
+  ask_for_stewards(senders[0]);
+  for (std::size_t column = 1; column <= 2; ++column) senders[0].columns[column].append(bytes("row")).value();
+  ASSERT_EQ(stewards.size(), 2);
+
+  Guard first = senders[0].columns[0].domain().lock().value();
+  auto second = senders[1].process.async([&] {
+    const Guard guard = senders[1].columns[0].domain().lock().value();
+    senders[1].process.sleep_for(5ms);
+  });
+  world.run_for(1ms);
+  std::vector<sim::Task<void>> appends;
+  for (const Sender& sender : {senders[2], senders[3]})
+    appends.push_back(
+        sender.process.async([column = sender.columns[0]] { column.append(bytes("row")).value(); }));
+  world.run_for(5ms);
+  first.unlock().value();
+  second.get();
+  for (auto& each : appends) each.get();
+  EXPECT_GE(append_counts(senders[2].table).offered + append_counts(senders[3].table).offered, 1);
+}
+
+TEST_F(StewardsOnMemory, GoOnWithADatasetThatHasBeenPacked) {
+  join(1);
+  ask_for_stewards(senders[0]);
+  const Table& table = senders[0].table;
+  const Dataset dataset = Dataset::open(table, "numbers", {{"number", "int64"}}, 16 << 20).value();
+  constexpr std::int64_t kRows = 20'000;
+  for (std::int64_t row = 1; row <= kRows; ++row) {
+    dataset.submit(std::array<Value, 1>{row}).value();
+    if (row % 100 == 0) flush(table).value();
+  }
+  EXPECT_GE(packs, 3);
+  EXPECT_GT(append_counts(table).offered, kRows * 9 / 10);
+  EXPECT_EQ(dataset.snapshot()->size(), kRows);
 }
 
 TEST_F(StewardsOnMemory, ALoneWriterOnlyVisits) {

@@ -54,8 +54,12 @@ std::optional<Seal> decode_seal(const OfficeMap& map, Seat sender, ParcelNumber 
   return seal;
 }
 
+void store_cursor(const OfficeMap& map, Seat sender, const SenderCursor& cursor, std::span<std::byte> into) {
+  std::ranges::copy(plain_bytes(encode(map, sender, cursor)), into.begin());
+}
+
 void write_cursor(AccessBatch& batch, const OfficeMap& map, Seat sender, const SenderCursor& cursor) {
-  batch.write(map.cursor(sender), plain_bytes(encode(map, sender, cursor)));
+  store_cursor(map, sender, cursor, batch.write(map.cursor(sender), SenderCursor::kBytes));
 }
 
 void post_new_cursors(Fabric& fabric, const OfficeMap& map) {

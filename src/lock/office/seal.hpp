@@ -66,6 +66,7 @@ struct SenderCursor {
 };
 
 // If only `sealed` changes, so does only one word.
+void store_cursor(const OfficeMap& map, Seat sender, const SenderCursor& cursor, std::span<std::byte> into);
 void write_cursor(AccessBatch& batch, const OfficeMap& map, Seat sender, const SenderCursor& cursor);
 // Starts the writes of cursors that have passed nothing.
 void post_new_cursors(Fabric& fabric, const OfficeMap& map);

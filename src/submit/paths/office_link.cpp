@@ -97,8 +97,10 @@ Time OfficeLink::review(Time now) {
       const bool known = heard >= wanted_since_ || volunteer.has_seen_steward_since(lock, wanted_since_);
       const bool overdue = !undecided.empty() && now - std::max(heard, undecided.front().sent) >
                                                      pacing::wait_for_steward(tick_.usual_wait());
-      if (undecided.empty() ? !known && stage_ != Stage::unused && context_.over_network
-                            : (overdue || !known) && mailboxes_[shard].signs.call_for_a_look(now))
+      const bool looks_first = shard == place_ % mailboxes_.size();
+      if (undecided.empty()
+              ? !known && stage_ != Stage::unused && context_.over_network
+              : (overdue || (!known && looks_first)) && mailboxes_[shard].signs.call_for_a_look(now))
         volunteer.find_steward(lock, tenure_, now);
       served &= known;
       serves |= volunteer.serves(lock);

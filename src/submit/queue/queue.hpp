@@ -154,7 +154,9 @@ bool RowQueue::wait_until(Time deadline, Job* job, Ready&& ready) {
       ticket = word;
     }
     if (sleeps) {
-      const Time until = std::min({*due, next_packet, deadline});
+      // A packet that is due shortly before the deadline is not worth a wake-up of its own.
+      const bool can_wait = next_packet >= deadline || deadline - next_packet < next_packet - platform.now();
+      const Time until = std::min(*due, can_wait ? deadline : next_packet);
       const bool polls = *due != kNever || (next_packet != kNever && is_hurried(deadline));
       polls ? platform.pause(word, ticket, until) : platform.wait(word, ticket, until);
     }
