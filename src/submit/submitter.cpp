@@ -77,7 +77,7 @@ void Submitter::leave_work_to_tasks() {
 }
 
 void Submitter::help() {
-  if (offices.note_caller() != kNever) send(context.platform.now());
+  if (!context.over_network && !context.platform.in_task()) send(context.platform.now());
   drive();
   leave_work_to_tasks();
 }

@@ -155,7 +155,7 @@ TEST_F(StewardsOnMemory, GoOnWithADatasetThatHasBeenPacked) {
   join(1);
   ask_for_stewards(senders[0]);
   const Table& table = senders[0].table;
-  const Dataset dataset = Dataset::open(table, "numbers", {{"number", "int64"}}, 16 << 20).value();
+  const Dataset dataset = Dataset::open(table, "numbers", {{"number", "int64"}}, 4 << 20).value();
   constexpr std::int64_t kRows = 20'000;
   for (std::int64_t row = 1; row <= kRows; ++row) {
     dataset.submit(std::array<Value, 1>{row}).value();
@@ -163,7 +163,7 @@ TEST_F(StewardsOnMemory, GoOnWithADatasetThatHasBeenPacked) {
   }
   EXPECT_GE(packs, 3);
   EXPECT_GT(append_counts(table).offered, kRows * 9 / 10);
-  EXPECT_EQ(dataset.snapshot()->size(), kRows);
+  EXPECT_EQ(dataset.snapshot()->count().value(), kRows);
 }
 
 TEST_F(StewardsOnMemory, ALoneWriterOnlyVisits) {

@@ -49,15 +49,17 @@ void OfficeLink::run() {
   for (;;) {
     const std::uint32_t ticket = nudges_;
     if (context_.stopping()) return;
+    bool callers_may_drive = false;
     const Result<Time> due = attempt_in_memory([&] {
       const Time next = context_.over_network ? step() : step_beside_callers();
+      callers_may_drive = !context_.over_network && next != kNever;
       context_.leave_work_to_tasks();
       if (next != kNever) sleep(ticket, next);
       return next;
     });
     if (due && *due == kNever) return;
     if (due || context_.stopping()) continue;
-    recover(due.error());
+    if (!callers_may_drive) recover(due.error());
     context_.platform.sleep_until(context_.platform.now() + pacing::kRetryLife);
   }
 }
