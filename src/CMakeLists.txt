@@ -20,6 +20,8 @@ if(CMAKE_SYSTEM_PROCESSOR STREQUAL x86_64)
   set_source_files_properties(platform/hash_avx2.cpp PROPERTIES COMPILE_OPTIONS -mavx2)
   set_source_files_properties(platform/hash_avx512.cpp PROPERTIES COMPILE_OPTIONS -mavx512f)
 endif()
+set_source_files_properties(platform/version.cpp PROPERTIES COMPILE_DEFINITIONS
+  "FABLOCK_MAJOR=${PROJECT_VERSION_MAJOR};FABLOCK_MINOR=${PROJECT_VERSION_MINOR};FABLOCK_PATCH=${PROJECT_VERSION_PATCH}")
 if(FABLOCK_SANITIZE MATCHES thread)
   set_source_files_properties(platform/fiber.cpp PROPERTIES
                               COMPILE_OPTIONS "-fno-sanitize=thread;-DFABLOCK_THREAD_SANITIZER")

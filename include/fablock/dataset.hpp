@@ -5,10 +5,10 @@
 // not a row number. A dataset's lock guards only its rows, so these calls clear the dirty notice.
 //
 // Arrow. Arrays and streams that a call is given stay the caller's to release, once it has returned. Their
-// columns are matched by name. Nothing is converted, except between the large and small strings and binaries.
-// Arrow's C interface gives a stream one schema, and an array does not say its type. So a batch is refused if
-// its layout differs from that schema, but only its producer can know that it has floats in place of
-// integers.
+// columns are matched by name. A nullable one may be left out. Only layouts are converted: large strings and
+// binaries, views and dictionaries. Arrow's C interface gives a stream one schema, and an array does not say
+// its type. So a batch is refused if its layout differs from that schema, but only its producer can know that
+// it has floats in place of integers.
 //
 // Threads. These are cheap handles that any number of threads may copy and use, but a Scan serves one at a
 // time.
@@ -86,6 +86,8 @@ class DatasetReader {
   static Result<DatasetReader> open(const std::string& region, std::string_view name,
                                     const OpenOptions& options = {});
 
+  // As this handle last saw it. Each read looks for added columns. The result lasts as long as the handle
+  // does.
   const Schema& schema() const noexcept;
   Result<RowRange> bounds(Deadline deadline = Deadline::never()) const;
   Result<Snapshot> snapshot(const Selection& selection = {}, Deadline deadline = Deadline::never()) const;
@@ -110,7 +112,7 @@ class Dataset : public DatasetReader {
   class Source;
 
   // Opens the dataset, creating it if need be, as Table::domain() does. If it exists with another schema, it
-  // fails with Errc::invalid_argument and names the column.
+  // fails with Errc::invalid_argument and names the column. The schema may stop short of added columns.
   static Result<Dataset> open(const Table& table, std::string_view name, const Schema& schema,
                               std::uint64_t size = 0, Deadline deadline = Deadline::never());
   // Opens it with the schema that it has, or fails with Errc::not_found.
@@ -122,7 +124,8 @@ class Dataset : public DatasetReader {
   Dataset under(const Guard& guard) const;
   Dataset independent() const;
 
-  // As Column::append. Rows that do not fit fail with Errc::column_full. A row has a value for each column.
+  // As Column::append. Rows that do not fit fail with Errc::column_full. A row has a value for each column,
+  // but may stop short of added ones.
   Receipt append(std::span<const Value> row, Deadline deadline = Deadline::never()) const;
   Receipt append(std::initializer_list<Value> row, Deadline deadline = Deadline::never()) const;
   Receipt append(const ArrowSchema& schema, const ArrowArray& batch,
@@ -142,6 +145,11 @@ class Dataset : public DatasetReader {
   Result<Source> source(std::string_view name, Deadline deadline = Deadline::never()) const;
   Result<std::vector<SourceInfo>> sources(Deadline deadline = Deadline::never()) const;
   Result<> remove_source(std::string_view name, Deadline deadline = Deadline::never()) const;
+
+  // Adds a nullable column after the others. It is null in the rows so far, and in any that leave it out. If
+  // the dataset has that column already, it does nothing, so it may be repeated after a failure.
+  Result<> add_column(std::string_view name, std::string_view type,
+                      Deadline deadline = Deadline::never()) const;
 
   // Drops every row before that one from every column, or drops nothing. It may be repeated after a failure.
   // The space of a block of rows is erased and reused once all of them have been dropped.

@@ -337,6 +337,9 @@ class Column(_HasSources):
     def bounds(self, timeout: float | None = ...) -> tuple[int, int]:
         """The positions of the first row, and of the end of the last."""
 
+    def truncate(self, position: int | None = ..., timeout: float | None = ...) -> None:
+        """Drops the rows before that position, or all of them."""
+
     def _place(self, caller: Caller, row: ReadableBuffer, under: Guard | None, /) -> Submission: ...
 
 
@@ -372,6 +375,7 @@ class ColumnReader:
     """Reads a column from a process that has no seat."""
 
     def __init__(self, region: _Path, name: str, *, secret_file: _Path = ...) -> None: ...
+    def bounds(self) -> tuple[int, int]: ...
 
     def read(
         self, start: int | None = ..., max_bytes: int | None = ..., *,
@@ -501,18 +505,28 @@ class Dataset(_HasSources, _DatasetReading):
     def independent(self) -> Dataset:
         """As Column.independent()."""
 
-    def append(self, rows: DatasetRows, timeout: float | None = None) -> Receipt:
-        """As Column.append(). A column that a dict leaves out is null."""
+    def append(
+        self, rows: DatasetRows, timeout: float | None = None, *, under: Guard | None = None
+    ) -> Receipt:
+        """As Column.append(). A column that a dict leaves out is null.
+
+        The receipt's position only orders the commits. It is not a row's number.
+        """
 
     def submit(
-        self,
-        rows: DatasetRows,
-        timeout: float | None = None,
-        *,
-        receipts: Receipts | None = None,
-        tag: int = 0,
+        self, rows: DatasetRows, timeout: float | None = None, *,
+        receipts: Receipts | None = None, tag: int = 0, under: Guard | None = None,
     ) -> Submission:
         """As Column.submit()."""
+
+    def submit_many(
+        self, rows: Sequence[Sequence[object] | dict[str, Any]], timeout: float | None = None, *,
+        receipts: Receipts | None = None, tag: int = 0, under: Guard | None = None,
+    ) -> Submission:
+        """Submits rows of plain values, which are committed side by side, or not at all."""
+
+    def add_column(self, name: str, type: str, timeout: float | None = None) -> None:
+        """Adds a nullable column, unless it is there. It is null in every row that leaves it out."""
 
     def drop_before(self, row: int, timeout: float | None = None) -> None: ...
     def _place(self, caller: Caller, rows: DatasetRows, under: Guard | None, /) -> Submission: ...
@@ -576,6 +590,7 @@ def waiting(caller: Caller, dataset: Dataset | DatasetReader, row: int, /) -> Er
 def opening_source(caller: Caller, of: Column | Dataset, name: str, /) -> Errand: ...
 def listing_sources(caller: Caller, of: Column | Dataset, /) -> Errand: ...
 def removing_source(caller: Caller, of: Column | Dataset, name: str, /) -> Errand: ...
+def adding_column(caller: Caller, dataset: Dataset, name: str, type: str, /) -> Errand: ...
 def dropping(caller: Caller, dataset: Dataset, row: int, /) -> Errand: ...
 def flush_every_table() -> list[Error]: ...
 def lock_all(domains: list[Domain], timeout: float | None, /) -> list[Guard]: ...

@@ -272,6 +272,15 @@ async def wait(dataset: Dataset | DatasetReader, row: int) -> None:
     await _result_of(_native.waiting(Caller(), dataset, row))
 
 
+async def _add_column(caller: Caller, dataset: Dataset, name: str, type: str) -> None:
+    await _result_of(_native.adding_column(caller, dataset, name, type))
+
+
+def add_column(dataset: Dataset, name: str, type: str) -> Coroutine[Any, Any, None]:
+    """Dataset.add_column(). If it is cancelled, the column may still have been added."""
+    return _add_column(Caller(), dataset, name, type)
+
+
 async def _drop_before(caller: Caller, dataset: Dataset, row: int) -> None:
     await _result_of(_native.dropping(caller, dataset, row))
 

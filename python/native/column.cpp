@@ -104,6 +104,10 @@ void truncate_together(const std::vector<Column>& columns,
   wait_in_line(timeout, [&](Deadline deadline) { return truncate_all(columns, before, deadline); }).value();
 }
 
+void truncate_alone(const Column& column, std::optional<Position> position, Timeout timeout) {
+  truncate_together({column}, position ? std::optional(std::vector{*position}) : std::nullopt, timeout);
+}
+
 void truncate_before(SharedGuard& shared, Position position) {
   shared.use([&](Guard& guard) { return truncate(guard, position); }).value();
 }
@@ -114,6 +118,11 @@ void truncate_whole(SharedGuard& shared) {
 
 std::pair<Position, Position> bounds_of(const Column& column, Timeout timeout) {
   const auto [head, tail] = call([&] { return column.bounds(deadline_for(timeout)); }).value();
+  return {head, tail};
+}
+
+std::pair<Position, Position> bounds_seatless(const ColumnReader& reader) {
+  const auto [head, tail] = call([&] { return reader.bounds(); }).value();
   return {head, tail};
 }
 
@@ -169,7 +178,8 @@ HandleClass<Column> bind_column(py::module_& module, py::class_<SharedGuard>& gu
       .def_property_readonly("domain", &Column::domain)
       .def("append", append_alone, "row"_a, timeout, py::kw_only(), under)
       .def("read", read_column, start, max_bytes, timeout, py::kw_only(), stop, skip_damage)
-      .def("bounds", bounds_of, timeout);
+      .def("bounds", bounds_of, timeout)
+      .def("truncate", truncate_alone, "position"_a = py::none(), timeout);
   module.def("append_all", append_to_all, "columns"_a, "rows"_a, timeout, py::kw_only(), under);
   module.def("bounds_all", bounds_of_all, "columns"_a, timeout);
   module.def("read_all", rows_of_all, "columns"_a, timeout);
@@ -177,6 +187,7 @@ HandleClass<Column> bind_column(py::module_& module, py::class_<SharedGuard>& gu
 
   HandleClass<ColumnReader>(module, "ColumnReader")
       .def(py::init(&open_reader), "region"_a, "name"_a, py::kw_only(), "secret_file"_a = "")
+      .def("bounds", bounds_seatless)
       .def("read", read_seatless, start, max_bytes, py::kw_only(), stop, skip_damage);
 
   guard.def("append", append_held, "row"_a)

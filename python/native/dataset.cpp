@@ -11,13 +11,26 @@ Dataset tied(const Dataset& dataset, Under guard) {
   return guard ? dataset.under((*guard)->entangle()) : dataset;
 }
 
-Receipt append_rows(const Dataset& dataset, py::handle rows, Timeout timeout) {
-  return append_to(dataset, {}, rows, timeout);
+Receipt append_rows(const Dataset& dataset, py::handle rows, Timeout timeout, Under under) {
+  return append_to(tied(dataset, under), {}, rows, timeout);
 }
 
 SharedSubmission submit_rows(const Dataset& dataset, py::handle rows, Timeout timeout,
-                             OptionalReceipts receipts, std::uint64_t tag) {
+                             OptionalReceipts receipts, std::uint64_t tag, Under under) {
+  if (under) return submit_to(tied(dataset, under), {}, rows, timeout, receipts, tag);
   return submit_to(dataset, {}, rows, timeout, receipts, tag);
+}
+
+SharedSubmission submit_many(const Dataset& dataset, const std::vector<py::object>& rows, Timeout timeout,
+                             OptionalReceipts receipts, std::uint64_t tag, Under under) {
+  const Dataset target = tied(dataset, under);
+  PreparedRows prepared(target, rows);
+  return submit_by(dataset.domain(), prepared.input().bytes(), timeout, receipts, tag,
+                   [&](const SubmitOptions& options) { return prepared.input().submit(options); });
+}
+
+void add_column(const Dataset& dataset, const std::string& name, const std::string& type, Timeout timeout) {
+  wait_in_line(timeout, [&](Deadline deadline) { return dataset.add_column(name, type, deadline); }).value();
 }
 
 SharedSubmission place_rows(const Dataset& dataset, const SharedCaller& caller, py::handle rows,
@@ -134,8 +147,12 @@ void bind_dataset(py::module_& module) {
       .def(
           "under", [](const Dataset& plain, SharedGuard& guard) { return tied(plain, &guard); }, "guard"_a)
       .def("independent", &Dataset::independent)
-      .def("append", append_rows, "rows"_a, timeout)
-      .def("submit", submit_rows, "rows"_a, timeout, py::kw_only(), "receipts"_a = py::none(), "tag"_a = 0)
+      .def("append", append_rows, "rows"_a, timeout, py::kw_only(), "under"_a = py::none())
+      .def("submit", submit_rows, "rows"_a, timeout, py::kw_only(), "receipts"_a = py::none(), "tag"_a = 0,
+           "under"_a = py::none())
+      .def("submit_many", submit_many, "rows"_a, timeout, py::kw_only(), "receipts"_a = py::none(),
+           "tag"_a = 0, "under"_a = py::none())
+      .def("add_column", add_column, "name"_a, "type"_a, timeout)
       .def("drop_before", drop_before, "row"_a, timeout)
       .def("_place", place_rows);
   module.def("open_dataset", open_dataset);

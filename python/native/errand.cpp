@@ -171,6 +171,12 @@ Owned waiting(const SharedCaller& caller, const Reader& reader, RowNumber row) {
   return with_no_result(caller, [reader, row](Deadline deadline) { return reader.wait(row, deadline); });
 }
 
+Owned adding_column(const SharedCaller& caller, const Dataset& dataset, const std::string& name,
+                    const std::string& type) {
+  return with_no_result(
+      caller, [dataset, name, type](Deadline deadline) { return dataset.add_column(name, type, deadline); });
+}
+
 Owned dropping(const SharedCaller& caller, const Dataset& dataset, RowNumber row) {
   return with_no_result(caller,
                         [dataset, row](Deadline deadline) { return dataset.drop_before(row, deadline); });
@@ -226,6 +232,7 @@ void bind_errand(py::module_& module) {
   module.def("flushing", flushing);
   module.def("waiting", waiting<DatasetReader>);
   module.def("waiting", waiting<Dataset>);
+  module.def("adding_column", adding_column);
   module.def("dropping", dropping);
   define_sources<Column>(module);
   define_sources<Dataset>(module);

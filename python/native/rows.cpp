@@ -3,7 +3,9 @@
 #include <csignal>
 
 #include "dataset/arrow_import.hpp"
+#include "dataset/row.hpp"
 #include "dataset/stream.hpp"
+#include "packed/log.hpp"
 #include "platform/fail.hpp"
 
 namespace fablock::python {
@@ -67,33 +69,55 @@ bool is_bytes(PyObject* object) {
   return PyBytes_Check(object) || PyByteArray_Check(object) || PyMemoryView_Check(object);
 }
 
+const detail::Shape& fresh_shape_of(const Dataset& dataset) {
+  return *call([&] {
+            return detail::attempt([&] { return &detail::DatasetInput::fresh_shape_of(dataset); });
+          }).value();
+}
+
 // A column that it leaves out is null.
-py::tuple in_order(const detail::Shape& shape, const py::dict& row) {
+py::tuple in_order(const Dataset& dataset, const py::dict& row, bool shape_is_fresh = false) {
+  const detail::Shape& shape = detail::DatasetInput::shape_of(dataset);
   py::tuple values(shape.size());
   for (std::size_t column = 0; column < shape.size(); ++column) values[column] = py::none();
   for (const auto& [key, value] : row) {
     if (!py::isinstance<py::str>(key)) throw py::type_error("a row's keys are the names of columns");
     const auto name = key.cast<std::string_view>();
     const std::optional<std::size_t> column = shape.find(name);
+    if (!column && !shape_is_fresh) return fresh_shape_of(dataset), in_order(dataset, row, true);
     if (!column) detail::fail(Errc::invalid_argument, "the dataset has no column named '", name, "'");
     values[*column] = value;
   }
   return values;
 }
 
-// Whether it is a named tuple with a field that names some other column than the one in its place.
+// Whether it is a named tuple with a field that names some other column than the one in its place. In the
+// place of an added column, it may name a later one.
 bool contradicts_its_order(const detail::Shape& shape, py::handle row) {
   if (PyTuple_CheckExact(row.ptr()) || !PyTuple_Check(row.ptr())) return false;
   std::size_t place = 0;
   for (const py::handle field : py::getattr(row, "_fields", py::tuple())) {
-    if (shape.find(py::str(field).cast<std::string>()).value_or(place) != place) return true;
+    const std::optional<std::size_t> column = shape.find(py::str(field).cast<std::string>());
+    if (place < shape.original() ? column.value_or(place) != place : place < shape.size() && column != place)
+      return true;
     ++place;
   }
   return false;
 }
 
-detail::DatasetInput input_from(const Dataset& dataset, const py::tuple& row) {
-  const detail::Shape& shape = detail::DatasetInput::shape_of(dataset);
+// Empty unless it is one row of plain values. The handle then knows of each column that it can be for.
+std::optional<py::tuple> as_row(const Dataset& dataset, py::handle row) {
+  if (PyDict_Check(row.ptr())) return in_order(dataset, py::reinterpret_borrow<py::dict>(row));
+  if (!PyTuple_Check(row.ptr()) && !PyList_Check(row.ptr())) return {};
+  const detail::Shape& known = detail::DatasetInput::shape_of(dataset);
+  const detail::Shape& shape = py::len(row) > known.size() ? fresh_shape_of(dataset) : known;
+  if (contradicts_its_order(shape, row)) return in_order(dataset, call_python(row.attr("_asdict")));
+  return py::reinterpret_borrow<py::object>(row);
+}
+
+// Gives `use(values)`.
+template <class Use>
+auto with_values(const detail::Shape& shape, const py::tuple& row, Use&& use) {
   std::vector<Value> values(row.size());
   std::vector<py::object> converted;
   std::vector<Buffer> buffers;
@@ -111,7 +135,7 @@ detail::DatasetInput input_from(const Dataset& dataset, const py::tuple& row) {
     }
     values[column] = value.value();
   }
-  return {dataset, values};
+  return use(values);
 }
 
 }  // namespace
@@ -126,13 +150,9 @@ void prepare_rows() {
 }
 
 PreparedRows::PreparedRows(const Dataset& dataset, py::handle rows, Timeout for_each_batch) {
-  const detail::Shape& shape = detail::DatasetInput::shape_of(dataset);
-  if (contradicts_its_order(shape, rows)) {
-    input_.emplace(input_from(dataset, in_order(shape, call_python(rows.attr("_asdict")))));
-  } else if (PyTuple_Check(rows.ptr()) || PyList_Check(rows.ptr())) {
-    input_.emplace(input_from(dataset, py::reinterpret_borrow<py::object>(rows)));
-  } else if (PyDict_Check(rows.ptr())) {
-    input_.emplace(input_from(dataset, in_order(shape, py::reinterpret_borrow<py::dict>(rows))));
+  if (const std::optional<py::tuple> row = as_row(dataset, rows)) {
+    with_values(detail::DatasetInput::shape_of(dataset), *row,
+                [&](std::span<const Value> values) { input_.emplace(dataset, values); });
   } else if (py::hasattr(rows, "__arrow_c_array__")) {
     capsules_ = call_python(rows.attr("__arrow_c_array__"));
     const auto [schema, batch] = schema_and_batch(capsules_);
@@ -147,6 +167,31 @@ PreparedRows::PreparedRows(const Dataset& dataset, py::handle rows, Timeout for_
   }
 }
 
+PreparedRows::PreparedRows(const Dataset& dataset, const std::vector<py::object>& rows) {
+  std::vector<py::tuple> tuples;
+  for (const py::object& each : rows) {
+    std::optional<py::tuple> row = as_row(dataset, each);
+    if (!row)
+      throw py::type_error(
+          detail::text("a row is a tuple, list or dict, and not ", Py_TYPE(each.ptr())->tp_name));
+    tuples.push_back(*std::move(row));
+  }
+  const detail::Shape& shape = detail::DatasetInput::shape_of(dataset);
+  columns_ = detail::arrays_for(shape.types);
+  const std::vector<detail::Array*> into = detail::pointers_to(columns_);
+  std::size_t bytes = 0;
+  for (const py::tuple& row : tuples) {
+    const auto frame = with_values(shape, row, std::bind_front(detail::encode_row, std::cref(shape)));
+    bytes += frame.size();
+    if (bytes > kMaxRowBytes)
+      detail::fail(Errc::invalid_argument, "plain rows take at most ", kMaxRowBytes,
+                   " bytes in one call: give a table instead");
+    detail::unpack_frame(shape, frame, into);
+  }
+  input_.emplace(
+      dataset, shape, [&] { return std::vector{detail::slice_of(columns_)}; }, Deadline::never());
+}
+
 void PreparedRows::read_stream(const Dataset& dataset, py::handle rows, Deadline deadline) {
   if (call_python(types_each_batch, py::make_tuple(rows)).cast<bool>()) {
     read_batches(dataset, rows, deadline);
@@ -158,9 +203,11 @@ void PreparedRows::read_stream(const Dataset& dataset, py::handle rows, Deadline
 
 // Arrow's C stream would carry only the schema that the reader declares, to which nothing holds its batches.
 void PreparedRows::read_batches(const Dataset& dataset, py::handle reader, Deadline deadline) {
-  const detail::Shape& shape = detail::DatasetInput::shape_of(dataset);
-  const py::object declared = call_python(reader.attr("schema").attr("__arrow_c_schema__"));
-  const detail::Importer wrong_columns_use_up_nothing(shape, inside<ArrowSchema>(declared, "arrow_schema"));
+  const py::object capsule = call_python(reader.attr("schema").attr("__arrow_c_schema__"));
+  const ArrowSchema& fields = inside<ArrowSchema>(capsule, "arrow_schema");
+  const detail::Shape& known = detail::DatasetInput::shape_of(dataset);
+  const detail::Shape& shape = detail::names_a_stranger(known, fields) ? fresh_shape_of(dataset) : known;
+  const detail::Importer declared(shape, fields);  // So the wrong columns use up nothing.
   call_python(begin_reading, py::make_tuple(reader));
   std::optional<py::error_already_set> interrupt;
   const auto read_all = [&] {
@@ -169,9 +216,10 @@ void PreparedRows::read_batches(const Dataset& dataset, py::handle reader, Deadl
       for (py::object capsules; !(capsules = call_python(next_batch, py::make_tuple(reader))).is_none();) {
         const auto [schema, batch] = schema_and_batch(capsules);
         const Unlocked unlocked;
+        const detail::Importer importer(shape, schema);
+        importer.require_columns_of(declared);
         // A reader may fill the same memory again for its next batch.
-        const detail::Bulk lent({std::shared_ptr<void>(), &shape},
-                                {detail::Importer(shape, schema).view(batch)});
+        const detail::Bulk lent({std::shared_ptr<void>(), &shape}, {importer.view(batch)});
         const std::vector<detail::Slice>& parts =
             (lent.rows == 0 ? lent : copies_.emplace_back(lent.copy())).slices;
         slices.insert(slices.end(), parts.begin(), parts.end());
@@ -182,7 +230,7 @@ void PreparedRows::read_batches(const Dataset& dataset, py::handle reader, Deadl
     }
     return slices;
   };
-  const Result<> read = detail::attempt([&] { input_.emplace(dataset, read_all, deadline); });
+  const Result<> read = detail::attempt([&] { input_.emplace(dataset, shape, read_all, deadline); });
   if (interrupt) throw py::error_already_set(*interrupt);
   read.value();
 }
@@ -192,7 +240,9 @@ void PreparedRows::read_capsule(const Dataset& dataset, py::handle rows, Deadlin
   auto& batches = inside<ArrowArrayStream>(capsules_, "arrow_array_stream");
   // The wrong columns use up nothing.
   call([&] {
-    return detail::attempt([&] { detail::Importer::of(detail::DatasetInput::shape_of(dataset), batches); });
+    return detail::attempt([&] {
+      detail::Importer::of(batches, std::bind_front(detail::DatasetInput::shape_for, std::cref(dataset)));
+    });
   }).value();
   call_python(begin_reading, py::make_tuple(rows));
   Patience patience;

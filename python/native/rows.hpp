@@ -12,6 +12,8 @@ void prepare_rows();
 class PreparedRows {
  public:
   PreparedRows(const Dataset& dataset, py::handle rows, Timeout for_each_batch = {});
+  // Rows of plain values.
+  PreparedRows(const Dataset& dataset, const std::vector<py::object>& rows);
   PreparedRows(const PreparedRows&) = delete;
 
   detail::DatasetInput& input() { return *input_; }
@@ -29,7 +31,8 @@ class PreparedRows {
 
   bool used_stream_ = false;
   py::object capsules_;
-  std::vector<detail::Bulk> copies_;  // Of a reader's batches.
+  std::vector<detail::Bulk> copies_;    // Of a reader's batches.
+  std::vector<detail::Array> columns_;  // Of several plain rows.
   std::optional<detail::DatasetInput> input_;
 };
 

@@ -161,6 +161,13 @@ int fablock_dataset_submit_stream(const fablock_dataset* dataset, ArrowArrayStre
   });
 }
 
+int fablock_dataset_add_column(const fablock_dataset* dataset, const char* name, const char* type,
+                               int64_t timeout) {
+  return boundary([&] {
+    return status(writer(dataset).add_column(required(name, "name"), required(type, "type"), after(timeout)));
+  });
+}
+
 int fablock_dataset_drop_before(const fablock_dataset* dataset, uint64_t row, int64_t timeout) {
   return boundary([&] { return status(writer(dataset).drop_before(row, after(timeout))); });
 }

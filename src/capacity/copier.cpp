@@ -155,7 +155,8 @@ void Copier::copy_damaged(Progress& progress) {
 void Copier::copy_annex(Progress& progress, const Ring& ring) {
   const Result<HeadLine> head =
       attempt([&] { return decode_head_line(layout_, ring.entry, progress.lines.head); });
-  if (!(head ? head->has_annex : has_labelled_annex(ring))) return;
+  if (!(head && (head->has_annex || !ring.entry.dataset) ? head->has_annex : has_labelled_annex(ring)))
+    return;
   const DomainEntry annex{.name = {}, .extent = annex_of(ring).whole};
   progress.annex = {annex.extent.address, annex.extent.address + annex.extent.size};
   copy_plain(pool_, {source_, layout_, annex}, {target_, layout_, annex}, annex.extent.size);
@@ -243,6 +244,8 @@ void Copier::copy_blocks(Progress& progress, const Ring& ring) {
   catch_up(progress.blocks, {head, tail}, store.capacity(),
            [&](Position from, Position to) { return store.ranges(from, to); });
   copy_range(source_, store.preamble(), target_, store.preamble().begin);
+  if (store.read_heads().shape_tag != 0)
+    copy_annex(progress, ring);  // It must have the columns that those name.
 }
 
 template <class Ranges>

@@ -73,6 +73,13 @@ OfficeSpace offices_and_annexes(const Layout& layout, const Extent& gap, std::ui
   return with_annexes(layout, space, scale);
 }
 
+// A large annex stays whole pages.
+std::uint64_t bytes_for_refusals(const Extent& place) {
+  constexpr std::uint64_t kLargestShare = 16;
+  const std::uint64_t most = std::min(place.size / kLargestShare, 2 * Layout::kPageBytes);
+  return most - most % (most < Layout::kPageBytes ? kLineBytes : Layout::kPageBytes);
+}
+
 }  // namespace
 
 Extent extent_of(const Layout& layout, const OfficeSpace& space) {
@@ -83,7 +90,14 @@ Extent extent_of(const Layout& layout, const OfficeSpace& space) {
 Extent annex_extent(const Layout& layout, const OfficeSpace& space, DomainIndex index) {
   const Extent place = place_among_annexes(layout, space.annex_scale, index);
   if (place.size == 0) return {};
-  return {space.start + OfficeMap::bytes_of(layout, space) + place.address, place.size};
+  return {space.start + OfficeMap::bytes_of(layout, space) + place.address,
+          place.size - bytes_for_refusals(place)};
+}
+
+Extent refusal_lines(const Layout& layout, const OfficeSpace& space, DomainIndex index) {
+  const Extent annex = annex_extent(layout, space, index);
+  return {annex.address + annex.size,
+          bytes_for_refusals(place_among_annexes(layout, space.annex_scale, index))};
 }
 
 Extent annex_extent(Fabric& fabric, const Layout& layout, DomainIndex index) {

@@ -12,6 +12,8 @@ Extent office_extent(Fabric& fabric, const Layout& layout, std::uint32_t stripe)
 // The size is 0 if the index has no annex.
 Extent annex_extent(const Layout& layout, const OfficeSpace& space, DomainIndex index);
 Extent annex_extent(Fabric& fabric, const Layout& layout, DomainIndex index);
+// They follow the annex. See table/refusal_counts.hpp.
+Extent refusal_lines(const Layout& layout, const OfficeSpace& space, DomainIndex index);
 // For a deletion, and so it may run beside peers. A fence finishes it.
 void erase_annex(Pool& pool, Fabric& fabric, const Layout& layout, DomainIndex index);
 

@@ -86,6 +86,8 @@ void add_counts(Metrics& metrics, const SeatCounts& counts) {
     revocations.add({{"cause", std::string(name(kCountedCauses[i]))}}, counts.revocations[i]);
   metrics.counter("timeouts_total", "Locks and appends that waited, and met their deadline.")
       .add({}, counts.tally[Tally::kTimeouts]);
+  metrics.counter("refused_rows_total", "Rows that were appended or submitted, and not committed.")
+      .add({}, counts.tally[Tally::kRefusedRows]);
   Family& commits = metrics.histogram("commit_seconds", "From an append or a submit until its commit.");
   std::uint64_t so_far = 0;
   for (std::size_t i = 0; i <= kCommitBounds.size(); ++i) {
@@ -177,6 +179,28 @@ void add_domains(Metrics& metrics, const Report& report) {
   }
 }
 
+void add_contents(Metrics& metrics, const Sight& sight) {
+  Family& info = metrics.gauge("domain_info", "The domain's kind and stripe.");
+  Family& first =
+      metrics.gauge("domain_first", "The position of the first row that is kept, or a dataset's row number.");
+  Family& next =
+      metrics.gauge("domain_next", "The same for the next row. It stands still if ingest has stopped.");
+  Family& refused = metrics.counter("domain_refused_rows_total", "Rows for it that were not committed.");
+  for (auto domain = sight.table->domains.begin(); const DomainContents& contents : sight.contents) {
+    const DomainEntry& entry = domain++->entry;
+    if (entry.index == kCatalogueIndex) continue;
+    Labels labels{{"domain", printable(entry.name)}};
+    const bool has_had_rows = contents.kind != "plain";
+    if (has_had_rows && contents.bounds) {
+      first.add(labels, contents.bounds->head);
+      next.add(labels, contents.bounds->tail);
+    }
+    if (has_had_rows || contents.refused_rows != 0) refused.add(labels, contents.refused_rows);
+    labels.insert({{"kind", std::string(contents.kind)}, {"stripe", std::to_string(contents.stripe)}});
+    info.add(labels, 1);
+  }
+}
+
 void add_mirrors(Metrics& metrics, const MirrorReports& mirrors) {
   Family& served = metrics.gauge("stripe_up", "1 if a mirror serves the stripe.");
   std::size_t stripe = 0;
@@ -206,7 +230,7 @@ std::string label_for(const MetricsArguments& arguments) {
 }
 
 int print_metrics(const MetricsArguments& arguments) {
-  const Sight sight = look_once(arguments.region, kUsualWindow);
+  const Sight sight = look_once(arguments.region, kUsualWindow, !arguments.no_domains);
   Metrics metrics(printable(label_for(arguments)));
   if (sight.table) {
     add_totals(metrics, *sight.table);
@@ -215,6 +239,7 @@ int print_metrics(const MetricsArguments& arguments) {
     add_peers(metrics, *sight.table);
     add_offices(metrics, *sight.table);
     if (!arguments.no_domains) add_domains(metrics, *sight.table);
+    add_contents(metrics, sight);
   }
   if (!sight.mirrors.empty()) add_mirrors(metrics, sight.mirrors);
   if (arguments.json) {

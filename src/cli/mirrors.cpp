@@ -30,6 +30,7 @@ MirrorReport describe(MirrorReport report, const Answer& answer) {
   report.applied = numbers.applied;
   report.copied_bytes = numbers.report.standing == mirror::Standing::copying ? numbers.copied_bytes : 0;
   report.note = answer->note;
+  report.version = detail::version_text(answer->version);
   return report;
 }
 
@@ -120,11 +121,11 @@ std::vector<std::string> draw(const MirrorReports& mirrors, std::size_t limit) {
                           [](const MirrorReport& mirror) { return !mirror.note.empty(); });
     shown.resize(limit);
   }
-  std::vector<Cells> rows{{"STRIPE", "MIRROR", "ADDRESS", "ROLE", "TERM", "APPLIED", "LAG", ""}};
+  std::vector<Cells> rows{{"STRIPE", "MIRROR", "ADDRESS", "ROLE", "TERM", "APPLIED", "LAG", "VERSION", ""}};
   for (const MirrorReport& mirror : shown) {
     rows.push_back({std::to_string(mirror.stripe), std::to_string(mirror.mirror), printable(mirror.address),
                     mirror.role, mirror.reachable() ? std::to_string(mirror.term) : "-", cell(mirror.applied),
-                    cell(mirror.lag), printable(mirror.note)});
+                    cell(mirror.lag), mirror.version, printable(mirror.note)});
   }
   std::vector<std::string> lines = align(rows);
   if (shown.size() < mirrors.size()) lines.push_back(fmt::format("... and {} more", mirrors.size() - limit));
@@ -142,6 +143,7 @@ Json to_json(const MirrorReports& mirrors) {
                     {"applied", or_null(mirror.applied)},
                     {"lag", or_null(mirror.lag)},
                     {"copied_bytes", mirror.copied_bytes},
+                    {"version", mirror.reachable() ? Json(mirror.version) : Json()},
                     {"note", mirror.note}});
   }
   return json;

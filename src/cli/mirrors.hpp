@@ -20,6 +20,7 @@ struct MirrorReport {
   std::optional<std::uint64_t> lag{};  // Entries that it has yet to store.
   std::uint64_t copied_bytes = 0;
   std::string note{};
+  std::string version = "-";
 
   bool reachable() const { return applied.has_value(); }
 };

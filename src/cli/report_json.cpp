@@ -49,7 +49,8 @@ Json hot_json(const DomainReport* domain) {
 
 Json peer_json(const PeerReport& peer) {
   Json json = to_json(peer.who);
-  json.update({{"up_ms", milliseconds(peer.age)},
+  json.update({{"version", version_text(peer.version)},
+               {"up_ms", milliseconds(peer.age)},
                {"last_heartbeat_ms", milliseconds(peer.silence)},
                {"last_heartbeat_is_lower_bound", !peer.heard},
                {"holds", peer.holds},

@@ -77,9 +77,14 @@ void Viewer::listen(std::chrono::nanoseconds length) {
   watch_ ? watch([&] { watch_->listen(length); }) : std::this_thread::sleep_for(length);
 }
 
-Sight Viewer::look() {
+Sight Viewer::look(bool with_contents) {
   Sight sight{arguments_.path};
   if (watch_) watch([&] { sight.table = watch_->report(); });
+  if (watch_ && with_contents) {
+    std::vector<detail::DomainEntry> entries;
+    for (const inspect::DomainReport& domain : sight.table->domains) entries.push_back(domain.entry);
+    watch([&] { sight.contents = read_contents(*region_, entries); });
+  }
   mirrors_ = ask_mirrors(arguments_);
   sight.trouble = trouble_;
   sight.mirrors = mirrors_;
@@ -87,10 +92,10 @@ Sight Viewer::look() {
   return sight;
 }
 
-Sight look_once(const RegionArguments& region, std::chrono::nanoseconds window) {
+Sight look_once(const RegionArguments& region, std::chrono::nanoseconds window, bool with_contents) {
   Viewer viewer(region);
   viewer.listen(window);
-  return viewer.look();
+  return viewer.look(with_contents);
 }
 
 }  // namespace fablock::cli

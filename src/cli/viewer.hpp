@@ -3,6 +3,7 @@
 
 #include "cli/mirrors.hpp"
 #include "cli/screen.hpp"
+#include "inspect/contents.hpp"
 #include "inspect/watch.hpp"
 
 namespace fablock::cli {
@@ -12,6 +13,7 @@ struct Sight {
   std::optional<inspect::Report> table{};
   std::string trouble{};  // Why there is no table.
   MirrorReports mirrors{};
+  std::vector<inspect::DomainContents> contents{};  // Of each of the table's domains, if they were asked for.
 
   // Something has answered.
   bool reached() const;
@@ -26,7 +28,7 @@ class Viewer {
 
   void listen(std::chrono::nanoseconds length);
   // Rates are since the last look.
-  Sight look();
+  Sight look(bool with_contents = false);
 
  private:
   void open();
@@ -40,6 +42,6 @@ class Viewer {
 };
 
 // One look, with rates and silences measured over `window`.
-Sight look_once(const RegionArguments& region, std::chrono::nanoseconds window);
+Sight look_once(const RegionArguments& region, std::chrono::nanoseconds window, bool with_contents = false);
 
 }  // namespace fablock::cli

@@ -10,6 +10,7 @@ namespace {
 
 constexpr std::uint64_t kLeastRetentionBytes = 5 * kLineBytes, kMostRetentionBytes = 64 << 10;
 constexpr std::uint64_t kShareOfRetention = 4;
+constexpr std::uint64_t kMostAddedColumnBytes = 16 << 10, kShareOfAddedColumns = 16;
 
 // Every word of the annex's first line.
 std::uint64_t label_of(const Ring& ring) {
@@ -21,8 +22,11 @@ Annex parts_of(const Extent& whole) {
   if (whole.size == 0) return {};
   const std::uint64_t retention = std::clamp(whole.size / kShareOfRetention / kLineBytes * kLineBytes,
                                              kLeastRetentionBytes, kMostRetentionBytes);
+  const std::uint64_t added = std::min(
+      whole.size / kShareOfAddedColumns / (2 * kLineBytes) * (2 * kLineBytes), kMostAddedColumnBytes);
   return {.whole = whole,
-          .sources = {whole.address + kLineBytes, whole.size - kLineBytes - retention},
+          .sources = {whole.address + kLineBytes, whole.size - kLineBytes - added - retention},
+          .added_columns = {whole.address + whole.size - retention - added, added},
           .retention = {whole.address + whole.size - retention, retention}};
 }
 
@@ -67,7 +71,7 @@ Annex Owner::make_annex() {
   const Annex place = annex();
   if (!place) {
     fail(Errc::pool_full, "the region is too small for '", ring.entry.name,
-         "' to have sources or retention: format it with more bytes, or with fewer domains");
+         "' to have sources, retention or added columns: format it with more bytes, or with fewer domains");
   }
   HeadLine line = ring.read_head_line();
   if (std::exchange(line.has_annex, true)) return place;

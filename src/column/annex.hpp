@@ -14,6 +14,7 @@ namespace fablock::detail {
 struct Annex {
   Extent whole{};
   Extent sources{};
+  Extent added_columns{};
   Extent retention{};
 
   explicit operator bool() const { return whole.size != 0; }

@@ -108,6 +108,15 @@ Receipt lock_and_append(TiedCall& tied, std::span<const Column> columns, RowOrRo
   return {.error = error};
 }
 
+Receipt with_refusal_counted(std::span<const Column> columns, Receipt receipt) {
+  if (receipt.outcome != Outcome::not_committed || receipt.is(Errc::timeout)) return receipt;
+  for (const Column& column : columns) {
+    OpenDomain& open = *Access::open(column.domain());
+    open.peer().tally.count_refusal(open.entry().index, open.entry().generation, 1);
+  }
+  return receipt;
+}
+
 }  // namespace
 
 std::uint64_t Column::footprint(std::size_t row_bytes) noexcept {
@@ -150,11 +159,11 @@ Result<std::vector<Rows>> read_all(std::span<const Column> columns, Deadline dea
 
 Receipt detail::append_locked(TiedCall& call, std::span<const Column> columns, std::span<const Bytes> rows,
                               Time deadline) {
-  return lock_and_append(call, columns, rows, deadline);
+  return with_refusal_counted(columns, lock_and_append(call, columns, rows, deadline));
 }
 
 Receipt detail::append_locked(TiedCall& call, std::span<const Column> columns, Bytes row, Time deadline) {
-  return lock_and_append(call, columns, row, deadline);
+  return with_refusal_counted(columns, lock_and_append(call, columns, row, deadline));
 }
 
 }  // namespace fablock

@@ -1,7 +1,9 @@
 #include "dataset/arrow_import.hpp"
 
+#include <algorithm>
 #include <limits>
 
+#include "dataset/arrow_gather.hpp"
 #include "dataset/numbers.hpp"
 #include "platform/fail.hpp"
 
@@ -28,20 +30,48 @@ std::optional<std::string_view> extension_of(const ArrowSchema& field) {
   return {};
 }
 
-Field import_field(const ArrowSchema& field) {
-  const std::string name = field.name == nullptr ? "" : field.name;
-  if (field.dictionary != nullptr) refuse_type(name, "dictionary");
-  if (const auto extension = extension_of(field)) refuse_type(name, text("extension<", *extension, ">"));
-  return {name, Type::of_format(name, field.format).name, (field.flags & ARROW_FLAG_NULLABLE) != 0};
+std::string name_of(const ArrowSchema& field) { return field.name == nullptr ? "" : field.name; }
+
+const ArrowSchema& values_of(const ArrowSchema& field) {
+  return field.dictionary != nullptr ? *field.dictionary : field;
 }
 
-Shape import_shape(const ArrowSchema& schema) {
+bool is_view(std::string_view format) { return format == "vu" || format == "vz"; }
+
+Type type_of(const ArrowSchema& field) {
+  const std::string name = name_of(field);
+  const ArrowSchema& values = values_of(field);
+  if (values.dictionary != nullptr) refuse_type(name, "dictionary of dictionaries");
+  for (const ArrowSchema* level : {&field, &values}) {
+    if (const auto extension = extension_of(*level)) refuse_type(name, text("extension<", *extension, ">"));
+  }
+  return Type::of_format(name, values.format + (is_view(values.format) ? 1 : 0));
+}
+
+std::optional<Type> index_type_of(const ArrowSchema& field) {
+  if (field.dictionary == nullptr) return {};
+  Type type = Type::of_format(name_of(field), field.format);
+  if (type.kind != Type::signed_integer && type.kind != Type::unsigned_integer)
+    refuse_type(name_of(field), "dictionary with indices of " + type.name);
+  return type;
+}
+
+std::span<ArrowSchema* const> fields_of(const ArrowSchema& schema) {
   if (schema.release == nullptr) fail(Errc::invalid_argument, "the Arrow schema has been released");
   if (std::string_view(schema.format) != "+s")
     fail(Errc::invalid_argument, "a dataset takes record batches or tables, and not a single array");
+  return {schema.children, static_cast<std::size_t>(schema.n_children)};
+}
+
+// pandas exports an index that has no name as a column, unless its numbers happen to be evenly spaced.
+bool is_unnamed_index(std::string_view name) {
+  return name.starts_with("__index_level_") && name.ends_with("__");
+}
+
+Shape import_shape(const ArrowSchema& schema) {
   Schema fields;
-  for (const ArrowSchema* field : std::span(schema.children, schema.n_children))
-    fields.push_back(import_field(*field));
+  for (const ArrowSchema* field : fields_of(schema))
+    fields.push_back({name_of(*field), type_of(*field).name, (field->flags & ARROW_FLAG_NULLABLE) != 0});
   return Shape(std::move(fields));
 }
 
@@ -89,9 +119,8 @@ bool is_all_utf8(const Type& type, const ArrayView& view, std::size_t rows) {
   return true;
 }
 
-bool has_nulls(const ArrowArray& array, std::size_t offset, std::size_t rows) {
-  return array.null_count != 0 && array.buffers[0] != nullptr &&
-         count_zeros(static_cast<const std::byte*>(array.buffers[0]), offset, rows) != 0;
+bool has_nulls(const void* validity, std::size_t offset, std::size_t rows) {
+  return validity != nullptr && count_zeros(static_cast<const std::byte*>(validity), offset, rows) != 0;
 }
 
 // An array does not say its type. This is all that it shows of one, and all that must hold before its buffers
@@ -112,88 +141,175 @@ bool is_laid_out_as_nulls(const ArrowArray& array) {
   return is_laid_out(plain, 0, 0);
 }
 
-bool is_laid_out_as(const Type& type, const ArrowArray& array) {
-  return type.kind == Type::null ? is_laid_out_as_nulls(array) : is_laid_out(array, type.varies() ? 3 : 2, 0);
-}
-
 }  // namespace
 
-Importer::Importer(const Shape& shape, const ArrowSchema& schema) : shape_(shape) {
+// One column of one batch.
+class Importer::Reading {
+ public:
+  Reading(const Importer& importer, std::size_t column, Slice& slice)
+      : field_(importer.shape_.schema[column]),
+        type_(importer.shape_.types[column]),
+        given_(importer.given_[column]),
+        slice_(slice) {}
+
+  ArrayView from(const ArrowArray& batch) {
+    const ArrowArray* const child = given_.child ? batch.children[*given_.child] : nullptr;
+    if (given_.child) require_match(child != nullptr && child->length >= batch.offset + batch.length);
+    const ArrayView view = child == nullptr    ? nulls(slice_.rows)
+                           : given_.index_type ? looked_up(*child, batch.offset)
+                                               : values(*child, batch.offset, slice_.rows);
+    check(view, slice_.rows);
+    return view;
+  }
+
+ private:
+  ArrayView looked_up(ArrowArray indices, std::size_t from) {
+    const ArrowArray* const dictionary = std::exchange(indices.dictionary, nullptr);
+    require_match(dictionary != nullptr && dictionary->length >= 0);
+    const ArrayView entries =
+        dictionary->length == 0 ? ArrayView() : values(*dictionary, 0, dictionary->length);
+    GatheredArray& gathered = new_array();
+    require_sound(gathered.add_entries(*given_.index_type,
+                                       plain(*given_.index_type, indices, from, slice_.rows), slice_.rows,
+                                       entries, dictionary->length));
+    return gathered.view();
+  }
+
+  ArrayView values(const ArrowArray& array, std::size_t from, std::size_t rows) {
+    if (given_.only_nulls) return require_match(is_laid_out_as_nulls(array)), nulls(rows);
+    if (!given_.as_views) return plain(type_, array, from, rows);
+    require_match(array.n_buffers > 0 && is_laid_out(array, array.n_buffers, 0));
+    GatheredArray& gathered = new_array();
+    require_sound(gathered.add_views(array, from, rows));
+    return gathered.view();
+  }
+
+  ArrayView plain(const Type& type, const ArrowArray& array, std::size_t from, std::size_t rows) const {
+    require_match(is_laid_out(array, type.varies() ? 3 : 2, 0));
+    const auto buffer = [&](std::int64_t index) {
+      return static_cast<const std::byte*>(array.buffers[index]);
+    };
+    const ArrayView view{.validity = array.null_count == 0 ? nullptr : buffer(0),
+                         .offsets = type.varies() ? buffer(1) : nullptr,
+                         .values = buffer(array.n_buffers - 1),
+                         .offset = array.offset + from,
+                         .large = given_.large};
+    require_sound(type.varies() ? has_sound_offsets(view, rows) : view.values != nullptr);
+    return view;
+  }
+
+  ArrayView nulls(std::size_t rows) {
+    if (type_.kind == Type::null) return {};
+    GatheredArray& gathered = new_array();
+    gathered.add_nulls(rows);
+    return gathered.view();
+  }
+
+  GatheredArray& new_array() {
+    const auto array = std::make_shared<GatheredArray>(type_);
+    slice_.owners.push_back(array);
+    return *array;
+  }
+
+  void check(const ArrayView& view, std::size_t rows) const {
+    if (!field_.nullable && has_nulls(view.validity, view.offset, rows)) refuse("cannot hold a null");
+    if (type_.kind == Type::string && !is_all_utf8(type_, view, rows))
+      refuse("cannot hold text that is not UTF-8");
+    for (std::size_t row = 0; type_.kind == Type::decimal && row < rows; ++row) {
+      if (const std::optional<Bytes> value = view.at(type_, row); value && !fits_precision(type_, *value))
+        refuse(text("cannot hold ", decimal_text(type_, *value)));
+    }
+    const bool counts_milliseconds = type_.kind == Type::date && type_.width == sizeof(std::int64_t);
+    for (std::size_t row = 0; counts_milliseconds && row < rows; ++row) {
+      const std::optional<Bytes> value = view.at(type_, row);
+      if (const auto time = value ? load_as<std::int64_t>(value->data()) : 0; time % kMillisecondsPerDay != 0)
+        refuse(text("cannot hold ", time, ", which is no whole day"));
+    }
+  }
+
+  void require_match(bool matches) const {
+    if (!matches) refuse("has an array that does not match its batch or its type");
+  }
+  void require_sound(bool sound) const {
+    if (!sound) refuse("has a malformed array");
+  }
+  [[noreturn]] void refuse(std::string_view fault) const {
+    fail(Errc::invalid_argument, "column '", field_.name, "' ", fault);
+  }
+
+  const Field& field_;
+  const Type& type_;
+  const Given& given_;
+  Slice& slice_;
+};
+
+bool names_a_stranger(const Shape& shape, const ArrowSchema& schema) {
+  return !is_exactly(shape, schema) && std::ranges::any_of(fields_of(schema), [&](const ArrowSchema* field) {
+    return !shape.find(name_of(*field)) && !is_unnamed_index(name_of(*field));
+  });
+}
+
+Importer::Importer(const Shape& shape, const ArrowSchema& schema)
+    : shape_(shape), children_(schema.n_children) {
+  given_.resize(shape.size());
   if (is_exactly(shape, schema)) {
-    for (const Type& type : shape.types) sources_.push_back({sources_.size(), type.large});
+    for (std::size_t column = 0; column < shape.size(); ++column)
+      given_[column] = {column, shape.types[column].large, shape.types[column].kind == Type::null};
     return;
   }
-  const Shape given = import_shape(schema);
-  for (std::size_t column = 0; column < shape.size(); ++column) {
-    const std::string& name = shape.schema[column].name;
-    const std::optional<std::size_t> child = given.find(name);
-    if (!child) fail(Errc::invalid_argument, "the rows lack the dataset's column '", name, "'");
-    const Type& type = given.types[*child];
-    if (!shape.types[column].accepts(type)) {
-      fail(Errc::invalid_argument, "column '", name, "' is ", shape.types[column].name,
+  std::optional<std::string> stranger;
+  for (std::size_t child = 0; child < fields_of(schema).size(); ++child) {
+    const ArrowSchema& field = *schema.children[child];
+    const std::string name = name_of(field);
+    const std::optional<std::size_t> column = shape.find(name);
+    if (!column && !stranger && !is_unnamed_index(name)) stranger = name;
+    if (!column) continue;
+    if (given_[*column].child) fail(Errc::invalid_argument, "two columns are named '", name, "'");
+    const Type type = type_of(field);
+    if (type.kind != Type::null && !shape.types[*column].accepts(type)) {
+      fail(Errc::invalid_argument, "column '", name, "' is ", shape.types[*column].name,
            " in the dataset, not ", type.name);
     }
-    sources_.push_back({*child, type.large});
+    given_[*column] = {child, type.large, type.kind == Type::null, is_view(values_of(field).format),
+                       index_type_of(field)};
   }
-  for (const Field& field : given.schema) {
-    if (!shape.find(field.name))
-      fail(Errc::invalid_argument, "the dataset has no column named '", field.name, "'");
+  for (std::size_t column = 0; column < shape.size(); ++column) {
+    if (!given_[column].child && !shape.schema[column].nullable)
+      fail(Errc::invalid_argument, "the rows lack the dataset's column '", shape.schema[column].name, "'");
+  }
+  if (stranger) fail(Errc::invalid_argument, "the dataset has no column named '", *stranger, "'");
+  if (std::ranges::none_of(given_, [](const Given& given) { return given.child.has_value(); }))
+    fail(Errc::invalid_argument, "the rows have none of the dataset's columns");
+}
+
+void Importer::require_columns_of(const Importer& declared) const {
+  for (std::size_t column = 0; column < given_.size(); ++column) {
+    const Given &promised = declared.given_[column], &given = given_[column];
+    if (promised.child.has_value() != given.child.has_value() ||
+        promised.index_type.has_value() != given.index_type.has_value())
+      fail(Errc::invalid_argument, "column '", shape_.schema[column].name,
+           "' of a batch is not as its stream declares");
   }
 }
 
-Importer Importer::of(const Shape& shape, ArrowArrayStream& batches) {
+Importer Importer::of(ArrowArrayStream& batches, const ShapeFor& shape_for) {
   if (batches.release == nullptr) fail(Errc::invalid_argument, "the Arrow stream has been released");
   ArrowSchema schema{};
   check_stream(batches, batches.get_schema(&batches, &schema));
   const std::unique_ptr<ArrowSchema, void (*)(ArrowSchema*)> released(&schema, schema.release);
-  return {shape, schema};
+  return {shape_for(schema), schema};
 }
 
 Slice Importer::view(const ArrowArray& batch) const {
   if (batch.release == nullptr) fail(Errc::invalid_argument, "the Arrow array has been released");
-  if (!is_laid_out(batch, 1, static_cast<std::int64_t>(shape_.size())))
+  if (!is_laid_out(batch, 1, children_))
     fail(Errc::invalid_argument, "the record batch does not match its schema");
-  if (has_nulls(batch, batch.offset, batch.length))
+  if (batch.null_count != 0 && has_nulls(batch.buffers[0], batch.offset, batch.length))
     fail(Errc::invalid_argument, "a whole row cannot be null");
   Slice slice{std::vector<ArrayView>(shape_.size()), static_cast<std::size_t>(batch.length)};
   for (std::size_t column = 0; column < shape_.size() && slice.rows != 0; ++column)
-    slice.columns[column] = view(column, batch);
+    slice.columns[column] = Reading(*this, column, slice).from(batch);
   return slice;
-}
-
-ArrayView Importer::view(std::size_t column, const ArrowArray& batch) const {
-  const Type& type = shape_.types[column];
-  const auto refuse = [&](std::string_view fault) {
-    fail(Errc::invalid_argument, "column '", shape_.schema[column].name, "' ", fault);
-  };
-  const ArrowArray* const child = batch.children[sources_[column].child];
-  if (child == nullptr || !is_laid_out_as(type, *child) || child->length < batch.offset + batch.length)
-    refuse("has an array that does not match its batch or its type");
-  if (type.kind == Type::null) return {};
-  const ArrowArray& array = *child;
-  const auto buffer = [&](std::int64_t index) { return static_cast<const std::byte*>(array.buffers[index]); };
-  const ArrayView view{.validity = array.null_count == 0 ? nullptr : buffer(0),
-                       .offsets = type.varies() ? buffer(1) : nullptr,
-                       .values = buffer(array.n_buffers - 1),
-                       .offset = static_cast<std::size_t>(array.offset + batch.offset),
-                       .large = sources_[column].large};
-  if (type.varies() ? !has_sound_offsets(view, batch.length) : view.values == nullptr)
-    refuse("has a malformed array");
-  if (!shape_.schema[column].nullable && has_nulls(array, view.offset, batch.length))
-    refuse("cannot hold a null");
-  if (type.kind == Type::string && !is_all_utf8(type, view, batch.length))
-    refuse("cannot hold text that is not UTF-8");
-  for (std::int64_t row = 0; type.kind == Type::decimal && row < batch.length; ++row) {
-    if (const std::optional<Bytes> value = view.at(type, row); value && !fits_precision(type, *value))
-      refuse(text("cannot hold ", decimal_text(type, *value)));
-  }
-  const bool counts_milliseconds = type.kind == Type::date && type.width == sizeof(std::int64_t);
-  for (std::int64_t row = 0; counts_milliseconds && row < batch.length; ++row) {
-    const std::optional<Bytes> value = view.at(type, row);
-    if (const auto time = value ? load_as<std::int64_t>(value->data()) : 0; time % kMillisecondsPerDay != 0)
-      refuse(text("cannot hold ", time, ", which is no whole day"));
-  }
-  return view;
 }
 
 void fail_stream(std::string_view cause) {

@@ -1,6 +1,8 @@
 // Reading another library's record batches where they lie.
 #pragma once
 
+#include <functional>
+
 #include "packed/array.hpp"
 
 namespace fablock::detail {
@@ -9,23 +11,36 @@ namespace fablock::detail {
 // given.
 class Importer {
  public:
+  using ShapeFor = std::function<const Shape&(const ArrowSchema&)>;
+
   Importer(const Shape& shape, const ArrowSchema& schema);
-  static Importer of(const Shape& shape, ArrowArrayStream& batches);
+  static Importer of(ArrowArrayStream& batches, const ShapeFor& shape_for);
+
+  const Shape& shape() const { return shape_; }
+  // For a batch with a schema of its own, in a stream that has declared one.
+  void require_columns_of(const Importer& declared) const;
 
   // In the dataset's order of columns.
   Slice view(const ArrowArray& batch) const;
 
  private:
-  struct Source {
-    std::size_t child = 0;
+  // How the batches give a column.
+  struct Given {
+    std::optional<std::size_t> child{};  // With none, every row is null.
     bool large = false;
+    bool only_nulls = false;
+    bool as_views = false;
+    std::optional<Type> index_type{};  // Of a dictionary.
   };
-
-  ArrayView view(std::size_t column, const ArrowArray& batch) const;
+  class Reading;
 
   const Shape& shape_;
-  std::vector<Source> sources_;  // For each of the dataset's columns.
+  std::int64_t children_;
+  std::vector<Given> given_;  // For each of the dataset's columns.
 };
+
+// Whether it has a column that the shape lacks.
+bool names_a_stranger(const Shape& shape, const ArrowSchema& schema);
 
 [[noreturn]] void fail_stream(std::string_view cause);
 // Fails with the stream's own message unless the status is 0.

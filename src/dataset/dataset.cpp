@@ -12,8 +12,15 @@ namespace {
 
 std::string describe(const Field& field) { return field.type + (field.nullable ? "" : " not null"); }
 
+void require_same(std::string_view name, const Field& stored, const Field& given) {
+  if (stored == given) return;
+  fail(Errc::invalid_argument, "column '", given.name, "' of the dataset '", name, "' is ", describe(stored),
+       ", not ", describe(given));
+}
+
+// A program from before some columns were added need not know of them.
 void require_same(std::string_view name, const Shape& stored, const Shape& given) {
-  for (const Field& field : stored.schema) {
+  for (const Field& field : std::span(stored.schema).first(stored.original())) {
     if (!given.find(field.name))
       fail(Errc::invalid_argument, "the dataset '", name, "' has a column '", field.name,
            "' that the schema lacks");
@@ -23,10 +30,7 @@ void require_same(std::string_view name, const Shape& stored, const Shape& given
     const std::optional<std::size_t> place = stored.find(field.name);
     if (!place)
       fail(Errc::invalid_argument, "the dataset '", name, "' has no column named '", field.name, "'");
-    if (stored.schema[*place] != field) {
-      fail(Errc::invalid_argument, "column '", field.name, "' of the dataset '", name, "' is ",
-           describe(stored.schema[*place]), ", not ", describe(field));
-    }
+    require_same(name, stored.schema[*place], field);
     if (*place != column) {
       fail(Errc::invalid_argument, "column '", field.name, "' is number ", *place + 1, " in the dataset '",
            name, "', not ", column + 1);
@@ -66,7 +70,7 @@ Result<Dataset> Dataset::open(const Table& table, std::string_view name, const S
           with_lock(Column(domain), until, [&](Holding& holding) { Packer(stored).create(holding); }).value();
           source = DatasetSource::of(domain, until);
         }
-        require_same(name, source.value()->stored->shape, stored->shape);
+        require_same(name, source.value()->stored()->shape, stored->shape);
         return Dataset(*std::move(source), std::move(domain));
       });
       if (!opened && doubt.ran_out(opened.error())) throw in_doubt(opened.error());
@@ -129,10 +133,22 @@ Result<Submission> Dataset::submit(ArrowArrayStream& batches, const SubmitOption
   return submit_stream(*this, {}, options, batches);
 }
 
+Result<> Dataset::add_column(std::string_view name, std::string_view type, Deadline deadline) const {
+  CallDoubt doubt;
+  return doubt.judge(contents()->maker.call([&] {
+    const Time until = deadline.from(contents()->platform.now());
+    const Field field = Shape({{std::string(name), std::string(type), true}}).schema.front();
+    with_lock(log_, until, [&](Holding& holding) { Packer().add_column(holding, field, doubt); }).value();
+    contents()->look_at_shape(until);
+    const Shape& shape = contents()->stored()->shape;
+    if (const auto column = shape.find(name)) require_same(domain().name(), shape.schema[*column], field);
+  }));
+}
+
 Result<> Dataset::drop_before(RowNumber row, Deadline deadline) const {
   CallDoubt doubt;
   return doubt.judge(with_lock(log_, deadline, [&](Holding& holding) {
-    Packer(contents()->stored).drop_before(holding, row, doubt);
+    Packer(contents()->stored()).drop_before(holding, row, doubt);
   }));
 }
 

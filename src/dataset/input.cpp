@@ -13,6 +13,7 @@ namespace {
 // Fewer rows than this go through the log, since a scan would pay for each small block for as long as it is
 // kept.
 constexpr std::uint64_t kFewestBulkRows = 4096;
+constexpr std::chrono::seconds kLongestLookAtShape{3};
 
 OpenDomain& open_of(const Dataset& dataset) { return *Access::open(dataset.domain()); }
 
@@ -41,18 +42,38 @@ Bulk bulk_of(const std::shared_ptr<const Shape>& shape, Bytes frame) {
 
 }  // namespace
 
-const Shape& DatasetInput::shape_of(const Dataset& dataset) { return dataset.contents()->stored->shape; }
+const Shape& DatasetInput::shape_of(const Dataset& dataset) { return dataset.contents()->stored()->shape; }
+
+const Shape& DatasetInput::fresh_shape_of(const Dataset& dataset) {
+  dataset.contents()
+      ->maker
+      .call([&] {
+        dataset.contents()->look_at_shape(dataset.contents()->platform.now() + kLongestLookAtShape);
+      })
+      .value();
+  return shape_of(dataset);
+}
+
+const Shape& DatasetInput::shape_for(const Dataset& dataset, const ArrowSchema& schema) {
+  const Shape& known = shape_of(dataset);
+  return names_a_stranger(known, schema) ? fresh_shape_of(dataset) : known;
+}
+
+std::shared_ptr<const Shape> DatasetInput::shared_shape() const {
+  return {dataset_.contents()->owner_of(*shape_), shape_};
+}
 
 DatasetInput::DatasetInput(const Dataset& dataset, std::span<const Value> row)
-    : dataset_(dataset), frame_(encode_row(shape_of(dataset), row)) {
-  if (fits_log(dataset, frame_.size())) return;
-  bulk_ = std::make_shared<Bulk>(
-      bulk_of({dataset.contents()->stored, &shape_of(dataset)}, std::exchange(frame_, {})));
+    : dataset_(dataset), shape_(&shape_of(dataset)) {
+  if (row.size() > shape_->size()) shape_ = &fresh_shape_of(dataset);
+  frame_ = encode_row(*shape_, row);
+  if (!fits_log(dataset, frame_.size()))
+    bulk_ = std::make_shared<Bulk>(bulk_of(shared_shape(), std::exchange(frame_, {})));
 }
 
 DatasetInput::DatasetInput(const Dataset& dataset, const ArrowSchema& schema, const ArrowArray& batch)
-    : dataset_(dataset) {
-  take({Importer(shape_of(dataset), schema).view(batch)});
+    : dataset_(dataset), shape_(&shape_for(dataset, schema)) {
+  take({Importer(*shape_, schema).view(batch)});
 }
 
 DatasetInput::DatasetInput(const Dataset& dataset, ArrowArrayStream& batches, Deadline deadline)
@@ -60,9 +81,9 @@ DatasetInput::DatasetInput(const Dataset& dataset, ArrowArrayStream& batches, De
   take_stream([&] { return read_all(batches); }, deadline);
 }
 
-DatasetInput::DatasetInput(const Dataset& dataset, const std::function<std::vector<Slice>()>& read,
-                           Deadline deadline)
-    : dataset_(dataset) {
+DatasetInput::DatasetInput(const Dataset& dataset, const Shape& shape,
+                           const std::function<std::vector<Slice>()>& read, Deadline deadline)
+    : dataset_(dataset), shape_(&shape) {
   take_stream(read, deadline);
 }
 
@@ -81,7 +102,8 @@ void DatasetInput::take_stream(const std::function<std::vector<Slice>()>& read, 
 }
 
 std::vector<Slice> DatasetInput::read_all(ArrowArrayStream& batches) {
-  const Importer importer = Importer::of(shape_of(dataset_), batches);
+  const Importer importer = Importer::of(batches, std::bind_front(shape_for, std::cref(dataset_)));
+  shape_ = &importer.shape();
   std::vector<Slice> slices;
   for (;;) {
     ArrowArray& batch = *batches_.emplace_back(new ArrowArray{});
@@ -97,8 +119,7 @@ void DatasetInput::Release::operator()(ArrowArray* batch) const {
 }
 
 void DatasetInput::take(std::vector<Slice> slices) {
-  bulk_ = std::make_shared<Bulk>(
-      std::shared_ptr<const Shape>(dataset_.contents()->stored, &shape_of(dataset_)), std::move(slices));
+  bulk_ = std::make_shared<Bulk>(shared_shape(), std::move(slices));
   if (bulk_->rows >= kFewestBulkRows || !fits_log(dataset_, bulk_->bytes)) return;
   frame_ = frame_of(*bulk_);
   if (fits_log(dataset_, frame_.size())) bulk_.reset();

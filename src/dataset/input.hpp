@@ -21,9 +21,14 @@ class DatasetInput {
   // codes.
   DatasetInput(const Dataset& dataset, ArrowArrayStream& batches, Deadline deadline = Deadline::never());
   // The same for a stream that `read` takes in and checks with an Importer. It borrows those batches.
-  DatasetInput(const Dataset& dataset, const std::function<std::vector<Slice>()>& read, Deadline deadline);
+  DatasetInput(const Dataset& dataset, const Shape& shape, const std::function<std::vector<Slice>()>& read,
+               Deadline deadline);
 
+  // As the handle last saw it. It lasts as long as the handle does.
   static const Shape& shape_of(const Dataset& dataset);
+  // For rows with a column that that lacks. It asks the region, since another peer may have added one.
+  static const Shape& fresh_shape_of(const Dataset& dataset);
+  static const Shape& shape_for(const Dataset& dataset, const ArrowSchema& schema);
   bool had_batches() const { return had_batches_; }  // Of a stream.
   std::size_t bytes() const { return bulk_ ? bulk_->bytes : frame_.size(); }
 
@@ -43,8 +48,10 @@ class DatasetInput {
   std::vector<Slice> read_all(ArrowArrayStream& batches);
   void take(std::vector<Slice> slices);
   void copy_into(Job& job);
+  std::shared_ptr<const Shape> shared_shape() const;
 
   const Dataset& dataset_;
+  const Shape* shape_ = nullptr;
   std::vector<std::unique_ptr<ArrowArray, Release>> batches_;  // Those that it took from a stream.
   std::vector<std::byte> frame_;                               // Of loose rows, unless it has `bulk_`.
   std::shared_ptr<const Bulk> bulk_;

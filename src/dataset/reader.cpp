@@ -44,7 +44,7 @@ auto at_one_moment(const DatasetSource& source, const Store& store, Time deadlin
     source.platform.mark("dataset.look_again", store.log.entry.index);
     if (store.log.pool->costs().network) {
       if (RingCopy copy = copy_of(store, bounds); copy.is_of_one_moment()) {
-        const Store copied(copy.ring(), *source.stored);
+        const Store copied(copy.ring(), *source.owner_of(store.shape));
         const Bounds then = bounds_unlocked(copied.log);
         auto result = attempt([&] { return body(copied, copied.read_heads(), then); });
         if (!result.is(Errc::corrupt) && !may_have_gaps(then.head, then.tail)) return *std::move(result);
@@ -53,28 +53,6 @@ auto at_one_moment(const DatasetSource& source, const Store& store, Time deadlin
     if (source.platform.expired(deadline))
       fail(Errc::timeout, "writers kept overtaking a look at the dataset '", store.name(), "'");
   }
-}
-
-// A drop leaves the first row's number before a restore's gap. Damage is left for a read to report.
-RowNumber first_stored_row(const Store& store, const Heads& heads, const Log& log) {
-  const Result<RowNumber> first = attempt([&] {
-    return first_row_from(store, log, seek(store, log.manifest, heads, heads.first_row), heads.first_row);
-  });
-  return first.is(Errc::corrupt) ? heads.first_row : first.value();
-}
-
-// Where a reader stands once it has read every row. From the far side of a restore's gap it could not tell
-// which copy had been restored, so it stays on the near side.
-RowNumber end_of_rows(const Store& store, const Heads& heads, const Log& log) {
-  if (log.end % kGapGrid > kAfterLostRows || log.end <= heads.first_row) return log.end;
-  const Result<RowNumber> end = attempt([&] { return end_of_rows_before(store, log, heads, log.end); });
-  return end.is(Errc::corrupt) ? log.end : end.value();
-}
-
-// A reader that starts at the end wants no earlier row, so it need not hear of those that were taken out.
-RowRange bounds_among_gaps(const Store& store, const Heads& heads, const Log& log) {
-  const RowNumber end = log.end % kGapGrid == 0 ? end_of_rows(store, heads, log) : log.end;
-  return {std::min(first_stored_row(store, heads, log), end), end};
 }
 
 struct SeenBounds {
@@ -86,18 +64,20 @@ SeenBounds read_bounds(DatasetSource& source, const Store& store, Time deadline)
   const auto [rows, cursor] = at_one_moment(
       source, store, deadline, [&](const Store& seen, const Heads& heads, const Bounds& bounds) {
         const Log log = read_log(seen.log, bounds, source.last_bounds.get());
-        const RowRange found = may_have_gaps(heads.first_row, log.end)
-                                   ? bounds_among_gaps(seen, heads, read_log(seen.log, bounds))
-                                   : RowRange{heads.first_row, log.end};
-        return std::pair(found, static_cast<const LogCursor&>(log));
+        const Bounds found = may_have_gaps(heads.first_row, log.end)
+                                 ? bounds_of_rows(seen, heads, read_log(seen.log, bounds))
+                                 : Bounds{heads.first_row, log.end};
+        return std::pair(RowRange{found.head, found.tail}, static_cast<const LogCursor&>(log));
       });
   // Otherwise the frames may have been those of a later domain.
   if (store.log.exists()) source.last_bounds.set(cursor);
   return {rows, cursor.end};
 }
 
-void choose_columns(SnapshotData& snapshot, const Selection& selection) {
-  const Shape& shape = snapshot.source->stored->shape;
+void choose_columns(SnapshotData& snapshot, const Shape& shape, const Selection& selection) {
+  snapshot.stored = snapshot.source->owner_of(shape);
+  snapshot.columns.clear();
+  snapshot.schema.clear();
   const auto choose = [&](const std::string& name) {
     const std::optional<std::size_t> column = shape.find(name);
     if (!column) fail(Errc::invalid_argument, "the dataset has no column named '", name, "'");
@@ -186,7 +166,7 @@ Result<DatasetReader> DatasetReader::open(const std::string& region, std::string
   return attempt_call([&] { return DatasetReader(DatasetSource::of(region, name, options)); });
 }
 
-const Schema& DatasetReader::schema() const noexcept { return source_->stored->shape.schema; }
+const Schema& DatasetReader::schema() const noexcept { return source_->stored()->shape.schema; }
 
 Result<RowRange> DatasetReader::bounds(Deadline deadline) const {
   return source_->maker.call([&] {
@@ -200,8 +180,8 @@ Result<Snapshot> DatasetReader::snapshot(const Selection& selection, Deadline de
     const Time until = deadline.from(source_->platform.now());
     const auto snapshot = std::make_shared<SnapshotData>();
     snapshot->source = source_;
-    choose_columns(*snapshot, selection);
     source_->read(until, [&](const Store& store) {
+      choose_columns(*snapshot, store.shape, selection);
       return at_one_moment(*source_, store, until,
                            [&](const Store& seen, const Heads& heads, const Bounds& bounds) {
                              return choose_rows(*snapshot, seen, heads, bounds, selection), true;

@@ -95,7 +95,7 @@ class Encoder {
 }  // namespace
 
 std::vector<std::byte> encode_row(const Shape& shape, std::span<const Value> row) {
-  if (row.size() != shape.size())
+  if (row.size() < shape.original() || row.size() > shape.size())
     fail(Errc::invalid_argument, "the row has ", row.size(), " values for ", shape.size(), " columns");
   RowWriter writer(shape);
   std::uint64_t size = 0;

@@ -18,6 +18,10 @@ std::vector<Block> one_batch_of(const std::deque<Block>& ahead, const Shape& sha
   for (const Block& block : ahead) {
     if (!blocks.empty() && (bytes >= kBatchBytes || block.first_row != blocks.back().end_row())) break;
     bytes += bytes_of_chunks(shape, blocks.emplace_back(block), columns);
+    for (const std::size_t column : columns) {
+      if (column >= block.chunks.size())
+        bytes += std::uint64_t{block.rows} * std::max(shape.types[column].width, 1U);
+    }
   }
   return blocks;
 }
@@ -26,6 +30,8 @@ std::vector<Block> one_batch_of(const std::deque<Block>& ahead, const Shape& sha
 template <class Body>
 auto read_blocks(const SnapshotData& snapshot, BlockWalk& walk, Time deadline, Body&& body) {
   return snapshot.source->read(deadline, [&](const Store& store) {
+    if (!store.shape.starts_with(snapshot.stored->shape))
+      fail(Errc::truncated, "a restore has taken out columns of the dataset '", store.name(), "'");
     for (;;) {
       auto result = attempt([&] { return body(store, walk.ahead(store)); });
       if (!result.is(Errc::corrupt)) return std::move(result).value();
@@ -42,7 +48,7 @@ auto read_blocks(const SnapshotData& snapshot, BlockWalk& walk, Time deadline, B
 
 std::shared_ptr<BatchData> empty_batch(const SnapshotData& snapshot) {
   auto batch = std::make_shared<BatchData>();
-  batch->stored = snapshot.source->stored;
+  batch->stored = snapshot.stored;
   for (const std::size_t column : snapshot.columns)
     batch->columns.emplace_back(batch->stored->shape.types[column]);
   return batch;
@@ -79,7 +85,7 @@ std::optional<Batch> batch_of_loose_rows(const SnapshotData& snapshot, std::size
   const std::vector<LooseFrame>& loose = snapshot.log.loose;
   while (at < loose.size() && loose[at].end_row() <= snapshot.range.first) ++at;
   if (at == loose.size() || loose[at].first_row >= snapshot.range.end) return {};
-  const std::size_t count = snapshot.log.run_from(snapshot.source->stored->shape, at);
+  const std::size_t count = snapshot.log.run_from(snapshot.stored->shape, at);
   std::shared_ptr<BatchData> batch = empty_batch(snapshot);
   std::vector<Array*> into(batch->stored->shape.size());
   for (std::size_t i = 0; i < snapshot.columns.size(); ++i) into[snapshot.columns[i]] = &batch->columns[i];

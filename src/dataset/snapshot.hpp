@@ -8,6 +8,7 @@ namespace fablock::detail {
 
 struct SnapshotData {
   std::shared_ptr<DatasetSource> source;
+  std::shared_ptr<const StoredShape> stored;
   Schema schema;
   std::vector<std::size_t> columns;  // Where each of `schema` is in the dataset.
   RowRange range{};

@@ -1,6 +1,7 @@
 // What stands behind a dataset's handles: a way to read it with no lock, with or without a seat.
 #pragma once
 
+#include <list>
 #include <mutex>
 
 #include "fablock/dataset.hpp"
@@ -21,14 +22,22 @@ class DatasetSource {
   using Path = std::function<void(Time deadline, const Reading&)>;
   DatasetSource(Platform& platform, Path path, Time deadline);
 
-  // Runs `body(store)`, again if this peer is revoked or the dataset moves meanwhile. Whatever was read from
-  // a deleted dataset, a value or an error, turns into Errc::deleted.
+  // Runs `body(store)`, again if this peer is revoked or the dataset moves or gains a column meanwhile.
+  // Whatever was read from a deleted dataset, a value or an error, turns into Errc::deleted.
   template <class Body>
   auto read(Time deadline, Body&& body) {
     std::optional<std::invoke_result_t<Body, const Store&>> result;
-    with_log(deadline, [&](const Ring& log) { result = body(Store(log, *stored)); });
+    with_store(deadline, [&](const Store& store) { result = body(store); });
     return *std::move(result);
   }
+
+  // As it was last seen. Each lasts as long as this does.
+  const std::shared_ptr<const StoredShape>& stored() const { return *stored_; }
+  void look_at_shape(Time deadline) {
+    with_store(deadline, [](const Store&) {});
+  }
+  // The one that a store of read() has.
+  std::shared_ptr<const StoredShape> owner_of(const Shape& shape) const;
 
   // How far its callers have read the log, so that one that follows the end reads each frame once.
   class Bookmark {
@@ -49,14 +58,18 @@ class DatasetSource {
 
   Platform& platform;
   const Maker maker;
-  std::shared_ptr<const StoredShape> stored;
   Bookmark last_bounds;
   Bookmark last_snapshot;
 
  private:
-  void with_log(Time deadline, const Reading& reading) const;
+  std::shared_ptr<const StoredShape> read_shape(Time deadline) const;
+  void with_store(Time deadline, const std::function<void(const Store&)>& reading);
+  void adopt(std::shared_ptr<const StoredShape> stored, const StoredShape* in_place_of);
 
   Path path_;
+  mutable std::mutex mutex_;
+  std::list<std::shared_ptr<const StoredShape>> shapes_;
+  std::atomic<const std::shared_ptr<const StoredShape>*> stored_{};
 };
 
 // The first row that is stored from that one on, or else the number that the next will get.

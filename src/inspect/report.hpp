@@ -20,6 +20,7 @@ struct PeerReport {
   bool unfreezable_work = false;  // See JobRecord.
   std::size_t holds = 0;
   std::size_t waits = 0;
+  ProgramVersion version = 0;
 };
 
 // A holder or a waiter.

@@ -40,14 +40,15 @@ std::vector<SeatView> view_seats(const Region& region) {
   const std::vector<Seat> seats = every_seat(region.layout);
   const std::vector<SeatState> states = read_seats(*region.fabric, *region.pool, region.layout);
   const std::vector<Beat> beats = read_beats(*region.fabric, region.layout, seats);
+  const auto versions = read_versions(*region.fabric, region.layout, seats);
   const auto occupants = read_occupants(*region.fabric, region.layout, seats);
   const auto revocations = read_sound_revocations(*region.pool, 0, seats.size());
 
   std::vector<SeatView> views;
   views.reserve(seats.size());
   for (const Seat seat : seats)
-    views.push_back(
-        {seat, states[seat], beats[seat], occupants[seat], revocations[seat].value_or(Revocation{})});
+    views.push_back({seat, states[seat], beats[seat], occupants[seat],
+                     revocations[seat].value_or(Revocation{}), versions[seat]});
   return views;
 }
 

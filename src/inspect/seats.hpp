@@ -20,6 +20,7 @@ struct SeatView {
   Beat beat{};
   std::optional<Occupant> occupant{};  // The latest, who may have gone.
   Revocation revocation{};             // The latest that is complete.
+  ProgramVersion version = 0;
 
   bool is_live(Life life) const { return life > state.revoked; }
   Who who(Life life) const {

@@ -76,7 +76,8 @@ void Watch::add_seats(Report& report) const {
                               .heard = pulse.heard,
                               .queue = pulse.beat.life == seat.state.life ? pulse.beat.queue : ThreadQueue{},
                               .obstacle = std::move(obstacle),
-                              .unfreezable_work = job.record && job.record->unfreezable});
+                              .unfreezable_work = job.record && job.record->unfreezable,
+                              .version = seat.version});
     }
     const Revocation& revocation = seat.revocation;
     const bool of_a_repair_life = seat.state.live() && revocation.life > last_ended(seat.state.life - 1);

@@ -52,6 +52,9 @@ Door load_door(Fabric& fabric, const Layout& layout, Seat seat) {
 // The pulse needs no check, since a watcher asks only whether it has changed.
 enum BeatWord { kPulse, kLife, kLease, kGrace, kInterval, kQueuedThreads, kLongestWait, kWaitedFor };
 
+// The pulse has the life too, with the program's version laid over its high bits.
+constexpr unsigned kVersionAt = 8;
+
 // These share a word with the number of queued threads.
 constexpr std::uint32_t kMigrator = 1U << 24;
 constexpr std::uint32_t kNeedsLostStripe = 1U << 25;
@@ -78,6 +81,13 @@ Beat load_beat(Fabric& fabric, const Layout& layout, Seat seat) {
           queue,
           (threads & kMigrator) != 0,
           {static_cast<std::uint8_t>(threads >> kLostStripeAt), (threads & kNeedsLostStripe) != 0}};
+}
+
+ProgramVersion load_version(Fabric& fabric, const Layout& layout, Seat seat) {
+  const Address address = Layout::seat(seat).beat();
+  const Line line = load_line(fabric, address);
+  const auto mixed = static_cast<std::uint32_t>(line[kPulse] >> 32);
+  return (mixed ^ get(line, layout, address, kLife).value_or(mixed)) >> kVersionAt;
 }
 
 // A word server sends no more than is asked for.
@@ -137,7 +147,7 @@ Duration beat_interval(Duration lease) { return std::min(lease / 4, Duration(mil
 
 void post_beat(Fabric& fabric, const Layout& layout, Seat seat, const Beat& beat) {
   const Address address = Layout::seat(seat).beat();
-  Line line{std::uint64_t{beat.life} << 32 | beat.count};
+  Line line{std::uint64_t{beat.life ^ this_version() << kVersionAt} << 32 | beat.count};
   put(line, layout, address, kLife, beat.life);
   put(line, layout, address, kLease, beat.lease.count());
   put(line, layout, address, kGrace, beat.grace.count());
@@ -154,6 +164,10 @@ void post_beat(Fabric& fabric, const Layout& layout, Seat seat, const Beat& beat
 
 std::vector<Beat> read_beats(Fabric& fabric, const Layout& layout, std::span<const Seat> seats) {
   return read_each(fabric, layout, seats, &SeatLines::beat, load_beat);
+}
+
+std::vector<ProgramVersion> read_versions(Fabric& fabric, const Layout& layout, std::span<const Seat> seats) {
+  return read_each(fabric, layout, seats, &SeatLines::beat, load_version);
 }
 
 std::string host_label(const std::string& host) {

@@ -6,6 +6,7 @@
 #include "membership/queued_threads.hpp"
 #include "membership/revocation_counts.hpp"
 #include "membership/roster.hpp"
+#include "platform/version.hpp"
 #include "region/layout.hpp"
 
 namespace fablock::detail {
@@ -48,6 +49,8 @@ Duration beat_interval(Duration lease);
 inline constexpr int kSlowestBeatsOnMemory = 4, kSlowestBeatsOverANetwork = 6;
 void post_beat(Fabric& fabric, const Layout& layout, Seat seat, const Beat& beat);
 std::vector<Beat> read_beats(Fabric& fabric, const Layout& layout, std::span<const Seat> seats);
+// Of the programs that last beat there.
+std::vector<ProgramVersion> read_versions(Fabric& fabric, const Layout& layout, std::span<const Seat> seats);
 
 // Who a life is. Written once, before its first beat.
 struct Occupant {

@@ -4,6 +4,9 @@
 #include <algorithm>
 #include <array>
 #include <atomic>
+#include <map>
+#include <mutex>
+#include <utility>
 
 #include "platform/platform.hpp"
 
@@ -22,9 +25,12 @@ class Tally {
     kTimeouts,
     kCommitNanoseconds,
     kFirstBucket,
-    kCounters = kFirstBucket + kCommitBounds.size() + 1
+    kRefusedRows = kFirstBucket + kCommitBounds.size() + 1,
+    kCounters
   };
   using Counts = std::array<std::uint64_t, kCounters>;
+  // Rows, by their column's index and generation.
+  using Refusals = std::map<std::pair<std::uint32_t, std::uint64_t>, std::uint64_t>;
 
   void count_timeout() { add(kTimeouts, 1); }
   void count_commit(Duration took) {
@@ -32,6 +38,20 @@ class Tally {
     add(kCommitNanoseconds, took.count());
   }
 
+  void count_refusal(std::uint32_t index, std::uint64_t generation, std::uint64_t rows) noexcept {
+    const std::lock_guard lock(mutex_);
+    add(kRefusedRows, rows);
+    try {
+      refusals_[{index, generation}] += rows;
+    } catch (const std::bad_alloc&) {  // The total still shows them.
+    }
+  }
+
+  // Those since the last call.
+  Refusals take_refusals() {
+    const std::lock_guard lock(mutex_);
+    return std::exchange(refusals_, {});
+  }
   Counts read() const {
     Counts counts{};
     std::ranges::transform(counts_, counts.begin(), [](const auto& count) { return count.load(); });
@@ -44,6 +64,8 @@ class Tally {
   }
 
   std::array<std::atomic<std::uint64_t>, kCounters> counts_{};
+  std::mutex mutex_;
+  Refusals refusals_;
 };
 
 }  // namespace fablock::detail

@@ -115,6 +115,15 @@ void Array::add(const ArrayView& source, std::size_t from, std::size_t count) {
            source.validity, first);
 }
 
+void Array::add_nulls(std::size_t count) {
+  const std::vector<std::byte> zeros(bytes_for_bits(count));
+  if (type->kind == Type::boolean) values.add_bits(rows, zeros.data(), 0, count);
+  std::ranges::fill(values.grow(count * type->width), std::byte{0});
+  for (std::size_t row = 0; type->varies() && row < count; ++row)
+    offsets.add(bytes_of(static_cast<Offset>(values.size())));
+  add_rows(count, type->kind == Type::null ? 0 : count, zeros.data(), 0);
+}
+
 void Array::add_rows(std::size_t count, std::size_t null_count, const std::byte* bits, std::size_t from) {
   if (nulls == 0 && null_count != 0) validity.add_bits(0, nullptr, 0, rows);
   nulls += null_count;

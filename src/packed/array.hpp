@@ -87,6 +87,7 @@ struct ArrayView {
 struct Slice {
   std::vector<ArrayView> columns;
   std::size_t rows = 0;
+  std::vector<std::shared_ptr<const void>> owners{};  // Of those that were made for it.
 };
 
 // Values of its own. Those that vary take less than 2 GiB.
@@ -99,6 +100,7 @@ struct Array {
   // As ArrayView::at() gives it.
   void add(std::optional<Bytes> value);
   void add(const ArrayView& source, std::size_t from, std::size_t count);
+  void add_nulls(std::size_t count);
   // The last step of adding rows. `bits` has their validity, and is looked at only if some are null.
   void add_rows(std::size_t count, std::size_t null_count, const std::byte* bits, std::size_t from);
   ArrayView view() const { return {nulls == 0 ? nullptr : validity.data(), offsets.data(), values.data()}; }

@@ -12,21 +12,32 @@ std::uint64_t header_bytes(std::size_t columns) {
   return round_up(sizeof(BlockHeader) + columns * sizeof(Chunk), kLineBytes);
 }
 
-std::uint64_t header_checksum(const Store& store, Bytes lines) {
-  return hash(lines.subspan(sizeof(BlockHeader::checksum)), store.seed());
+// It tells how many columns the block has.
+std::uint64_t header_checksum(const Store& store, Bytes lines, std::size_t columns) {
+  return hash(lines.first(header_bytes(columns)).subspan(sizeof(BlockHeader::checksum)),
+              store.seed() + (std::uint64_t{store.shape.id_of_first(columns)} << 32));
 }
 
 std::vector<std::byte> sealed_header(const Store& store, const Block& block) {
   std::vector<std::byte> lines(header_bytes(block.chunks.size()));
   std::memcpy(lines.data(), static_cast<const BlockHeader*>(&block), sizeof(BlockHeader));
   std::memcpy(&lines[sizeof(BlockHeader)], block.chunks.data(), block.chunks.size() * sizeof(Chunk));
-  const std::uint64_t checksum = header_checksum(store, lines);
+  const std::uint64_t checksum = header_checksum(store, lines, block.chunks.size());
   std::memcpy(lines.data(), &checksum, sizeof checksum);
   return lines;
 }
 
-Block decode_block(const Store& store, Bytes lines) {
-  Block block{load_as<BlockHeader>(lines.data()), std::vector<Chunk>(store.shape.size())};
+// Empty unless the header is intact.
+std::optional<std::size_t> count_columns(const Store& store, Bytes lines) {
+  const std::uint64_t checksum = load_as<BlockHeader>(lines.data()).checksum;
+  for (std::size_t columns = store.shape.size(); columns >= store.shape.original(); --columns) {
+    if (checksum == header_checksum(store, lines, columns)) return columns;
+  }
+  return {};
+}
+
+Block decode_block(Bytes lines, std::size_t columns) {
+  Block block{load_as<BlockHeader>(lines.data()), std::vector<Chunk>(columns)};
   std::memcpy(block.chunks.data(), &lines[sizeof(BlockHeader)], block.chunks.size() * sizeof(Chunk));
   return block;
 }
@@ -44,6 +55,7 @@ std::array<std::size_t, 3> sizes_of(const Type& type, std::size_t rows, const Ch
 }
 
 std::uint64_t chunk_bytes(const Shape& shape, const Block& block, std::size_t column) {
+  if (column >= block.chunks.size()) return 0;
   std::uint64_t bytes = 0;
   for (const std::size_t size : sizes_of(shape.types[column], block.rows, block.chunks[column]))
     bytes += padded(size);
@@ -98,6 +110,7 @@ class LineWriter {
 
 void load_chunk(const Store& store, const Block& block, std::size_t column, std::uint64_t place, Array& into,
                 Buffer& scratch) {
+  if (column >= block.chunks.size()) return into.add_nulls(block.rows);
   const Chunk& chunk = block.chunks[column];
   const auto [end_bytes, validity_bytes, value_bytes] = sizes_of(*into.type, block.rows, chunk);
   const bool bits = into.type->kind == Type::boolean;
@@ -119,6 +132,14 @@ void load_chunk(const Store& store, const Block& block, std::size_t column, std:
   into.add_rows(block.rows, chunk.nulls, parts[1].data(), 0);
 }
 
+bool has_intact_last_chunk(const Store& store, const Block& block) {
+  const std::size_t last = block.chunks.size() - 1;
+  Array values(store.shape.types[last]);
+  if (end_of_chunks(store.shape, block) - block.position > store.capacity()) return false;
+  const Result<> read = attempt([&] { read_chunks(store, {&block, 1}, {&last, 1}, {&values, 1}); });
+  return !read.is(Errc::corrupt) && (read.value(), true);
+}
+
 }  // namespace
 
 std::optional<Block> find_block(const Store& store, Position at) {
@@ -134,9 +155,9 @@ void request_header(const Store& store, Position at) {
 std::optional<Block> load_header(const Store& store, Position at) {
   std::vector<std::byte> lines(header_bytes(store.shape.size()));
   store.load(at * kLineBytes, lines);
-  Block block = decode_block(store, lines);
-  if (block.position != at || block.checksum != header_checksum(store, lines)) return {};
-  return block;
+  if (load_as<BlockHeader>(lines.data()).position != at) return {};
+  const std::optional<std::size_t> columns = count_columns(store, lines);
+  return columns ? std::optional(decode_block(lines, *columns)) : std::nullopt;
 }
 
 Block read_block(const Store& store, Position at) {
@@ -153,7 +174,13 @@ Block read_unverified(const Store& store, Position at) {
   request_header(store, at);
   store.log.fabric.fence();
   store.load(at * kLineBytes, lines);
-  return decode_block(store, lines);
+  if (const std::optional<std::size_t> columns = count_columns(store, lines))
+    return decode_block(lines, *columns);
+  // A restore may have been cut short while it rewrote the first line. The last chunk's checksum then tells.
+  for (std::size_t columns = store.shape.size(); columns > store.shape.original(); --columns) {
+    if (Block block = decode_block(lines, columns); has_intact_last_chunk(store, block)) return block;
+  }
+  return decode_block(lines, store.shape.original());
 }
 
 std::uint64_t seal_of(const Store& store, const Block& block) {

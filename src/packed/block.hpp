@@ -44,7 +44,7 @@ struct Chunk {
 };
 
 struct Block : BlockHeader {
-  std::vector<Chunk> chunks;
+  std::vector<Chunk> chunks;  // It lacks those of columns that were added later.
 };
 
 // Empty unless an intact header and directory are there.

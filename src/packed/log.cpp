@@ -34,13 +34,25 @@ Bytes take_value(Bytes& rest, const Type& type) {
   return take(rest, type.kind == Type::boolean ? 1 : take<ValueSize>(rest));
 }
 
-void unpack_row(const Shape& shape, Bytes rest, std::span<Array* const> into) {
-  const Bytes nulls = take(rest, bytes_for_bits(shape.size()));
-  for (std::size_t column = 0; column < shape.size(); ++column) {
+void unpack_row(const Shape& shape, Bytes& rest, std::span<Array* const> into) {
+  const Bytes nulls = take(rest, bytes_for_bits(shape.original()));
+  for (std::size_t column = 0; column < shape.original(); ++column) {
     std::optional<Bytes> value;
     if (!bit_at(nulls.data(), column)) value = take_value(rest, shape.types[column]);
     if (into[column] != nullptr) into[column]->add(value);
   }
+}
+
+// It comes before an added column's values, which are left out if they are all null.
+struct AddedPart {
+  std::uint32_t id;
+  ValueSize bytes;
+};
+
+// Empty if the frame has no values for that column.
+std::optional<Bytes> take_added(Bytes& rest, std::uint32_t id) {
+  if (Bytes ahead = rest; ahead.empty() || take<AddedPart>(ahead).id != id) return {};
+  return take(rest, take<AddedPart>(rest).bytes);
 }
 
 ArrayView take_column(Bytes& rest, const Type& type, RowCount rows) {
@@ -56,11 +68,16 @@ ArrayView take_column(Bytes& rest, const Type& type, RowCount rows) {
 RowWriter::RowWriter(const Shape& shape) : shape_(shape) {
   frame_.reserve(kUsualFrameBytes);
   add_to(frame_, bytes_of(RowCount{1}));
-  frame_.resize(sizeof(RowCount) + bytes_for_bits(shape.size()));
+  frame_.resize(sizeof(RowCount) + bytes_for_bits(shape.original()));
 }
 
 void RowWriter::add(std::optional<Bytes> value) {
-  if (value) {
+  if (column_ >= shape_.original()) {
+    if (value)
+      add_to(frame_,
+             bytes_of(AddedPart{shape_.id_of_first(column_ + 1), static_cast<ValueSize>(value->size())}));
+    add_to(frame_, value.value_or(Bytes()));
+  } else if (value) {
     if (shape_.types[column_].varies()) add_to(frame_, bytes_of(static_cast<ValueSize>(value->size())));
     add_to(frame_, *value);
   } else {
@@ -78,7 +95,13 @@ std::vector<std::byte> encode_rows(const Shape& shape, std::span<const Array> co
   std::vector<std::byte> frame;
   frame.reserve(lines_for(columns) * kLineBytes);
   add_to(frame, bytes_of(static_cast<RowCount>(columns.front().rows)));
-  for (const Array& column : columns) {
+  for (std::size_t count = 0; const Array& column : columns) {
+    if (++count > shape.original()) {
+      if (column.nulls == column.rows) continue;
+      const auto bytes =
+          sizeof(RowCount) + column.validity.size() + column.offsets.size() + column.values.size();
+      add_to(frame, bytes_of(AddedPart{shape.id_of_first(count), static_cast<ValueSize>(bytes)}));
+    }
     add_to(frame, bytes_of(static_cast<RowCount>(column.nulls)));
     for (const Buffer* part : {&column.validity, &column.offsets, &column.values})
       add_to(frame, part->bytes());
@@ -88,10 +111,21 @@ std::vector<std::byte> encode_rows(const Shape& shape, std::span<const Array> co
 
 void unpack_frame(const Shape& shape, Bytes frame, std::span<Array* const> into) {
   const auto rows = take<RowCount>(frame);
-  if (rows == 1) return unpack_row(shape, frame, into);
-  for (std::size_t column = 0; column < shape.size(); ++column) {
+  if (rows == 1) unpack_row(shape, frame, into);
+  for (std::size_t column = 0; rows != 1 && column < shape.original(); ++column) {
     const ArrayView view = take_column(frame, shape.types[column], rows);
     if (into[column] != nullptr) into[column]->add(view, 0, rows);
+  }
+  for (std::size_t column = shape.original(); column < shape.size(); ++column) {
+    std::optional<Bytes> part = take_added(frame, shape.id_of_first(column + 1));
+    if (into[column] == nullptr) continue;
+    if (rows == 1) {
+      into[column]->add(part);
+    } else if (part) {
+      into[column]->add(take_column(*part, shape.types[column], rows), 0, rows);
+    } else {
+      into[column]->add_nulls(rows);
+    }
   }
 }
 

@@ -204,6 +204,11 @@ void BlockWriter::require_room(std::uint64_t lines) const {
 }
 
 Store Packer::store_of(const Owner& owner) {
+  if (stored_) {
+    request_heads(owner.ring);
+    owner.ring.fabric.fence();
+    if (load_shape_tag(owner.ring) != stored_->tag()) stored_.reset();
+  }
   if (!stored_) stored_ = StoredShape::read(owner.ring);
   return {owner.ring, *stored_};
 }
@@ -211,7 +216,7 @@ Store Packer::store_of(const Owner& owner) {
 void Packer::create(Holding& holding) {
   const Owner owner(holding);
   if (owner.tail() != owner.ring.entry.origin) return;
-  const Store store = store_of(owner);
+  const Store store(owner.ring, *stored_);
   store.write_shape();
   store.write_heads({.first_row = store.first_number()});
   commit_manifest_at(holding, owner.first_position(), {.next_row = store.first_number()});
@@ -279,6 +284,23 @@ void Packer::store(Holding& holding, const Bulk& bulk, const SourceStamp& stamp)
     const bool stamped = stamp.offset != 0;
     if (stamped) std::ranges::copy(bytes_of(stamp), std::back_inserter(frame));
     owner.store(owner.tail(), {.stamped = stamped}, frame);
+  }).value();
+}
+
+void Packer::add_column(Holding& holding, const Field& field, CallDoubt& doubt) {
+  Owner owner(holding);
+  attempt_as_owner(owner, [&] {
+    const Heads heads = store_of(owner).read_heads();
+    if (stored_->shape.find(field.name)) return;
+    const std::shared_ptr<const StoredShape> wider = stored_->with({&field, 1});
+    const Store store(owner.ring, *wider);
+    if (lines_for(arrays_for(wider->shape.types)) + wider->shape.least_row_bytes / kLineBytes >
+        store.capacity() / 4)
+      fail(Errc::column_full, "the dataset '", store.name(), "' is too small for another column: grow it");
+    owner.make_annex();
+    store.write_added_columns();
+    doubt.begin();
+    store.write_heads(heads);
   }).value();
 }
 

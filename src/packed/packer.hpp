@@ -53,6 +53,8 @@ class Packer {
   // Writes the blocks, and stores their manifest at the tail without flushing it. That carries any stamp.
   void store(Holding& holding, const Bulk& bulk, const SourceStamp& stamp = {});
   void drop_before(Holding& holding, RowNumber row, CallDoubt& doubt);
+  // It does nothing if the dataset has a column of that name.
+  void add_column(Holding& holding, const Field& field, CallDoubt& doubt);
   // Erases the blocks that a drop has left, all in this hold.
   void resume_erasure(Holding& holding);
 

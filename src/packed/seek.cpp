@@ -1,5 +1,7 @@
 #include "packed/seek.hpp"
 
+#include "column/gaps.hpp"
+
 namespace fablock::detail {
 
 Place seek(const Store& store, const Manifest& manifest, const Heads& heads, RowNumber row) {
@@ -44,6 +46,29 @@ RowNumber first_row_from(const Store& store, const Log& log, const Place& place,
   if (place.block < log.manifest.tail) return std::max(row, read_block(store, place.block).first_row);
   const auto next = std::ranges::upper_bound(log.loose, row, {}, &LooseFrame::end_row);
   return next != log.loose.end() ? std::max(row, next->first_row) : log.end;
+}
+
+// A drop leaves the first row's number before a restore's gap. Damage is left for a read to report.
+static RowNumber first_stored_row(const Store& store, const Heads& heads, const Log& log) {
+  const Result<RowNumber> first = attempt([&] {
+    return first_row_from(store, log, seek(store, log.manifest, heads, heads.first_row), heads.first_row);
+  });
+  return first.is(Errc::corrupt) ? heads.first_row : first.value();
+}
+
+// From the far side of a restore's gap a reader could not tell
+// which copy had been restored, so it stays on the near side.
+RowNumber end_of_rows(const Store& store, const Heads& heads, const Log& log) {
+  if (log.end % kGapGrid > kAfterLostRows || log.end <= heads.first_row) return log.end;
+  const Result<RowNumber> end = attempt([&] { return end_of_rows_before(store, log, heads, log.end); });
+  return end.is(Errc::corrupt) ? log.end : end.value();
+}
+
+// A reader that starts at the end wants no earlier row, so it need not hear of those that were taken out.
+Bounds bounds_of_rows(const Store& store, const Heads& heads, const Log& log) {
+  if (!may_have_gaps(heads.first_row, log.end)) return {heads.first_row, log.end};
+  const RowNumber end = log.end % kGapGrid == 0 ? end_of_rows(store, heads, log) : log.end;
+  return {std::min(first_stored_row(store, heads, log), end), end};
 }
 
 }  // namespace fablock::detail

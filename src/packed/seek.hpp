@@ -22,5 +22,9 @@ Place seek(const Store& store, const Manifest& manifest, const Heads& heads, Row
 RowNumber end_of_rows_before(const Store& store, const Log& log, const Heads& heads, RowNumber row);
 // The first stored row from that one on, or else the end. `place` is what seek() gives for it.
 RowNumber first_row_from(const Store& store, const Log& log, const Place& place, RowNumber row);
+// Where a reader stands once it has read every row.
+RowNumber end_of_rows(const Store& store, const Heads& heads, const Log& log);
+// The numbers of the first row and the next, as users are told them.
+Bounds bounds_of_rows(const Store& store, const Heads& heads, const Log& log);
 
 }  // namespace fablock::detail

@@ -1,5 +1,6 @@
 #include "packed/store.hpp"
 
+#include "packed/added_columns.hpp"
 #include "packed/array.hpp"
 #include "platform/hash.hpp"
 #include "region/checked_word.hpp"
@@ -8,6 +9,8 @@ namespace fablock::detail {
 namespace {
 
 constexpr std::array kHeadFields{&Heads::first_row, &Heads::first_block, &Heads::erased, &Heads::written};
+// The tag is in both of these, and the higher counts. They are plain zeros until a column is added.
+constexpr std::array kTagWords{kHeadFields.size(), kHeadFields.size() + 1};
 
 // Each copy of the schema starts with this. Then come each column's name, type and '0' or '1', ended by
 // zeros.
@@ -25,6 +28,13 @@ std::uint64_t seed_of(const Ring& log) {
 
 // The word does not depend on its address, which changes when the dataset grows.
 CheckedWord head_word(const Ring& log, std::size_t word) { return {0, word, kPositionBits, seed_of(log)}; }
+
+std::optional<std::uint64_t> shape_tag_in(const Ring& log, const Line& heads) {
+  std::optional<std::uint64_t> tag;
+  for (const std::size_t word : kTagWords)
+    tag = std::max(tag, heads[word] == 0 ? 0 : head_word(log, word).get(heads));
+  return tag;
+}
 
 std::uint64_t schema_checksum(const Ring& log, Bytes copy) {
   return hash(copy.subspan(sizeof(SchemaHeader::checksum)), seed_of(log));
@@ -55,35 +65,7 @@ Schema decode_schema(Bytes copy) {
   return schema;
 }
 
-}  // namespace
-
-void request_heads(const Ring& log) { request_line(log.fabric, heads_line(log.entry)); }
-
-Heads load_heads(const Ring& log) {
-  const Line line = load_line(log.fabric, heads_line(log.entry));
-  Heads heads;
-  for (std::size_t word = 0; word < kHeadFields.size(); ++word) {
-    const auto value = head_word(log, word).get(line);
-    if (!value) fail(Errc::corrupt, "the heads of the dataset '", log.entry.name, "' are damaged");
-    heads.*kHeadFields[word] = *value;
-  }
-  return heads;
-}
-
-StoredShape::StoredShape(Shape shape, bool from_origin)
-    : shape(std::move(shape)), from_origin(from_origin), encoded(sizeof(SchemaHeader)) {
-  for (const Field& field : this->shape.schema) {
-    for (const std::string& word : {field.name, field.type, std::string(field.nullable ? "1" : "0")}) {
-      const Bytes bytes = std::as_bytes(std::span(word.c_str(), word.size() + 1));
-      encoded.insert(encoded.end(), bytes.begin(), bytes.end());
-    }
-  }
-  encoded.resize((encoded.size() + kLineBytes - 1) / kLineBytes * kLineBytes);
-  const SchemaHeader header{0, static_cast<std::uint32_t>(encoded.size()), from_origin ? 1U : 0U};
-  std::memcpy(encoded.data(), &header, sizeof header);
-}
-
-std::shared_ptr<const StoredShape> StoredShape::read(const Ring& log) {
+std::shared_ptr<const StoredShape> read_original(const Ring& log) {
   constexpr std::uint64_t kMostBytes = 1 << 20;
   const std::uint64_t room =
       std::min(kMostBytes, (log.entry.extent.size - log.entry.ring_bytes() - kLineBytes) / 2);
@@ -95,6 +77,66 @@ std::shared_ptr<const StoredShape> StoredShape::read(const Ring& log) {
       return std::make_shared<StoredShape>(Shape(decode_schema(bytes)), header.from_origin != 0);
   }
   fail(Errc::corrupt, "the schema of the dataset '", log.entry.name, "' is damaged");
+}
+
+}  // namespace
+
+void request_heads(const Ring& log) { request_line(log.fabric, heads_line(log.entry)); }
+
+Heads load_heads(const Ring& log) {
+  const Line line = load_line(log.fabric, heads_line(log.entry));
+  const std::optional<std::uint64_t> tag = shape_tag_in(log, line);
+  Heads heads{.shape_tag = tag.value_or(0)};
+  for (std::size_t word = 0; word < kHeadFields.size(); ++word) {
+    const auto value = head_word(log, word).get(line);
+    if (!value || !tag) fail(Errc::corrupt, "the heads of the dataset '", log.entry.name, "' are damaged");
+    heads.*kHeadFields[word] = *value;
+  }
+  return heads;
+}
+
+std::optional<std::uint64_t> load_shape_tag(const Ring& log) {
+  return shape_tag_in(log, load_line(log.fabric, heads_line(log.entry)));
+}
+
+StoredShape::StoredShape(Shape shape, bool from_origin)
+    : shape(std::move(shape)), from_origin(from_origin), encoded(sizeof(SchemaHeader)) {
+  for (const Field& field : std::span(this->shape.schema).first(this->shape.original())) {
+    for (const std::string& word : {field.name, field.type, std::string(field.nullable ? "1" : "0")}) {
+      const Bytes bytes = std::as_bytes(std::span(word.c_str(), word.size() + 1));
+      encoded.insert(encoded.end(), bytes.begin(), bytes.end());
+    }
+  }
+  encoded.resize((encoded.size() + kLineBytes - 1) / kLineBytes * kLineBytes);
+  const SchemaHeader header{0, static_cast<std::uint32_t>(encoded.size()), from_origin ? 1U : 0U};
+  std::memcpy(encoded.data(), &header, sizeof header);
+}
+
+std::shared_ptr<const StoredShape> StoredShape::read(const Ring& log) {
+  request_heads(log);
+  const std::shared_ptr<const StoredShape> original = read_original(log);
+  const std::optional<std::uint64_t> tag = load_shape_tag(log);
+  if (!tag) return salvage(log);
+  if (*tag == 0) return original;
+  log.fabric.secure(heads_line(log.entry));
+  Schema added = AddedColumns(log, seed_of(log)).read();
+  added.resize(std::min(added.size(), *tag >> 32));
+  std::shared_ptr<const StoredShape> whole = original->with(added);
+  if (whole->tag() != *tag)
+    fail(Errc::corrupt, "the added columns of the dataset '", log.entry.name, "' are damaged");
+  return whole;
+}
+
+std::shared_ptr<const StoredShape> StoredShape::salvage(const Ring& log) {
+  return read_original(log)->with(has_labelled_annex(log) ? AddedColumns(log, seed_of(log)).read()
+                                                          : Schema());
+}
+
+std::shared_ptr<const StoredShape> StoredShape::with(std::span<const Field> added) const {
+  Schema fields = shape.schema;
+  fields.insert(fields.end(), added.begin(), added.end());
+  return std::make_shared<StoredShape>(Shape(std::move(fields), shape.added_ids.size() + added.size()),
+                                       from_origin);
 }
 
 void StoredShape::require_room(std::string_view name, std::uint64_t bytes) const {
@@ -131,6 +173,9 @@ void Store::write_heads(const Heads& heads) const {
   Line line{};
   for (std::size_t word = 0; word < kHeadFields.size(); ++word)
     head_word(log, word).put(line, heads.*kHeadFields[word]);
+  if (const std::uint64_t tag = std::max(heads.shape_tag, stored_.tag()); tag != 0) {
+    for (const std::size_t word : kTagWords) head_word(log, word).put(line, tag);
+  }
   write_line(log.fabric, heads_line(log.entry), line);
 }
 
@@ -145,9 +190,14 @@ void Store::write_shape() const {
   log.fabric.fence();
 }
 
+void Store::write_added_columns() const {
+  if (stored_.tag() != 0) AddedColumns(log, seed()).write(shape);
+}
+
 bool Store::has_both_copies_of_shape() const {
   const std::uint64_t lines = stored_.encoded.size() / kLineBytes;
-  return read_copy(log, 0, lines) == read_copy(log, 1, lines);
+  return read_copy(log, 0, lines) == read_copy(log, 1, lines) &&
+         (stored_.tag() == 0 || AddedColumns(log, seed()).has_both_copies(shape));
 }
 
 // Calls `visit(address, offset, size)` once, or twice if the range wraps.

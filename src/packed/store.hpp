@@ -20,8 +20,9 @@ namespace fablock::detail {
 struct Heads {
   RowNumber first_row = 0;
   Position first_block = 0;
-  Position erased = 0;   // The space before it is free.
-  Position written = 0;  // No block ends later, committed or not. It tells the space in use.
+  Position erased = 0;          // The space before it is free.
+  Position written = 0;         // No block ends later, committed or not. It tells the space in use.
+  std::uint64_t shape_tag = 0;  // See StoredShape::tag().
 
   bool same_rows(const Heads& other) const {
     return first_row == other.first_row && first_block == other.first_block;
@@ -31,21 +32,28 @@ struct Heads {
 // These need no schema. The first starts a read, and the second fails with Errc::corrupt if they are damaged.
 void request_heads(const Ring& log);
 Heads load_heads(const Ring& log);
+// Empty if it is damaged.
+std::optional<std::uint64_t> load_shape_tag(const Ring& log);
 
 // The schema as it is stored, which needs no more than the log's ring to be found.
 struct StoredShape {
   // Fails with Errc::corrupt if both of its copies are damaged.
   static std::shared_ptr<const StoredShape> read(const Ring& log);
+  // For a restore. It has every added column that is intact, whatever the heads say.
+  static std::shared_ptr<const StoredShape> salvage(const Ring& log);
   explicit StoredShape(Shape shape, bool from_origin = true);
 
   // Fails with Errc::invalid_argument if a dataset of that size would have little room for rows.
   void require_room(std::string_view name, std::uint64_t bytes) const;
   // Of the line of heads and both copies.
   std::uint64_t lines() const { return 1 + 2 * encoded.size() / kLineBytes; }
+  // It rises with each added column, and is 0 with none.
+  std::uint64_t tag() const { return shape.added_ids.size() << 32 | shape.id_of_first(shape.size()); }
+  std::shared_ptr<const StoredShape> with(std::span<const Field> added) const;
 
   Shape shape;
   bool from_origin;  // Its rows are numbered from the log's origin. Format 2 numbered them from 0.
-  std::vector<std::byte> encoded;
+  std::vector<std::byte> encoded;  // The original columns.
 };
 
 class Store {
@@ -63,9 +71,11 @@ class Store {
   // Fails with Errc::corrupt if they are damaged.
   Heads read_heads() const;
   std::optional<RowNumber> read_first_row_if_intact() const;
-  // These fence. Only one word of the heads may change at a time.
+  // These fence. Only one word of the heads may change at a time. They get this shape's tag, unless theirs is
+  // later.
   void write_heads(const Heads& heads) const;
   void write_shape() const;
+  void write_added_columns() const;
   bool has_both_copies_of_shape() const;
   // The words that Heads::same_rows() compares.
   AddressRange row_heads() const { return {preamble().begin, preamble().begin + 2 * sizeof(std::uint64_t)}; }

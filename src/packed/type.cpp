@@ -7,6 +7,7 @@
 #include <set>
 
 #include "platform/fail.hpp"
+#include "platform/hash.hpp"
 
 namespace fablock::detail {
 namespace {
@@ -39,9 +40,7 @@ constexpr std::array<Plain, 19> kPlain{{{"null", "n", Type::null, 0},
                                         {"large_binary", "Z", Type::binary, 0}}};
 
 // How the formats of Arrow's other types begin.
-constexpr std::array<std::pair<std::string_view, std::string_view>, 14> kRefused{{{"vu", "string_view"},
-                                                                                  {"vz", "binary_view"},
-                                                                                  {"tt", "time"},
+constexpr std::array<std::pair<std::string_view, std::string_view>, 12> kRefused{{{"tt", "time"},
                                                                                   {"tD", "duration"},
                                                                                   {"ti", "interval"},
                                                                                   {"+l", "list"},
@@ -181,7 +180,7 @@ Type Type::of_format(std::string_view column, std::string_view format) {
   refuse_type(column, text("with Arrow's format '", format, "'"));
 }
 
-Shape::Shape(Schema fields) : schema(std::move(fields)) {
+Shape::Shape(Schema fields, std::size_t added) : schema(std::move(fields)) {
   if (schema.empty() || schema.size() > kMaxFields)
     fail(Errc::invalid_argument, "a dataset has 1 to ", kMaxFields, " columns, not ", schema.size());
   std::set<std::string_view> names;
@@ -195,6 +194,12 @@ Shape::Shape(Schema fields) : schema(std::move(fields)) {
     field.type = types.emplace_back(Type::named(field.name, field.type)).name;
     if (types.back().kind == Type::null) field.nullable = true;
     least_row_bytes += types.back().varies() ? sizeof(std::int32_t) : types.back().width;
+  }
+  // The low bits are its place, so no two of one dataset are equal.
+  for (std::uint64_t sum = 0; const Field& field : std::span(schema).last(added)) {
+    for (const std::string* word : {&field.name, &field.type})
+      sum = hash(std::as_bytes(std::span(*word)), sum);
+    added_ids.push_back(static_cast<std::uint32_t>(sum * kMaxFields + added_ids.size() + 1));
   }
 }
 

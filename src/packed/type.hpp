@@ -25,9 +25,12 @@ struct Type {
 
   // Its values have lengths of their own.
   bool varies() const { return width == 0 && (kind == string || kind == binary); }
-  // Values of that type are stored as its own are.
+  // A time in a zone. The zone says only how to show it.
+  bool is_instant() const { return kind == timestamp && !format.ends_with(':'); }
+  // Values of that type are stored as its own are, and mean the same.
   bool accepts(const Type& other) const {
-    return name == other.name || (varies() && other.varies() && kind == other.kind);
+    return name == other.name || (varies() && other.varies() && kind == other.kind) ||
+           (is_instant() && other.is_instant() && scale == other.scale);
   }
 
   std::string name;
@@ -41,13 +44,23 @@ struct Type {
 
 // A schema that has been checked, with its types spelled one way.
 struct Shape {
-  explicit Shape(Schema fields);
+  // The last `added` of them came after the dataset was made.
+  explicit Shape(Schema fields, std::size_t added = 0);
 
   std::size_t size() const { return types.size(); }
+  std::size_t original() const { return size() - added_ids.size(); }
+  // It stands for the added columns among the first so many, and is 0 if there are none.
+  std::uint32_t id_of_first(std::size_t columns) const {
+    return columns == original() ? 0 : added_ids[columns - original() - 1];
+  }
+  bool starts_with(const Shape& other) const {
+    return other.size() <= size() && id_of_first(other.size()) == other.id_of_first(other.size());
+  }
   std::optional<std::size_t> find(std::string_view column) const;
 
   Schema schema;
   std::vector<Type> types;
+  std::vector<std::uint32_t> added_ids;  // Each is a hash of that added column and those before it.
   // What a row takes in a block even if it is all null, leaving out single bits.
   std::uint64_t least_row_bytes = 0;
 };

@@ -26,7 +26,7 @@ RowNumber end_of_numbers(const Ring& log, const Bounds& bounds) {
 }
 
 void verify_block(const Store& store, const Block& block) {
-  std::vector<std::size_t> all(store.shape.size());
+  std::vector<std::size_t> all(block.chunks.size());
   std::iota(all.begin(), all.end(), 0);
   std::vector<Array> columns = arrays_for(store.shape.types);
   read_chunks(store, {&block, 1}, all, columns);
@@ -40,6 +40,7 @@ DatasetTotals verify_dataset(const Ring& ring) {
     fail(Errc::corrupt, "one copy of the schema of the dataset '", store.name(), "' is damaged");
   const Heads heads = store.read_heads();
   const Log log = read_live_log(ring);
+  if (store.read_heads().shape_tag != stored->tag()) return verify_dataset(ring);
   const Position tail = log.manifest.tail;
   if (heads.first_row > log.end || heads.first_block > tail || heads.erased > heads.first_block ||
       store.read_heads().written < tail)

@@ -8,7 +8,7 @@
 
 namespace fablock::detail {
 
-inline constexpr std::uint64_t kLargestAnnexBytes = 976 << 10;
+inline constexpr std::uint64_t kLargestAnnexBytes = 1000 << 10;
 inline constexpr std::uint64_t kSmallestAnnexBytes = 512;
 // Each step of OfficeSpace::annex_scale below this halves the annexes' space. At 0 there is none.
 inline constexpr std::uint32_t kFullAnnexScale = 7;

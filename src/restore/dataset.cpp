@@ -337,6 +337,23 @@ void take_out_blocks_past_tail(Pool& pool, const Store& store, const Log& log, L
   store.erase(pool, tail, store.read_heads().first_block + store.capacity());
 }
 
+void mend_shape(const Store& store, const StoredShape& stored, Losses& losses) {
+  if (!store.has_both_copies_of_shape()) {
+    store.write_shape();
+    store.write_added_columns();
+  }
+  request_heads(store.log);
+  store.log.fabric.fence();
+  if (load_shape_tag(store.log) > stored.tag()) {
+    losses.name(store.name(), "the columns that were added after '", stored.shape.schema.back().name,
+                "' are lost: add them again before any writer goes on");
+    losses.keep();
+  }
+  Heads heads;
+  if (is_intact([&] { heads = store.read_heads(); }) && std::exchange(heads.shape_tag, 0) != stored.tag())
+    store.write_heads(heads);
+}
+
 }  // namespace
 
 RowNumber end_of_rows(const Ring& log, const Bounds& bounds) {
@@ -346,10 +363,10 @@ RowNumber end_of_rows(const Ring& log, const Bounds& bounds) {
 
 void mend_dataset(Pool& pool, const Ring& log, const Bounds& bounds, Losses& losses, const MoveBounds& move) {
   std::shared_ptr<const StoredShape> stored;
-  if (!is_intact([&] { stored = StoredShape::read(log); }))
+  if (!is_intact([&] { stored = StoredShape::salvage(log); }))
     return losses.name(log.entry.name, "both copies of its schema are damaged, so it can only be removed");
   const Store store(log, *stored);
-  if (!store.has_both_copies_of_shape()) store.write_shape();
+  mend_shape(store, *stored, losses);
   if (!is_intact([&] { verify_dataset(log); })) return Mender(pool, store, bounds, losses, move).run();
   const Log whole = read_log(log, bounds);
   take_out_blocks_past_tail(pool, store, whole, losses);

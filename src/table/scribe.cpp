@@ -2,6 +2,7 @@
 
 #include "fabric/access.hpp"
 #include "membership/patience.hpp"
+#include "table/refusal_counts.hpp"
 
 namespace fablock::detail {
 namespace {
@@ -62,7 +63,12 @@ void Scribe::write_through(Fabric& fabric) {
   // A write that times out still lands, so it counts as made.
   const Tally::Counts before = std::exchange(written_, tally_.read());
   for (std::size_t i = 0; i < before.size(); ++i) counts.tally[i] += written_[i] - before[i];
+  const Tally::Refusals refusals = tally_.take_refusals();
+  for (const auto& [column, rows] : refusals) counts.refused_by.set(column.first % counts.refused_by.size());
   write_seat_counts(fabric, member_.layout, place_, member_.seat, counts);
+  if (refusals.empty()) return;
+  add_refusals(fabric, member_.layout, member_.office_spaces, member_.seat, refusals);
+  fabric.complete();
 }
 
 }  // namespace fablock::detail

@@ -12,7 +12,7 @@ namespace fablock::detail {
 class Scribe {
  public:
   // `written` is the part of `tally` that is in the region. It outlasts the life.
-  Scribe(Member& member, const Tally& tally, Tally::Counts& written)
+  Scribe(Member& member, Tally& tally, Tally::Counts& written)
       : member_(member), tally_(tally), written_(written) {}
   // If the peer is leaving, it writes once more.
   ~Scribe();
@@ -27,7 +27,7 @@ class Scribe {
   void write_through(Fabric& fabric);
 
   Member& member_;
-  const Tally& tally_;
+  Tally& tally_;
   Tally::Counts& written_;
 
   // The thread that beats uses these.

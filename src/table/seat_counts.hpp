@@ -5,6 +5,8 @@
 // Nothing but `fablock metrics` acts on it, so the words have no checks.
 #pragma once
 
+#include <bitset>
+
 #include "membership/revocation_counts.hpp"
 #include "membership/tally.hpp"
 #include "region/layout.hpp"
@@ -17,7 +19,8 @@ struct SeatCounts {
   // Those that format 3 counted. The seat's door has the later ones.
   std::array<std::uint64_t, kCountedCauses.size()> revocations{};
   Tally::Counts tally{};
-  std::array<std::uint64_t, 3> spare{};
+  std::bitset<128>
+      refused_by{};  // Columns that may have refused its rows, by their indices modulo this size.
 };
 
 // Where the first seat's are. 0 if the region has set nothing aside.

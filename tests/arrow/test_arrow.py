@@ -131,8 +131,9 @@ def test_duckdb_and_pandas_read_and_write_directly(table):
 
 @pytest.mark.parametrize("kind, name", [
     (pa.list_(pa.int8()), "list"), (pa.struct([("a", pa.int8())]), "struct"), (pa.time64("us"), "time"),
-    (pa.map_(pa.int8(), pa.int8()), "map"), (pa.dictionary(pa.int8(), pa.string()), "dictionary"),
-    (pa.duration("s"), "duration"), (pa.string_view(), "string_view"), (pa.uuid(), "extension<arrow.uuid>"),
+    (pa.map_(pa.int8(), pa.int8()), "map"), (pa.dictionary(pa.int8(), pa.time64("us")), "time"),
+    (pa.duration("s"), "duration"), (pa.list_view(pa.int8()), "list_view"),
+    (pa.uuid(), "extension<arrow.uuid>"),
 ])
 def test_another_type_is_refused_by_name(table, kind, name):
     schema = pa.schema([("odd", kind)])

@@ -1,5 +1,6 @@
 // Datasets that are taken back to a backup, or damaged, and then restored.
-#include "tests/dataset/ids.hpp"
+#include "column/annex.hpp"
+#include "tests/dataset/widening.hpp"
 #include "tests/restore/rig.hpp"
 
 namespace fablock::test {
@@ -70,6 +71,54 @@ TEST(DatasetRestore, RowsKeepTheirNumbersAndNoLostRowsNumberIsUsedAgain) {
   }
   events(rig).domain().grow(5 * kSize).value();
   expect_usable(rig, ids_from(0, 327) + ids_from(1000, 1030) + ids_from(1100, 1130));
+}
+
+class WidenedRestore : public testing::Test {
+ protected:
+  WidenedRestore() {
+    const Dataset dataset = Widening::open(rig.open());
+    for (int row = 0; row < 200; ++row) {
+      if (row % 70 == 50) model.widen(dataset);
+      model.append(dataset, model.width());
+    }
+  }
+
+  detail::Extent list_of_columns() const {
+    return detail::annex_of({*detail::open_pool(rig.path(), {})->observe(), rig.layout, rig.entry("events")})
+        .added_columns;
+  }
+  Widening::RowTexts read() const { return Widening::read(Widening::open(rig.open()).snapshot().value()); }
+
+  Rig rig;
+  Widening model;
+};
+
+TEST_F(WidenedRestore, DamageToTheHeadsOrToOneCopyOfTheColumnsLosesNothing) {
+  const detail::DomainEntry entry = rig.entry("events");
+  const detail::Extent list = list_of_columns();
+  const Rig::Copy backup = rig.copy_stripe();
+  for (const detail::Address line :
+       {entry.extent.address + entry.ring_bytes(), list.address, list.address + list.size / 2}) {
+    for (unsigned word = 0; word < std::tuple_size_v<detail::Line>; ++word) {
+      SCOPED_TRACE(detail::text("line ", line, ", word ", word));
+      rig.put_back(backup);
+      for (const unsigned bit : {9, 40}) rig.flip(line, 64 * word + bit);
+      rig.restore();
+      EXPECT_THAT(rig.faults(), IsEmpty());
+      ASSERT_EQ(read(), model.rows());
+    }
+  }
+}
+
+TEST_F(WidenedRestore, DamageToBothCopiesIsNamedAndCostsOnlyTheLaterColumns) {
+  const detail::Extent list = list_of_columns();
+  Widening::open(rig.open()).add_column("last", "int8").value();
+  for (const detail::Address copy : {list.address, list.address + list.size / 2})
+    rig.flip(copy + detail::kLineBytes, 9);
+  EXPECT_TRUE(DatasetReader::open(rig.path(), "events").is(Errc::corrupt));
+  EXPECT_TRUE(names(rig.restore(), "events"));
+  EXPECT_THAT(rig.faults(), IsEmpty());
+  EXPECT_EQ(read(), model.rows());
 }
 
 TEST(DatasetRestore, DamageToAnyLineIsNamedOrHarmlessAndCostsOnlyWholeAppends) {

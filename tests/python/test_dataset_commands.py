@@ -1,13 +1,18 @@
 """The command's view of datasets, which the Python module makes."""
 
+import asyncio
 import csv
 import datetime
 import decimal
 import io
 import json
 import subprocess
+import time
 
+import fablock
 import pytest
+from conftest import PATIENCE
+from fablock import aio
 
 SCHEMA = {"id": "int64", "na,me": "string", "at": "timestamp[ms, tz=UTC]", "price": "decimal128(6, 2)",
           "share": "float32", "ok": "bool", "raw": "binary"}
@@ -64,3 +69,52 @@ def test_check_counts_its_rows_and_status_its_space(command, table):
     assert json.loads(command("check", "--json"))["rows"] == 3999
     (domain,) = json.loads(command("status", "--json", "--all"))["domains"]
     assert domain["dataset"] and 30_000 < domain["row_bytes"] < 48_000
+
+
+def test_added_columns_are_printed_checked_and_backed_up(command, table, other, tmp_path):
+    events, old = table.dataset("events", {"id": "int64"}), other.dataset("events", {"id": "int64"})
+    old.append((1,))
+    events.add_column("country", "string")
+    asyncio.run(aio.add_column(events, "price", "decimal128(6, 2)"))
+    old.append({"id": 2, "price": decimal.Decimal("1.5")})
+    events.submit_many([(3, "NZ"), {"id": 4}, [5, None, "2"]]).wait()
+    assert command("cat", "events") == "id,country,price\n1,,\n2,,1.50\n3,NZ,\n4,,\n5,,2.00\n"
+    command("check")
+    command("backup", tmp_path / "copy")
+    subprocess.run(["fablock", "restore", "--above", "1000000", tmp_path / "copy"], check=True)
+    copied = subprocess.run(["fablock", "cat", tmp_path / "copy", "events"], capture_output=True, text=True)
+    assert copied.stdout == command("cat", "events")
+
+
+def test_ls_and_metrics_give_kinds_bounds_and_refused_rows(command, region):
+    for _ in range(2):
+        with fablock.Table(region) as table:
+            table.domain("lock")
+            events, small = table.dataset("events", {"id": "int64"}), table.column("small", size=4096)
+            events.submit_many([(1,), (2,), (3,)]).wait()
+            events.drop_before(2)
+            small.truncate()
+            small.append(b"x" * 3000)
+            with pytest.raises(fablock.errors.ColumnFull):
+                small.submit_many([b"x" * 1000] * 3)
+                table.flush()
+    first, end = fablock.ColumnReader(region, "small").bounds()
+    assert 0 < first < end
+    deadline = time.monotonic() + PATIENCE
+    while (listed := json.loads(command("ls", "--long", "--json")))[2]["refused_rows"] < 6:
+        assert time.monotonic() < deadline
+    assert [[each[key] for key in ("kind", "first", "next", "refused_rows")] for each in listed] == [
+        ["dataset", 2, 6, 0], ["plain", 0, 0, 0], ["column", first, end, 6]]
+    assert command("ls", "-l").splitlines()[3].split() == f"column 0 4096 {first} {end} 6 small".split()
+    metrics = json.loads(command("metrics", "--json"))
+
+    def values(name):
+        return {each["labels"].get("domain"): each["value"] for each in metrics[f"fablock_{name}"]["samples"]}
+
+    assert values("domain_next") == {"events": 6, "small": end}
+    assert values("domain_refused_rows_total") == {"events": 0, "small": 6}
+    assert values("refused_rows_total") == {None: 6}
+
+
+def test_status_gives_each_peers_version(command, table):
+    assert [peer["version"] for peer in json.loads(command("status", "--json"))["peers"]] == [fablock.version]

@@ -98,3 +98,16 @@ def test_a_dataset_that_is_tied_to_a_guard_refuses_changes_after_its_unlock(even
         with pytest.raises(errors.NotHeld):
             change()
     assert events.bounds() == (0, 1)
+
+
+def test_rows_under_a_guard_do_not_land_after_it(table):
+    events = table.dataset("events", {"id": "int64"})
+    with table.lock("leader") as guard:
+        events.append((1,), under=guard)
+        events.submit((2,), under=guard).wait()
+    for call, rows in (events.append, (3,)), (events.submit, (3,)), (events.submit_many, [(3,)]):
+        with pytest.raises(errors.Error):
+            call(rows, under=guard)
+    with pytest.raises(errors.InvalidArgument, match="'id'"):
+        events.submit_many([(4,), ("five",)])
+    assert events.bounds() == (0, 2)

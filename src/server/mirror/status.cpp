@@ -10,7 +10,7 @@ Bytes Status::reply() const {
                               spec.profile, spec.seats, spec.stripes, spec.stripe_bytes, spec.table_bytes);
   word::put_text(reply, note);
   for (const std::string& address : addresses) word::put_text(reply, address);
-  word::put(reply, table_id);
+  word::put(reply, table_id, this_version());
   return reply;
 }
 
@@ -26,6 +26,7 @@ Status Status::ask(const std::string& address, const word::Secret& secret, Durat
   status.note = reader.take_text();
   for (std::string& its : status.addresses) its = reader.take_text();
   if (!reader.rest().empty()) status.table_id = reader.take<std::uint64_t>();
+  if (!reader.rest().empty()) status.version = reader.take<ProgramVersion>();
   return status;
 }
 

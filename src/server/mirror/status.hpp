@@ -2,6 +2,7 @@
 #pragma once
 
 #include "fabric/file/label.hpp"
+#include "platform/version.hpp"
 #include "server/mirror/messages.hpp"
 #include "wire/secret.hpp"
 
@@ -23,6 +24,7 @@ struct Status {
   std::string note;                               // What it waits for, or empty.
   std::array<std::string, kMirrors> addresses{};  // As each last gave its own.
   std::uint64_t table_id = 0;                     // 0 if it does not know.
+  ProgramVersion version = 0;                     // Only in an answer.
 
   Bytes reply() const;
   static Status ask(const std::string& address, const word::Secret& secret, Duration patience);

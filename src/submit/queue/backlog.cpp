@@ -26,6 +26,13 @@ std::optional<std::uint64_t> last_to_follow(const ColumnQueue& column, std::uint
   return last;
 }
 
+void count_refusal(Tally& tally, const Job& job) {
+  job.for_each_part([&](const Job::Part& part) {
+    const DomainEntry& entry = part.column->entry();
+    tally.count_refusal(entry.index, entry.generation, job.joint() ? 1 : job.row_count);
+  });
+}
+
 }  // namespace
 
 bool Backlog::fits(const Job& job, std::size_t in_all) {
@@ -132,6 +139,8 @@ void Backlog::finish(Lock& lock, Jobs& jobs) {
     // A caller's giving up is no progress for the rows that still wait.
     if (!job->withdrawn && !job->abandoned) job->part.column->tries = {};
     if (job->step) job->step.source->end(job->step, job->receipt, job->blocking || job->withdrawn);
+    if (job->receipt.outcome == Outcome::not_committed && !job->receipt.is(Errc::timeout))
+      count_refusal(context_.peer.tally, *job);
     job->rows.clear();
     job->rows.shrink_to_fit();
     job->bulk.reset();

@@ -1,0 +1,102 @@
+"""Frames go in as Polars, pandas and DuckDB give them."""
+
+import datetime
+
+import duckdb
+import fablock
+import pandas
+import polars
+import pyarrow as pa
+import pytest
+from fablock import errors
+
+WORDS = ["a", None, "", "twelve bytes", "thirteen byte", "größer als zwölf Bytes"]
+
+
+@pytest.fixture
+def table(tmp_path):
+    fablock.format(tmp_path / "region", peers=2, domains=4, size=2**26, dead_after=600, profile="free")
+    with fablock.Table(tmp_path / "region") as opened:
+        yield opened
+
+
+def stored(dataset):
+    return pa.table(dataset.snapshot()).to_pydict()
+
+
+@pytest.mark.parametrize("repeats", [1, 2000], ids=["loose", "blocks"])
+@pytest.mark.parametrize("frame_of", [
+    lambda words: polars.DataFrame({"word": words}),
+    lambda words: polars.DataFrame({"word": words}, schema={"word": polars.Categorical}),
+    lambda words: pandas.DataFrame({"word": pandas.Categorical(words)}),
+    lambda words: pa.table({"word": pa.array(words, pa.string_view())}),
+    lambda words: pa.table({"word": pa.array(words).dictionary_encode(null_encoding="encode")}),
+])
+def test_text_goes_in_whatever_its_layout(table, frame_of, repeats):
+    words = table.dataset("words", {"word": "string"})
+    words.append(frame_of(WORDS * repeats)[1:])
+    words.submit(frame_of(WORDS * repeats)).wait()
+    assert stored(words)["word"] == (WORDS * repeats * 2)[1:]
+    with pytest.raises(errors.InvalidArgument, match="'word' cannot hold a null"):
+        table.dataset("strict", {"word": "string not null"}).append(frame_of(WORDS))
+
+
+def test_a_frame_of_polars_gives_a_schema(table):
+    frame = polars.DataFrame({"word": ["a"], "raw": [b"\xff" * 20], "kind": ["x"]},
+                             schema_overrides={"kind": polars.Categorical})
+    dataset = table.dataset("made", frame.schema)
+    dataset.append(frame)
+    assert dataset.schema == {"word": "string", "raw": "binary", "kind": "string"}
+    assert stored(dataset) == frame.to_dict(as_series=False)
+
+
+def test_an_index_is_left_out_only_if_it_has_no_name(table):
+    sales = table.dataset("sales", {"amount": "int64"})
+    frame = pandas.DataFrame({"amount": [4, 6, 0, 0, 8]}).query("amount > 0")
+    sales.append(frame)
+    with pytest.raises(errors.InvalidArgument, match="no column named 'order'"):
+        sales.append(frame.rename_axis("order"))
+    assert stored(sales) == {"amount": [4, 6, 8]}
+
+
+@pytest.mark.parametrize("zone", ["Etc/UTC", "Asia/Tokyo"])
+def test_an_instant_goes_in_from_any_zone(table, zone):
+    moment = datetime.datetime(2020, 1, 2, 3, tzinfo=datetime.timezone.utc)
+    events = table.dataset("events", {"at": "timestamp[us, tz=UTC]"})
+    events.append(pa.table({"at": pa.array([moment], pa.timestamp("us", zone))}))
+    events.append(duckdb.sql("select timestamptz '2020-01-02 03:00:00+00' as \"at\""))
+    assert stored(events) == {"at": [moment, moment]}
+    with pytest.raises(errors.InvalidArgument, match="'at' is timestamp"):
+        events.append(pa.table({"at": pa.array([1], pa.timestamp("us"))}))
+
+
+def test_a_nullable_column_may_be_left_out(table):
+    events = table.dataset("events", {"n": "int64 not null", "word": "string", "flag": "bool"})
+    events.append(pandas.DataFrame({"n": [1, 2], "flag": [None, None]}))
+    with pytest.raises(errors.InvalidArgument, match="lack the dataset's column 'n'"):
+        events.append(pa.table({"word": ["a"]}))
+    assert stored(events) == {"n": [1, 2], "word": [None, None], "flag": [None, None]}
+
+
+@pytest.mark.parametrize("index", [-1, 2])
+def test_an_index_outside_its_dictionary_is_refused(table, index):
+    words = pa.DictionaryArray.from_arrays(pa.array([0, index], pa.int8()), ["a", "b"], safe=False)
+    with pytest.raises(errors.InvalidArgument, match="'word' has a malformed array"):
+        table.dataset("words", {"word": "string"}).append(pa.record_batch([words], names=["word"]))
+
+
+@pytest.mark.parametrize("size, buffer, offset", [(21, 0, 0), (13, 1, 0), (13, 0, 8), (-1, 0, 0)])
+def test_a_view_outside_its_buffer_is_refused(table, size, buffer, offset):
+    views = pa.array([size, 0, buffer, offset], pa.int32()).buffers()[1]
+    words = pa.Array.from_buffers(pa.string_view(), 1, [None, views, pa.py_buffer(b"x" * 20)])
+    with pytest.raises(errors.InvalidArgument, match="'word' has a malformed array"):
+        table.dataset("words", {"word": "string"}).append(pa.record_batch([words], names=["word"]))
+
+
+def test_a_handle_takes_frames_with_a_column_that_another_has_added(table):
+    handles = [table.dataset("events", {"n": "int64"}) for _ in range(4)]
+    handles[0].add_column("word", "string")
+    rows = pa.table({"n": [1], "word": ["a"]})
+    for handle, given in zip(handles[1:], [rows, rows.to_batches()[0], rows.to_reader()]):
+        handle.append(given)
+    assert stored(handles[0]) == {"n": [1] * 3, "word": ["a"] * 3}
