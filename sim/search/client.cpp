@@ -99,12 +99,12 @@ void Client::join() {
 // The members are empty before any destructor waits, since other threads go on meanwhile.
 void Client::leave() {
   ever_left_ = true;
-  excuses_.cut_off(world_.now());
+  excuses_.begin_closing(world_.now());
   {
     const auto session = std::exchange(session_, nullptr);
     const auto kept = std::exchange(kept_, {});
   }
-  excuses_.cut_off(world_.now());  // The close may have needed another life, which it has given up too.
+  excuses_.end_closing(world_.now());
 }
 
 void Client::die() {

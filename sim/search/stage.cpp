@@ -85,8 +85,10 @@ void Stage::check_revocation(Seat seat, const detail::Revocation& revocation) {
       revocation.cause == detail::Cause::left || revocation.cause == detail::Cause::by_operator;
   if (victim == nullptr || !victim->alive()) return;
   const Time began = first_written_.at({seat, revocation.life});
-  const bool excused = revocation.cause != detail::Cause::exited &&
-                       clients_.at(victim->number()).excuses().cover_life_begun_at(began);
+  const Excuses& excuses = clients_.at(victim->number()).excuses();
+  const bool by_itself = revocation.by == seat && revocation.cause == detail::Cause::link_lost;
+  const bool excused = (revocation.cause != detail::Cause::exited && excuses.cover_life_begun_at(began)) ||
+                       (by_itself && excuses.cover_ending_its_own_life());
   if (!asked_for && !excused)
     checker.fail(
         fmt::format("p{} was revoked, though no fault had silenced it for its lease", victim->number()));
