@@ -2,7 +2,7 @@
 
 ## The problem
 
-A review saw a backup of 5.8 GB run at 57 MB/s, and another stall writers for 83 s. `bench/bulk/measure.py` now times each tool beside a plain copy. Unless they say otherwise, the figures here are single runs on a 32-core VM with a load near 100.
+A review saw a backup of 5.8 GB run at 57 MB/s, and another stall writers for 83 s. `bench/bulk/time_tools.py` now times each tool beside a plain copy. Unless they say otherwise, the figures here are single runs on a 32-core VM with a load near 100.
 
 | Cause | How it showed |
 |---|---|
