@@ -171,7 +171,7 @@ def test_every_generated_trace_replays(bench, tmp_path):
     flags = "--peers 8 --domains 64 --rate 10000 --seconds 0.2".split()
     subprocess.run([sys.executable, GENERATOR, tmp_path, *flags], check=True, capture_output=True)
     reports = {trace.stem: bench.report("--trace", trace) for trace in tmp_path.glob("*.csv")}
-    assert len(reports) == 8
+    assert len(reports) == 13
     assert all(report["appends_verified"] > 300 for report in reports.values())
     assert reports["faults_at_peak"]["dirty_grants"] >= 2
     assert reports["spanning_rows"]["acquires"] > reports["spanning_rows"]["requests"]

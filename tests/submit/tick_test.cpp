@@ -81,7 +81,8 @@ TEST(SendersTick, NobodyWatchesAStewardThatBeatsAndACrowdComesSlowlyToOneThatSto
                            detail::Line{0, 0, 0, 0, 0, senders.size()}};
     scene.world.run_for(time);
     return std::ranges::count_if(senders, [&](detail::StewardSigns& signs) {
-      signs.see(scene.map, std::as_bytes(std::span(lines)), scene.world.now(), scene.owner.process.platform());
+      signs.see(scene.map, std::as_bytes(std::span(lines)), scene.world.now(),
+                scene.owner.process.platform());
       return signs.call_for_a_look(scene.world.now());
     });
   };
