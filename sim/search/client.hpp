@@ -102,6 +102,7 @@ class Client {
   void audit();
 
  private:
+  enum class RowOrigin { plain, source };
   struct Feed {
     SourceBook::Key key;
     SourceBook::Tick began, opened;
@@ -165,6 +166,7 @@ class Client {
     return !in_doubt && succeeded(result, excuses);
   }
   void explain(const Error& error, std::initializer_list<Errc> excuses);
+  void explain(const Receipt& receipt, RowOrigin origin);
 
   std::optional<Guard> take(const Domain& domain, Deadline deadline);
   bool tries_within(const Domain& domain, std::uint64_t accesses);
@@ -179,7 +181,8 @@ class Client {
   void work_for(Term& term);
   Dataset open_dataset();
   std::size_t pick_sample_count();
-  void conclude_samples(DatasetBook::AppendId append, const Receipt& receipt);
+  void conclude_samples(DatasetBook::AppendId append, const Receipt& receipt,
+                        RowOrigin origin = RowOrigin::plain);
   std::optional<RowRange> read_samples_from(std::optional<RowNumber> from);
   void audit_dataset();
   std::uint64_t pick_source();
@@ -188,7 +191,7 @@ class Client {
   std::optional<Feed> open_feed();
   Fed feed_with(const Column::Source& source, const Feed& feed, bool waits);
   Fed feed_with(const Dataset::Source& source, const Feed& feed, bool waits);
-  void conclude(RowBook::RowId row, const Receipt& receipt);
+  void conclude(RowBook::RowId row, const Receipt& receipt, RowOrigin origin = RowOrigin::plain);
   std::optional<Rows> read_all(ColumnId column, Guard& guard);
   Register open_register(Register::Number number);
   std::optional<Version> read_register(const Register& held, Guard& guard);

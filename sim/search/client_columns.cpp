@@ -2,10 +2,15 @@
 
 namespace fablock::sim {
 
-void Client::conclude(RowBook::RowId row, const Receipt& receipt) {
+void Client::explain(const Receipt& receipt, RowOrigin origin) {
+  if (origin == RowOrigin::source && receipt.is(Errc::source_closed)) return;  // SourceBook judges that.
+  if (receipt.error) explain(*receipt.error, {Errc::timeout, Errc::column_full});
+}
+
+void Client::conclude(RowBook::RowId row, const Receipt& receipt, RowOrigin origin) {
   process_.stop_if_dead();
   stage_.rows.acknowledge(row, receipt);
-  if (receipt.error) explain(*receipt.error, {Errc::timeout, Errc::column_full, Errc::source_closed});
+  explain(receipt, origin);
   // A token that is in no doubt must settle as its receipt said.
   if (receipt.outcome == Outcome::unknown || (receipt && world_.random(16) == 0)) {
     Result<Outcome> outcome = Error(Errc::revoked, "");

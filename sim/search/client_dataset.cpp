@@ -61,10 +61,10 @@ void Client::collect_samples() {
   }
 }
 
-void Client::conclude_samples(DatasetBook::AppendId append, const Receipt& receipt) {
+void Client::conclude_samples(DatasetBook::AppendId append, const Receipt& receipt, RowOrigin origin) {
   process_.stop_if_dead();
   stage_.samples.settle(append, receipt.outcome);
-  if (receipt.error) explain(*receipt.error, {Errc::timeout, Errc::column_full, Errc::source_closed});
+  explain(receipt, origin);
   // A token that is in no doubt must settle as its receipt said.
   if (receipt.outcome == Outcome::unknown || (receipt && world_.random(16) == 0)) {
     for (Result<Outcome> outcome = Error(Errc::revoked, ""); outcome.is(Errc::revoked);) {

@@ -46,7 +46,8 @@ Client::Fed Client::feed_with(const Column::Source& source, const Feed& feed, bo
   stage_.sources.called(feed.key, feed.opened, feed.offset, [&book = stage_.rows, row = rows.back()] {
     return book.places(row).empty() ? std::nullopt : std::optional(book.places(row).begin()->second);
   });
-  Fed fed{feed.offset, [this, row = rows.front()](const Receipt& receipt) { conclude(row, receipt); }};
+  Fed fed{feed.offset,
+          [this, row = rows.front()](const Receipt& receipt) { conclude(row, receipt, RowOrigin::source); }};
   if (waits) fed.outcome = source.append(contents.front(), feed.offset, pick_deadline());
   if (!waits) fed.outcome = source.submit(std::vector<Bytes>(contents.begin(), contents.end()), feed.offset);
   for (const RowBook::RowId row : rows) stage_.rows.handed_over(row);
@@ -59,7 +60,8 @@ Client::Fed Client::feed_with(const Dataset::Source& source, const Feed& feed, b
   stage_.sources.called(feed.key, feed.opened, feed.offset,
                         [&book = stage_.samples, append] { return book.first_row(append); });
   const SampleBatch batch(append * DatasetBook::kMostRows, rows);
-  Fed fed{feed.offset, [this, append](const Receipt& receipt) { conclude_samples(append, receipt); }};
+  Fed fed{feed.offset,
+          [this, append](const Receipt& receipt) { conclude_samples(append, receipt, RowOrigin::source); }};
   if (waits) fed.outcome = source.append(batch.schema, batch.array, feed.offset, pick_deadline());
   if (!waits) fed.outcome = source.submit(batch.schema, batch.array, feed.offset);
   stage_.samples.handed_over(append);

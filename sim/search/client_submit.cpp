@@ -66,7 +66,9 @@ void Client::collect() {
 void Client::flush() {
   const Table table = session()->table;
   const std::vector<Pending> earlier = pending_;
-  if (!succeeded(fablock::flush(table), {Errc::column_full, Errc::cancelled, Errc::source_closed})) return;
+  const Result<> flushed = fablock::flush(table);
+  if (stage_.setting.sources != 0 && flushed.is(Errc::source_closed)) return;
+  if (!succeeded(flushed, {Errc::column_full, Errc::cancelled})) return;
   if (!std::ranges::all_of(earlier, [](const Pending& pending) { return pending.submission.done(); }))
     stage_.checker.fail("a flush returned before an earlier submission had its receipt");
 }
