@@ -85,7 +85,8 @@ int fablock_dataset_submit_stream(const fablock_dataset* dataset, struct ArrowAr
                                   fablock_submission** submission);
 
 // `type` is a name such as "string" or "int64".
-int fablock_dataset_add_column(const fablock_dataset* dataset, const char* name, const char* type, int64_t timeout);
+int fablock_dataset_add_column(const fablock_dataset* dataset, const char* name, const char* type,
+                               int64_t timeout);
 int fablock_dataset_drop_before(const fablock_dataset* dataset, uint64_t row, int64_t timeout);
 
 // The rest take no lock. `range` may be NULL.
