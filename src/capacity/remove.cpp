@@ -166,6 +166,7 @@ std::vector<std::string_view> remove_free(const Table& table, std::span<const st
   Peer& peer = Access::peer(table);
   const std::shared_ptr<Tenure> tenure = peer.tenure(deadline);
   std::vector<std::optional<Doomed>> locked(names.size());
+  std::vector<char> missing(names.size());
   side_by_side(*tenure->member, names.size(), [&](std::size_t i) {
     const Result<> tried = attempt([&] {
       const auto holding =
@@ -173,13 +174,14 @@ std::vector<std::string_view> remove_free(const Table& table, std::span<const st
       if (holding) locked[i].emplace(holding, deadline);
     });
     if (tried.is(Errc::revoked)) tried.value();
+    missing[i] = static_cast<char>(tried.is(Errc::not_found));
   });
   std::vector<Doomed> doomed;
   std::vector<std::string_view> rest;
   for (std::size_t i = 0; i < names.size(); ++i) {
     if (locked[i] && &locked[i]->tenure() == tenure.get()) {
       doomed.push_back(*std::move(locked[i]));
-    } else {
+    } else if (missing[i] == 0) {
       rest.push_back(names[i]);
     }
   }

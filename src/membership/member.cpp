@@ -1,6 +1,7 @@
 #include "membership/member.hpp"
 
 #include "fabric/access.hpp"
+#include "fabric/crowd.hpp"
 #include "membership/seats.hpp"
 
 namespace fablock::detail {
@@ -50,10 +51,8 @@ Duration Member::notice() const {
 }
 
 int Member::crowd_factor() const {
-  constexpr std::uint32_t kPromptPeers = 64;
   if (!pool.costs().network) return 1;
-  const std::uint32_t peers = roster.live_count() != 0 ? roster.live_count() : peers_at_join;
-  return std::clamp(static_cast<int>(peers / kPromptPeers), 1, kSlowestBeatsOverANetwork);
+  return crowd_factor_of(roster.live_count() != 0 ? roster.live_count() : peers_at_join);
 }
 
 Duration Member::longest_lease() const {

@@ -56,6 +56,10 @@ TEST(ManyNames, ShareTheirRoundTripsToFourStripes) {
     table.domains(names, kPage).value();
     return (world.now() - start) / kRoundTrip;
   };
+  const Table remover = world.start_process().open().value();
+  const auto before_removal = world.now();
+  remover.remove_all(names).value();
+  EXPECT_LE((world.now() - before_removal) / kRoundTrip, 200) << "to find that none is there";
   EXPECT_LE(round_trips_to_open(), 100) << "to create them";
   EXPECT_LE(round_trips_to_open(), 45);
 }

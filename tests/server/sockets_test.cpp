@@ -15,7 +15,7 @@ namespace {
 using namespace detail;
 using namespace std::chrono_literals;
 
-constexpr int kAsAMirror = 9;
+constexpr int kAsAMirror = 9, kAsASteward = 8;
 
 class Echo : public server::Network::Handler {
  public:
@@ -36,6 +36,7 @@ class Echo : public server::Network::Handler {
  private:
   void on_message(server::ConnectionId connection, word::View message) override {
     if (message[0] == std::byte{kAsAMirror}) sockets_.hand_over(connection, *this);
+    if (message[0] == std::byte{kAsASteward}) sockets_.serve_apart(connection);
     sockets_.send(connection, word::message(word::Status::ok, std::uint64_t{0}), message);
   }
   void on_closed(server::ConnectionId /*connection*/, const Error& /*why*/) override {}
@@ -77,14 +78,14 @@ TEST(Handshakes, ThatPileUpHoldUpNoConnectionThatIsOpen) {
   });
 }
 
-TEST(Mirrors, HearEachOtherWhileClientsHoldUpTheSocketsThreads) {
+void expect_to_pass_busy_threads(int first_word) {
   Echo echo;
   Platform& platform = system_platform();
   platform.start_task([&] {
     Signal ready(platform);
-    word::Connection mirror(system_network(), echo.address(), 0, echo.secret, ready);
-    await_echo(mirror, ready, kAsAMirror);
-    await_echo(mirror, ready);
+    word::Connection caller(system_network(), echo.address(), 0, echo.secret, ready);
+    await_echo(caller, ready, first_word);
+    await_echo(caller, ready);
 
     std::promise<void> began, storm;
     std::promise<std::future_status> outlasted;
@@ -93,12 +94,16 @@ TEST(Mirrors, HearEachOtherWhileClientsHoldUpTheSocketsThreads) {
       outlasted.set_value(over.wait_for(60s));
     });
     began.get_future().wait();
-    await_echo(mirror, ready);
+    await_echo(caller, ready);
     storm.set_value();
     echo.loop.stop();
     EXPECT_EQ(outlasted.get_future().get(), std::future_status::ready);
   });
 }
+
+TEST(Mirrors, HearEachOtherWhileClientsHoldUpTheSocketsThreads) { expect_to_pass_busy_threads(kAsAMirror); }
+
+TEST(Stewards, AreHeardWhileClientsHoldUpTheSocketsThreads) { expect_to_pass_busy_threads(kAsASteward); }
 
 TEST(Connections, KeepTheirMessagesInOrderAsTheyMoveBetweenThreads) {
   Echo echo(4);

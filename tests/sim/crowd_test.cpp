@@ -153,6 +153,13 @@ TEST_F(Crowd, SparesItsLeaderAndStillReclaimsInTime) {
   world.run_for(500ms);
   EXPECT_LT(calls() - calls_before, 16);
 
+  const auto answers = [&] { return of_all([&](Machine peer) { return wires().packets(leader, peer); }); };
+  const std::uint64_t answers_before = answers();
+  for (const int mirror : {0, 1, 2}) world.servers().server(0, mirror).stall_disk_for(400ms);
+  world.run_for(400ms);
+  std::cout << "ANSWERS " << answers() - answers_before << "\n";
+  EXPECT_LT(answers() - answers_before, 256 * 6);
+
   wires().cut(processes[7]->number(), kAnyMachine, 1400ms);
   world.run_for(1600ms);
   EXPECT_EQ(revoked, 1);

@@ -97,6 +97,8 @@ class Network {
   virtual std::size_t unsent_bytes(ConnectionId connection) = 0;
   // Everybody waits for this connection, so under overload its messages pass the others'. So do a mirror's.
   virtual void serve_first(ConnectionId /*connection*/) {}
+  // The same, and its bytes do not wait behind theirs either. It is only for a few connections.
+  virtual void serve_apart(ConnectionId connection) { serve_first(connection); }
   // While it is paused, a connection delivers no message.
   virtual void set_paused(ConnectionId connection, bool paused) = 0;
   // What was sent still goes, if the connection takes it at once.

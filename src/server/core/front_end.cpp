@@ -2,6 +2,7 @@
 
 #include <utility>
 
+#include "fabric/crowd.hpp"
 #include "server/core/answer.hpp"
 
 namespace fablock::detail::server {
@@ -116,8 +117,8 @@ void FrontEnd::take(Client& client, View message) {
   if (stripe == nullptr || (stripe_ == nullptr && !opens_restore)) return turn_away(client);
   if (verb == Verb::attach) identify(*client.attach, *stripe);
   if (!upgraded_) require_upgrade_for(request);
-  if (verb == Verb::attach && (client.attach->urgent != 0 || is_steward(*client.attach)))
-    network_.serve_first(client.id);
+  if (verb == Verb::attach && client.attach->urgent != 0) network_.serve_first(client.id);
+  if (verb == Verb::attach && is_steward(*client.attach)) network_.serve_apart(client.id);
 
   if (verb == Verb::run && shows_that_replies_arrive(client, request.head)) consensus_.note_peer();
 
@@ -469,16 +470,22 @@ void FrontEnd::keep_dropping_idle_lines() {
   });
 }
 
-// So that clients can tell a slow disk from a dead server.
+// So that clients can tell a slow disk from a dead server. A crowd is more patient, and telling it as often
+// would make the server slower still.
 void FrontEnd::keep_saying_working() {
   if (std::exchange(saying_working_, true)) return;
   loop_.post_at(loop_.now() + word::kWorkingEvery / 2, [this] {
     saying_working_ = false;
     const Time now = loop_.now();
+    const auto beats = std::ranges::count_if(clients_, [](const auto& each) {
+      const Client& client = each.second;
+      return !client.pending.empty() && client.attach->role == Role::peer && client.attach->urgent != 0;
+    });
+    const Duration pause = word::kWorkingEvery * crowd_factor_of(beats);
     for (auto& [id, client] : clients_) {
       if (client.pending.empty()) continue;
       keep_saying_working();
-      if (now - client.spoken < word::kWorkingEvery || network_.unsent_bytes(id) > 0) continue;
+      if (now - client.spoken < pause || network_.unsent_bytes(id) > 0) continue;
       network_.send(id, word::message(word::Status::working, std::uint64_t{0}));
       client.spoken = now;
     }

@@ -111,7 +111,7 @@ void Sockets::keep_sampling(Time last, Duration worked) {
 void Sockets::spread_over(unsigned threads) {
   threads_ = threads;
   for (const auto& [id, connection] : connections_) {
-    if (!connection.to_mirror) connection.channel->move_to(context_for(id));
+    if (!connection.to_mirror && !connection.apart) connection.channel->move_to(context_for(id));
   }
 }
 
@@ -195,8 +195,7 @@ void Sockets::hand_over(ConnectionId connection, Handler& handler) {
   if (Connection* const found = find(connection)) {
     found->handler = &handler;
     found->to_mirror = true;
-    found->channel->move_to(loop_.dialling_context());
-    found->channel->serve_first();
+    serve_apart(connection);
     found->channel->let_in(kMaxMirrorMessageBytes);
   }
 }
@@ -216,6 +215,14 @@ void Sockets::deliver(ConnectionId connection) {
 
 void Sockets::serve_first(ConnectionId connection) {
   if (Connection* const found = find(connection)) found->channel->serve_first();
+}
+
+void Sockets::serve_apart(ConnectionId connection) {
+  if (Connection* const found = find(connection)) {
+    found->apart = true;
+    found->channel->move_to(loop_.dialling_context());
+    found->channel->serve_first();
+  }
 }
 
 void Sockets::set_paused(ConnectionId connection, bool paused) {

@@ -35,6 +35,7 @@ class Sockets : public Network {
   void send(ConnectionId connection, View head, View body = {}) override;
   std::size_t unsent_bytes(ConnectionId connection) override;
   void serve_first(ConnectionId connection) override;
+  void serve_apart(ConnectionId connection) override;
   void set_paused(ConnectionId connection, bool paused) override;
   void close(ConnectionId connection) override;
 
@@ -47,7 +48,7 @@ class Sockets : public Network {
     std::shared_ptr<Channel> channel;
     Handler* handler = nullptr;
     bool paused = false, flush_due = false;
-    bool to_mirror = false;
+    bool to_mirror = false, apart = false;
   };
 
   Connection* find(ConnectionId connection);

@@ -33,7 +33,7 @@ class ThreadedLoop : public EventLoop {
   asio::io_context& handshake_context(std::size_t turn = 0) {
     return handshakes_[turn % handshakes_.size()].context;
   }
-  // For the connections with other mirrors, so that no client is ahead of them.
+  // For the connections with other mirrors and with stewards, so that no client is ahead of them.
   asio::io_context& dialling_context() { return dialled_.context; }
   unsigned socket_threads() const { return static_cast<unsigned>(sockets_.size()); }
   asio::io_context& socket_context(std::size_t thread) { return sockets_[thread].context; }
