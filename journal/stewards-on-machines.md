@@ -13,3 +13,7 @@ The targets are stated for 32 hosts of 2 cores and 12 servers of 4, and the seco
 ## The first run
 
 It had stage 2's code with rarer heartbeats, and runs of 10 s. Packets filled a leader at 88,000 a second, and checkpoints filled the disks. So the next question is whether a relay on each host brings 256 and 1,024 peers within their targets, and where the headline's 20 ms go.
+
+## The third run
+
+Does the steward's own thread, its start without a sender, and the rarer word that a server is working end the collapses? Which stripes and ticks suit each load?
