@@ -157,7 +157,6 @@ TEST_F(Crowd, SparesItsLeaderAndStillReclaimsInTime) {
   const std::uint64_t answers_before = answers();
   for (const int mirror : {0, 1, 2}) world.servers().server(0, mirror).stall_disk_for(400ms);
   world.run_for(400ms);
-  std::cout << "ANSWERS " << answers() - answers_before << "\n";
   EXPECT_LT(answers() - answers_before, 256 * 6);
 
   wires().cut(processes[7]->number(), kAnyMachine, 1400ms);

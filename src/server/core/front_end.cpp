@@ -477,14 +477,11 @@ void FrontEnd::keep_saying_working() {
   loop_.post_at(loop_.now() + word::kWorkingEvery / 2, [this] {
     saying_working_ = false;
     const Time now = loop_.now();
-    const auto beats = std::ranges::count_if(clients_, [](const auto& each) {
-      const Client& client = each.second;
-      return !client.pending.empty() && client.attach->role == Role::peer && client.attach->urgent != 0;
-    });
-    const Duration pause = word::kWorkingEvery * crowd_factor_of(beats);
+    const Duration pause = word::kWorkingEvery * crowd_factor_of(std::exchange(beats_waiting_, 0));
     for (auto& [id, client] : clients_) {
       if (client.pending.empty()) continue;
       keep_saying_working();
+      if (client.attach->role == Role::peer && client.attach->urgent != 0) ++beats_waiting_;
       if (now - client.spoken < pause || network_.unsent_bytes(id) > 0) continue;
       network_.send(id, word::message(word::Status::working, std::uint64_t{0}));
       client.spoken = now;

@@ -138,6 +138,7 @@ class FrontEnd : private Network::Handler, private Consensus::Listener {
   std::uint64_t depositions_ = 0;
   bool turn_posted_ = false;
   bool saying_working_ = false;
+  std::size_t beats_waiting_ = 0;  // When it last said that it is working.
   bool dropping_idle_lines_ = false;
   Bytes reply_;
 };
