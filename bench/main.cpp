@@ -147,6 +147,10 @@ void declare_faults(CLI::App& app, Settings& settings) {
   app.add_option("--fault-rate", settings.fault_rate, "Faults a second, of all kinds, on this machine")
       ->capture_default_str()
       ->check(between(0.001, 1000));
+  app.add_option("--kill-half-at", settings.kill_half_at,
+                 "Kill and restart every second peer, so many seconds into the load")
+      ->check(between(0.001, 86'400))
+      ->excludes("--trace");
   app.add_option("--pause-ms", settings.pause_ms, "Length of a pause")
       ->capture_default_str()
       ->check(between(0, 3'600'000));

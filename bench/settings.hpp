@@ -55,6 +55,7 @@ struct Settings {
   std::vector<Fault> faults{};
   double fault_rate = 6;
   std::uint32_t pause_ms = 80;
+  double kill_half_at = 0;  // Seconds into the load, or 0 for never.
 
   std::string trace{};
   std::string history{};

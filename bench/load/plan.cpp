@@ -44,6 +44,9 @@ Plan::Plan(Settings settings) : settings_(std::move(settings)) {
 void Plan::generate() {
   const double seconds = settings_.warm_up + settings_.seconds;
   trace_.length = from_seconds(seconds);
+  for (std::uint32_t peer = 1; settings_.kill_half_at != 0 && peer < settings_.peers; peer += 2)
+    trace_.faults.push_back(
+        {.at = from_seconds(settings_.kill_half_at), .peer = peer, .fault = Fault::restart});
   std::vector<double> weights;
   for (std::uint32_t domain = 0; domain < settings_.domains; ++domain) {
     trace_.names.push_back("column/" + std::to_string(domain));

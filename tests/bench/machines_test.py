@@ -58,6 +58,13 @@ def test_the_kit_holds_no_columns_and_a_warm_up_is_verified(tmp_path):
     assert region.stat().st_size < 2048 * 64
 
 
+def test_half_the_peers_are_killed_and_each_row_is_followed_once(tmp_path):
+    flags = "--rate 500 --seconds 1 --kill-half-at 0.5 --followers 1"
+    report = run_on_loopback(tmp_path, "--mirrors 1", flags)
+    assert report["faults"]["restart"] == 2
+    assert 0 < report["followed_rows"] <= report["promises"]["appends"]["checked"]
+
+
 def needs(system):
     server = shutil.which(os.environ.get(f"{system.upper()}_SERVER", f"{system}-server"))
     return pytest.mark.skipif(not server, reason=f"no {system}-server")
