@@ -17,3 +17,7 @@ It had stage 2's code with rarer heartbeats, and runs of 10 s. Packets filled a 
 ## The third run
 
 Does the steward's own thread, its start without a sender, and the rarer word that a server is working end the collapses? Which stripes and ticks suit each load?
+
+## The fourth run
+
+Every row of the targets, with three seeds where the load is held, beside the released code and NATS.
