@@ -783,6 +783,9 @@ The first is only partly fixed.
 - [late-timeout-on-a-fast-network](late-timeout-on-a-fast-network.md)
 - [later-call-passes-abandoned-append](later-call-passes-abandoned-append.md)
 - [mass-start-fails](mass-start-fails.md)
+- [backup-stalls-submitters](backup-stalls-submitters.md)
+- [read-ahead-blocks-full-disks-truncation](read-ahead-blocks-full-disks-truncation.md)
+- [refilled-mirror-outgrows-its-memory](refilled-mirror-outgrows-its-memory.md)
 - [seat-that-nobody-won-stays-shut](seat-that-nobody-won-stays-shut.md)
 - [served-restore-doubled-rows](served-restore-doubled-rows.md)
 - [tls-policy-blames-secret](tls-policy-blames-secret.md)
