@@ -59,3 +59,9 @@ The next step in the queue would be to keep a domain's peer, its kind and the po
 ## Tests
 
 `tests/queue` counts allocations. One of its tests fails under each of four changes: never using a job again (2 allocations a row), using one that is still owned, keeping every spare, and keeping spares past the close.
+
+## Long runs through servers
+
+With 8 peers at 1 M rows/s, a hot column's run has hundreds of jobs, and turning its verdict into receipts walked their list one cache miss at a time. The sender now also keeps their addresses in a row, and fetches them side by side.
+The compiler had turned every prefetch for writing into one for reading, so that is now spelled out. Together they took that function from 10.2% of a peer's samples to 4.5%. In three pairs of whole runs on a crowded machine
+the gain was lost in the noise: 2.6, 2.6 and 2.9 µs a row against 2.4, 2.6 and 3.0.

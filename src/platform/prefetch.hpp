@@ -10,8 +10,16 @@ namespace fablock::detail {
 // The range need not be valid memory.
 inline void prefetch(const void* from, std::size_t size) {
   constexpr std::size_t kCacheLine = 64;
-  for (std::size_t at = 0; at < size; at += kCacheLine)
-    __builtin_prefetch(static_cast<const std::byte*>(from) + at, /*for writing*/ 1);
+  for (std::size_t at = 0; at < size; at += kCacheLine) {
+    const std::byte* const line = static_cast<const std::byte*>(from) + at;
+#ifdef __x86_64__
+    asm volatile("prefetchw (%0)"
+                 :
+                 : "r"(line));  // The builtin would only share the line with its last writer.
+#else
+    __builtin_prefetch(line, /*for writing*/ 1);
+#endif
+  }
 }
 
 template <class Object>

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <boost/iterator/indirect_iterator.hpp>
+#include <deque>
 
 #include "submit/job.hpp"
 
@@ -16,14 +17,12 @@ class JobRun {
   JobRun& operator=(JobRun&&) = default;
 
   bool empty() const { return jobs_.empty(); }
+  std::size_t size() const { return jobs_.size(); }
   Job& front() const { return *jobs_.front(); }
   auto begin() const { return boost::make_indirect_iterator(jobs_.begin()); }
   auto end() const { return boost::make_indirect_iterator(jobs_.end()); }
   // Whether the caller of any has left with a token.
-  bool any_abandoned() const {
-    // This is the first look at them since they were sent, and all of each is soon needed.
-    return std::ranges::any_of(jobs_, [](const auto& job) { return prefetch(*job), job->abandoned; });
-  }
+  bool any_abandoned() const { return std::ranges::any_of(jobs_, &Job::abandoned); }
 
   // Fills in the receipts of offered jobs, whose rows the token's hold has put side by side from that
   // position on.
@@ -33,8 +32,32 @@ class JobRun {
 
  private:
   friend class RowQueue;
+  friend class JobsAhead;
 
   Jobs jobs_;
+};
+
+// Where the jobs of some runs lie, in order. Walking a run fetches one job at a time, and this many side by
+// side.
+class JobsAhead {
+ public:
+  void add(const JobRun& run) {
+    for (const std::shared_ptr<Job>& job : run.jobs_) places_.emplace_back(&job, job.get());
+  }
+  // Fetches the oldest run's jobs, and some of the next. They need not exist any more.
+  void fetch_oldest(std::size_t jobs) {
+    constexpr std::size_t kAhead = 8;
+    for (; fetched_ < jobs + kAhead && !places_.empty(); ++fetched_, places_.pop_front()) {
+      prefetch(places_.front().first, 1);
+      prefetch(places_.front().second, sizeof(Job));
+    }
+    fetched_ -= std::min(fetched_, jobs);
+  }
+  void forget() { places_.clear(); }
+
+ private:
+  std::deque<std::pair<const void*, const Job*>> places_;  // Of the list's node, and of the job.
+  std::size_t fetched_ = 0;
 };
 
 }  // namespace fablock::detail

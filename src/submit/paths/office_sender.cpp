@@ -59,6 +59,7 @@ bool OfficeSender::pack_run(Lock& lock, ColumnState& column) {
                     .fenced = runs_.back().sending != nullptr,
                     .stamped = bool(jobs.front().step)});
   for (const Job& job : jobs) outbox.add_rows({job.rows.data(), job.rows.size()});
+  jobs_ahead_.add(jobs);
   return true;
 }
 
@@ -82,13 +83,14 @@ bool OfficeSender::cut(Time now) {
 }
 
 void OfficeSender::prefetch_oldest_runs() const {
-  for (std::size_t run = 0; run < std::min(runs_.size(), kFetchedAhead); ++run) runs_[run].prefetch();
+  for (std::size_t run = 0; run < std::min(runs_.size(), kFetchedAhead); ++run) runs_[run].column->prefetch();
 }
 
 KeptFates OfficeSender::decide(Lock& lock, std::span<const RunVerdict> verdicts, Time now) {
   KeptFates to_keep;
   for (std::uint32_t run = 0; run < verdicts.size(); ++run) {
-    if (run + kFetchedAhead < verdicts.size()) runs_[kFetchedAhead].prefetch();
+    if (run + kFetchedAhead < verdicts.size()) runs_[kFetchedAhead].column->prefetch();
+    jobs_ahead_.fetch_oldest(runs_.front().jobs.size());
     if (runs_.front().jobs.any_abandoned())
       add_fates(to_keep, parcels_.front().id, run, verdicts.subspan(run, 1));
     end_oldest_run(lock, answer_for(runs_.front(), verdicts[run], now), now);
@@ -152,6 +154,7 @@ void OfficeSender::give_up(Lock& lock, const Error& error, Time now) {
   }
   for (; uncut_runs_ != 0; --uncut_runs_) end_oldest_run(lock, RunAnswer::not_committed(), now);
   parcels_.clear();
+  jobs_ahead_.forget();
 }
 
 }  // namespace fablock::detail

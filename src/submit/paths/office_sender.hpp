@@ -62,11 +62,6 @@ class OfficeSender {
     ColumnState* column;
     JobRun jobs;
     Leftovers::Sending sending{};  // If it is fenced.
-
-    void prefetch() const {
-      column->prefetch();
-      detail::prefetch(jobs.front());
-    }
   };
 
   // On memory, sending a backlog again and again to a column that bounces would take the sender's whole core.
@@ -88,6 +83,7 @@ class OfficeSender {
   std::deque<ColumnState*> listed_;
   std::deque<UndecidedRun>
       runs_;  // Those of the undecided parcels, and then of the one that is being packed.
+  JobsAhead jobs_ahead_;
   std::deque<SentParcel> parcels_;
   std::uint32_t uncut_runs_ = 0;
 };
