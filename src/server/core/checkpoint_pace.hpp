@@ -13,6 +13,9 @@ namespace fablock::detail::server {
 
 class CheckpointPace {
  public:
+  // A checkpoint that begins at this load ends about when the next is due, so the disk's work is even.
+  static constexpr double kFirstLoad = 0.38;
+
   explicit CheckpointPace(double first_load) : first_(std::min(first_load, 0.99)) {}
 
   void note_progress(double progress) { progress_ = progress; }
@@ -22,12 +25,13 @@ class CheckpointPace {
   // Larger pieces get more out of a disk, and commits wait longer behind them.
   std::size_t piece_bytes(double load) const {
     const double haste = std::clamp(2 * lead(load) - 0.2, 0.0, 1.0);
-    return std::max(Checkpoint::kSmallestPieceBytes,
-                    static_cast<std::size_t>(haste * Checkpoint::kLargestPieceBytes));
+    return std::max(Checkpoint::kSmallestPieceBytes, static_cast<std::size_t>(haste * kLargestPacedBytes));
   }
 
  private:
   static constexpr double kMargin = 0.4;
+  // A sync waits behind a piece of every server that shares the disk. journal/carries.md has the figures.
+  static constexpr std::size_t kLargestPacedBytes = 1 << 20;
 
   // Of the writers over the checkpoint, in margins.
   double lead(double load) const {

@@ -10,6 +10,7 @@ using Kind = Fault::Kind;
 // Discarded bytes leave the file with a checkpoint. It comes the later, the more pages it has to write.
 constexpr Duration kEraseSoonest = 1s, kEraseLatest = 30s, kEraseLaterForEachPage = 1ms;
 constexpr Duration kLongestPause = 16ms;  // Between a checkpoint's pieces.
+constexpr std::uint64_t kLeastRoomToCarry = (1 << 30) / kPageBytes;
 
 }  // namespace
 
@@ -48,12 +49,12 @@ void Store::Parts::go_on() {
 void Store::Parts::consider_checkpoint() {
   if (under_way && under_way->paused && (in_a_hurry() || under_way->pace.piece_is_due(load()))) write_piece();
   if (!log || under_way || stopping || (fault && !filling)) return;
-  const bool log_is_long = log_load() > hastened(0.55) && applied != ledger.position && !filling;
-  const std::size_t many_pages = carried_pages + hastened((max_dirty_pages() - carried_pages) / 2);
+  const double first_load = hastened(CheckpointPace::kFirstLoad);
+  const bool log_is_long = log_load() > first_load && applied != ledger.position && !filling;
+  const double many_pages = carried_pages + first_load * (max_dirty_pages() - carried_pages);
   if (!checkpoint_wanted && !log_is_long && pages->dirty_pages() < many_pages) return;
   begin_checkpoint({});
-  // A carry takes space beside that of its pages, which a disk that is filling up needs for those.
-  if (!filling && pages_left() == Room::kPlenty) allow_carrying();
+  if (!filling) consider_carrying();
   // What is copied in has no log, and is worth nothing until it is whole.
   filling ? launch_checkpoint() : go_on();
 }
@@ -75,9 +76,13 @@ void Store::Parts::begin_checkpoint(Step done) {
       {pages->freeze(), machine.state().save(), midway, after}, std::move(done), CheckpointPace(load())});
 }
 
-void Store::Parts::allow_carrying() {
+// A carry takes space beside that of its pages, which a disk that is filling up needs for those.
+void Store::Parts::consider_carrying() {
+  const std::uint64_t room = pages_left();
+  if (room < kLeastRoomToCarry) return;
   Checkpoint& checkpoint = under_way->checkpoint;
-  checkpoint.may_carry = {.pages = max_dirty_pages() / 3, .few_pages = options.cache_bytes >> 20};
+  checkpoint.may_carry = {.pages = std::min(max_dirty_pages() / 3, room / 4),
+                          .few_pages = options.cache_bytes >> 20};
   under_way->carry_pages = std::min(checkpoint.may_carry.pages, checkpoint.changes.items.size());
 }
 

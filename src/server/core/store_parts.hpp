@@ -54,7 +54,7 @@ class Store::Parts : public Log::Listener {
   void consider_checkpoint();
   // It carries nothing, unless it is allowed to.
   void begin_checkpoint(Step done);
-  void allow_carrying();
+  void consider_carrying();
   void consider_erasing(Time discarded_at);
   void launch_checkpoint();
   void write_piece();
@@ -73,10 +73,9 @@ class Store::Parts : public Log::Listener {
   T hastened(T limit) const {
     return limit * (100 - options.haste_percent) / 100;
   }
-  // A long log would be of no use if these forced a checkpoint first.
+  // Each column keeps a few pages changed, even where a small disk has made the log short.
   std::size_t max_dirty_pages() const {
-    return options.cache_bytes / kPageBytes * std::max(ledger.log_blocks * kBlockBytes, kLogBytesInArea) /
-           kLogBytesInArea;
+    return options.cache_bytes / kPageBytes * longest_log_bytes(options.label.spec) / kLogBytesInArea;
   }
   // A checkpoint of a copy should be short, since the entries that come meanwhile stay in memory.
   std::size_t max_copied_bytes() const { return options.cache_bytes / 4; }
