@@ -16,6 +16,20 @@ Error OpenSource::refusal() const {
   return cause_->code() == Errc::source_closed ? *cause_ : failed_at(closed_at_, cause_->what());
 }
 
+void OpenSource::expect_another(std::uint64_t offset) {
+  const std::scoped_lock lock(mutex_);
+  const std::uint64_t due = due_.load(std::memory_order_relaxed);
+  due_later_.insert(std::max(due, offset));
+  due_.store(std::min(due, offset), std::memory_order_relaxed);
+  more_are_due_.store(true, std::memory_order_relaxed);
+}
+
+void OpenSource::expect_next() {
+  const std::scoped_lock lock(mutex_);
+  due_.store(due_later_.extract(due_later_.begin()).value(), std::memory_order_relaxed);
+  more_are_due_.store(!due_later_.empty(), std::memory_order_relaxed);
+}
+
 void OpenSource::close(std::uint64_t offset, const Error& cause) {
   if (offset > closed_at_) return;
   closed_at_ = offset;
@@ -24,8 +38,8 @@ void OpenSource::close(std::uint64_t offset, const Error& cause) {
 
 void OpenSource::enter(SourceStep& step) {
   step.previous = queued_.load(std::memory_order_relaxed);
-  if (const std::uint64_t due = due_.load(std::memory_order_relaxed);
-      !cause_ && step.previous < due && due < step.offset)
+  const std::uint64_t due = due_.load(std::memory_order_relaxed);
+  if (!cause_ && step.previous < due && due < step.offset)
     close(due, {Errc::invalid_argument, "its call took nothing, and was not made again"});  // [failed-call]
   if (cause_) throw refusal();
   if (step.offset <= step.previous) {
@@ -33,6 +47,7 @@ void OpenSource::enter(SourceStep& step) {
          " is not above ", step.previous);
   }
   queued_.store(step.offset, std::memory_order_relaxed);
+  if (due == step.offset && more_are_due_.load(std::memory_order_relaxed)) expect_next();
 }
 
 void OpenSource::end(SourceStep& step, const Receipt& receipt, bool caller_waited) {
@@ -43,7 +58,7 @@ void OpenSource::end(SourceStep& step, const Receipt& receipt, bool caller_waite
                              queued_.load(std::memory_order_relaxed) == step.offset;
   if (!may_try_again) return close(step.offset, *receipt.error);
   queued_.store(step.previous, std::memory_order_relaxed);
-  due_.store(step.offset, std::memory_order_relaxed);
+  expect(step.offset);
 }
 
 }  // namespace fablock::detail

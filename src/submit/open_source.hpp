@@ -4,6 +4,8 @@
 #pragma once
 
 #include <atomic>
+#include <mutex>
+#include <set>
 
 #include "column/source_table.hpp"
 
@@ -41,7 +43,8 @@ class alignas(kLineBytes) OpenSource {
   void expect(std::uint64_t offset) {
     const std::uint64_t queued = queued_.load(std::memory_order_relaxed);
     const std::uint64_t due = due_.load(std::memory_order_relaxed);
-    if (offset > queued && (due <= queued || offset < due)) due_.store(offset, std::memory_order_relaxed);
+    if (offset <= queued || offset == due) return;
+    due <= queued ? due_.store(offset, std::memory_order_relaxed) : expect_another(offset);
   }
 
   // The queue's mutex guards these. The first fails unless the step may be queued.
@@ -55,15 +58,20 @@ class alignas(kLineBytes) OpenSource {
   std::uint64_t stored = 0;
 
  private:
+  void expect_another(std::uint64_t offset);
+  void expect_next();
   void close(std::uint64_t offset, const Error& cause);
 
   const SourceOpening opening_;
   std::atomic<std::uint64_t> committed_;
   std::atomic<std::uint64_t> queued_;  // The last offset that has entered the queue.
-  std::atomic<std::uint64_t> due_{0};  // If it is past that, a call has tried it.
+  std::atomic<std::uint64_t> due_{0};  // If it is past that, it is the lowest that a call has tried since.
+  std::atomic<bool> more_are_due_{false};
   std::uint64_t closed_at_ = ~std::uint64_t{0};
   std::unique_ptr<const Error> cause_;
   const std::string name_, column_;
+  std::mutex mutex_;
+  std::set<std::uint64_t> due_later_;  // That guards it.
 };
 
 }  // namespace fablock::detail

@@ -75,6 +75,16 @@ TEST_F(SourceTest, ACallThatTookNothingMayBeRepeatedButNotSkipped) {
   EXPECT_EQ(rows_locked(other), Texts{"a1"});
 }
 
+TEST_F(SourceTest, EachOfSeveralFailedCallsMustBeRepeated) {
+  for (const std::uint64_t repeated : {1, 2, 3}) {
+    const Column::Source source = column.source(std::to_string(repeated)).value();
+    for (const std::uint64_t offset : {2, 3, 1})
+      EXPECT_FALSE(source.submit(std::span<const Bytes>(), offset));
+    feed(source, repeated);
+    EXPECT_EQ(source.append(bytes("next"), 4).is(Errc::source_closed), repeated < 3);
+  }
+}
+
 TEST_F(SourceTest, ARemovedSourceIsClosedAndItsSuccessorStartsAfresh) {
   const Column::Source removed = column.source("a").value();
   feed(removed, 3);
