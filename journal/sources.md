@@ -33,6 +33,7 @@ So the peer checks the previous offset, from memory. Others check only the openi
 
 Only opening a source and dropping rows need the offsets. Both read backwards and stop at each source's last stamp, so the usual restart reads one window of 4 KiB.
 An opening reads with no lock. The price is that a source which has long been quiet makes them read far. A checkpoint at each opening would bound that for repeated openings only, and was left out.
+In 256 MiB of 64-byte rows on the shim, with no waits, a busy source opened in 0.1 ms of processor time and one whose only row was the first in 335 ms. Verifying only the headers on the way made that 300 ms, which did not pay for its code.
 
 ## A call that fails
 
@@ -59,8 +60,25 @@ In the simulator, which charges for accesses and not for code, with `fablock-ben
 
 A visit reads one more line, unless this peer had the last grant too. A steward reads a column's openings once in each hold.
 
+On a quiet machine of 32 cores, each peer had a source in every column. These are three alternating runs of 1 to 3 s, with under 0.5% steal and no wrong answer:
+
+| Load | Plain | With sources | Cost, by the medians |
+|---|---|---|---|
+| Four stripes of durable mirrors, 16 peers, 1,024 columns, overloaded (M rows/s) | 2.32, 2.54, 2.51 | 2.58, 2.55, 2.37 | None, and 6% in the worst pair |
+| The same with 64 peers and 256 columns at 400 k/s (p99, ms) | 12.5, 14.0, 13.6 | 16.5, 13.7, 13.4 | None. Stewards committed every row |
+| `direct`, 16 peers, 4,096 columns, overloaded (M rows/s) | 6.28, 6.13, 6.36 | 6.09, 6.15, 6.30 | 2% |
+| The shim, 64 peers, 4,096 columns, overloaded (M rows/s) | 5.20, 4.76, 5.06 | 4.67, 4.49, 4.53 | **10.4%, which misses the target of 10%** |
+
+Those runs came before stewards took over on memory, so the last two are of visits. With stewards there, the shim was timed only on a crowded machine, with 8 peers:
+3.16, 3.20 and 2.85 µs of processor for each plain row, and 3.26, 3.23 and 3.42 with sources. In a profile the sources' own functions took 3%, most of it where a submit first touches its source.
+
+A job kept 72 bytes inside itself, so a stamped row of 64 allocated, and the allocator took about 6% of a profile. It now keeps 88, as it did in the table's runs.
+
 ## How it is tested
 
 The mix `sources` adds them to the swarms of stewards, offers, mailboxes, growth and datasets. Peers share a few names and go on past their failures. 500 runs with 14,790 faults found no fault in the library.
 They tripped two rules of the harness: the count of grants that pass a visitor does not allow for rows that are decided with no visit, and an opening that runs out of time in its unlock gives `unavailable`, as other changes do.
 Each of 17 named removals is caught.
+
+A test as a user then found two holes, both after errors that the caller had seen. A source remembered only the lowest offset whose call had failed, so after two failures the second could be skipped. It now keeps them all.
+And pybind11 refused an argument of the wrong type before the source had heard of the call, so the next offset was taken. The binding now converts those arguments itself.
