@@ -41,7 +41,7 @@ RowId Accounts::Stream::next_id(std::size_t columns, bool alone) {
 }
 
 void Accounts::Stream::prefetch(std::uint32_t domain) const {
-  __builtin_prefetch(&accounts_.word(number_, domain, /*is_short=*/false), /*for writing*/ 1);
+  __builtin_prefetch(&accounts_.word(number_, domain, /*of_short_rows=*/false), /*for writing*/ 1);
 }
 
 void Accounts::Stream::acknowledge(const Placement& row) {
