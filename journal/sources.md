@@ -82,3 +82,6 @@ Each of 17 named removals is caught.
 
 A test as a user then found two holes, both after errors that the caller had seen. A source remembered only the lowest offset whose call had failed, so after two failures the second could be skipped. It now keeps them all.
 And pybind11 refused an argument of the wrong type before the source had heard of the call, so the next offset was taken. The binding now converts those arguments itself.
+
+Another found that a restore dropped a dataset's sources in silence, if its head line came from before the first of them. The test of mixed pages had missed that, since both of its copies had sources.
+A restore now goes by the annex's label too, and names the loss if it finds stamps and no annex.

@@ -330,10 +330,19 @@ void RestoredColumn::mend_if_dataset(Epoch epoch) {
 }
 
 void RestoredColumn::close_sources(Epoch epoch) const {
-  if (!line_.has_annex) return;
-  restore_sources(ring_,
-                  entry().dataset ? stamps_of_dataset(ring_, bounds()) : KeptStamps{stamps_, line_.head},
-                  epoch, losses_);
+  const KeptStamps kept = entry().dataset && has_had_rows() ? stamps_of_dataset(ring_, bounds())
+                                                            : KeptStamps{stamps_, line_.head};
+  if (!line_.has_annex) {
+    // Stamps show that it had one. A blank one lets each of their sources be named as lost, once.
+    const Annex annex = kept.last.all().empty() ? Annex{} : annex_of(ring_);
+    if (!annex) return;
+    post_new_annex(pool_, ring_, annex);
+    ring_.fabric.fence();
+    HeadLine line = ring_.read_head_line();
+    line.has_annex = true;
+    ring_.write_head_line(line);
+  }
+  restore_sources(ring_, kept, epoch, losses_);
 }
 
 }  // namespace fablock::detail

@@ -155,6 +155,21 @@ TEST(SourceRestore, AnyMixOfOldAndNewPagesLeavesTheOffsetsOfTheLastRows) {
   }
 }
 
+TEST(SourceRestore, AHeadLineFromBeforeTheFirstSourceLosesNoneInSilence) {
+  for (const bool annex_is_lost : {false, true}) {
+    Rig rig;
+    const auto events = [&] { return samples(rig.open(), kDatasetBytes); };
+    events();
+    const Rig::Copy head = rig.copy(head_line(rig.layout, rig.entry("events").index), kLineBytes);
+    feed(*events().source("a"), 80, 40);
+    rig.put_back(head);
+    if (annex_is_lost) rig.zero(in_file(rig, "events", detail::annex_of).whole.address);
+    EXPECT_EQ(names(rig.restore(), "events"), annex_is_lost);
+    EXPECT_THAT(rig.restore().losses, IsEmpty());
+    EXPECT_EQ(events().source("a")->offset(), annex_is_lost ? 0U : 80U);
+  }
+}
+
 TEST(SourceRestore, DamagedStampsOfABlockTakeNoOffsetBack) {
   Rig rig;
   feed(*samples(rig.open(), kDatasetBytes).source("a"), 80, 40);
