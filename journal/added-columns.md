@@ -37,3 +37,11 @@ Views and dictionaries are copied into the plain layout before they are checked,
 ## Counting refused rows
 
 A line that several seats add to would lose counts, and could fall. So each seat has its own for each column, behind the annex, and a 128-bit filter in its counts says which a reader must fetch. With no refusals, `metrics` reads none of them.
+
+## What a tester found
+
+| Find | Cause |
+|---|---|
+| Once a directory needed one more line, every older block read as `corrupt` | One place still took the header's size from the schema. The tests had added four columns, which fit in the same line |
+| An evenly spaced pandas index with a name was stored as nulls | pandas exports it only as metadata, and a nullable column may now be left out. A frame's is now made a column, and a table that was made from one is refused |
+| A named tuple's field went to the column in its place, through a handle that had not heard of the added one | The schema was read again only for a longer row |

@@ -22,6 +22,14 @@ def types_each_batch(source: object) -> bool:
     return hasattr(schema, "__arrow_c_schema__")
 
 
+def with_index(source: Any, dataset: Any) -> object:
+    """pandas exports no values for an evenly spaced index, even if it is one of the dataset's columns."""
+    index = getattr(source, "index", None) if "pandas" in _makers(source) else None
+    if index is None or type(index).__name__ != "RangeIndex":
+        return source
+    return source.reset_index() if index.name in dataset.schema and index.name not in source else source
+
+
 def next_batch(reader: Any) -> object:
     """The capsules of its schema and its array, or None at the end."""
     try:
@@ -31,9 +39,13 @@ def next_batch(reader: Any) -> object:
     return batch.__arrow_c_array__()
 
 
+def _makers(source: object) -> set[str]:
+    return {kind.__module__.partition(".")[0] for kind in type(source).__mro__}
+
+
 def _holds_its_rows(source: object) -> bool:
     """A length is not enough: a query has one too, and may read from a stream."""
-    makers = {kind.__module__.partition(".")[0] for kind in type(source).__mro__}
+    makers = _makers(source)
     return isinstance(source, Sized) and not makers.isdisjoint({"fablock", "pandas", "polars", "pyarrow"})
 
 

@@ -1,6 +1,7 @@
 #include "rows.hpp"
 
 #include <csignal>
+#include <set>
 
 #include "dataset/arrow_import.hpp"
 #include "dataset/row.hpp"
@@ -18,6 +19,7 @@ py::handle begin_reading;
 py::handle note_reading;
 py::handle types_each_batch;
 py::handle next_batch;
+py::handle with_index;
 
 template <class Node>
 Node& inside(py::handle capsule, const char* name) {
@@ -105,12 +107,28 @@ bool contradicts_its_order(const detail::Shape& shape, py::handle row) {
   return false;
 }
 
+// A named tuple's fields need not be columns. So the region is asked about one that is none only at first
+// sight.
+bool has_a_new_stranger(const detail::Shape& shape, py::handle row) {
+  constexpr std::size_t kMostRemembered = 1024;
+  static auto* const seen = new std::set<std::pair<const detail::Shape*, py::ssize_t>>;
+  if (PyTuple_CheckExact(row.ptr()) || !PyTuple_Check(row.ptr())) return false;
+  const py::tuple fields = py::getattr(row, "_fields", py::tuple());
+  const auto is_column = [&](py::handle field) {
+    return shape.find(py::str(field).cast<std::string>()).has_value();
+  };
+  if (std::all_of(fields.begin(), fields.end(), is_column)) return false;
+  if (seen->size() == kMostRemembered) seen->clear();
+  return seen->emplace(&shape, py::hash(fields)).second;
+}
+
 // Empty unless it is one row of plain values. The handle then knows of each column that it can be for.
 std::optional<py::tuple> as_row(const Dataset& dataset, py::handle row) {
   if (PyDict_Check(row.ptr())) return in_order(dataset, py::reinterpret_borrow<py::dict>(row));
   if (!PyTuple_Check(row.ptr()) && !PyList_Check(row.ptr())) return {};
   const detail::Shape& known = detail::DatasetInput::shape_of(dataset);
-  const detail::Shape& shape = py::len(row) > known.size() ? fresh_shape_of(dataset) : known;
+  const detail::Shape& shape =
+      py::len(row) > known.size() || has_a_new_stranger(known, row) ? fresh_shape_of(dataset) : known;
   if (contradicts_its_order(shape, row)) return in_order(dataset, call_python(row.attr("_asdict")));
   return py::reinterpret_borrow<py::object>(row);
 }
@@ -146,6 +164,7 @@ void prepare_rows() {
   begin_reading = py::object(streams.attr("begin_reading")).release();
   note_reading = py::object(streams.attr("note_reading")).release();
   types_each_batch = py::object(streams.attr("types_each_batch")).release();
+  with_index = py::object(streams.attr("with_index")).release();
   next_batch = py::object(streams.attr("next_batch")).release();
 }
 
@@ -159,7 +178,8 @@ PreparedRows::PreparedRows(const Dataset& dataset, py::handle rows, Timeout for_
     const Unlocked unlocked;
     input_.emplace(dataset, schema, batch);
   } else if (py::hasattr(rows, "__arrow_c_stream__")) {
-    read_stream(dataset, rows, deadline_for(for_each_batch));
+    read_stream(dataset, call_python(with_index, py::make_tuple(rows, dataset)),
+                deadline_for(for_each_batch));
   } else {
     throw py::type_error(
         detail::text("a dataset takes Arrow data, or one row as a tuple, list or dict, and not ",

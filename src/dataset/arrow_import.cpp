@@ -12,7 +12,7 @@ namespace detail {
 namespace {
 
 // Metadata is a count of pairs, and then each key and value behind its length.
-std::optional<std::string_view> extension_of(const ArrowSchema& field) {
+std::optional<std::string_view> metadata_of(const ArrowSchema& field, std::string_view wanted) {
   if (field.metadata == nullptr) return {};
   const auto* at = reinterpret_cast<const std::byte*>(field.metadata);
   const auto take_number = [&] {
@@ -25,9 +25,25 @@ std::optional<std::string_view> extension_of(const ArrowSchema& field) {
   for (std::int32_t pairs = take_number(); pairs > 0; --pairs) {
     const std::string_view key = take_text();
     const std::string_view value = take_text();
-    if (key == "ARROW:extension:name") return value;
+    if (key == wanted) return value;
   }
   return {};
+}
+
+std::optional<std::string_view> extension_of(const ArrowSchema& field) {
+  return metadata_of(field, "ARROW:extension:name");
+}
+
+// pandas exports an index of evenly spaced numbers only as metadata, in JSON. A name with an escape may be
+// any.
+bool may_be_range_index(const ArrowSchema& schema, const std::string& name) {
+  constexpr std::string_view kBeforeName = R"("kind": "range", "name": ")";
+  const std::string_view json = metadata_of(schema, "pandas").value_or("");
+  const std::size_t at = json.find(kBeforeName);
+  if (at == std::string_view::npos) return false;
+  const std::string_view rest = json.substr(at + kBeforeName.size());
+  const std::string_view given = rest.substr(0, rest.find('"'));
+  return given == name || given.find('\\') != std::string_view::npos;
 }
 
 std::string name_of(const ArrowSchema& field) { return field.name == nullptr ? "" : field.name; }
@@ -274,8 +290,13 @@ Importer::Importer(const Shape& shape, const ArrowSchema& schema)
                        index_type_of(field)};
   }
   for (std::size_t column = 0; column < shape.size(); ++column) {
-    if (!given_[column].child && !shape.schema[column].nullable)
-      fail(Errc::invalid_argument, "the rows lack the dataset's column '", shape.schema[column].name, "'");
+    const Field& field = shape.schema[column];
+    if (given_[column].child) continue;
+    if (may_be_range_index(schema, field.name))
+      fail(Errc::invalid_argument, "column '", field.name,
+           "' was a pandas index, and has no values: call reset_index() first");
+    if (!field.nullable)
+      fail(Errc::invalid_argument, "the rows lack the dataset's column '", field.name, "'");
   }
   if (stranger) fail(Errc::invalid_argument, "the dataset has no column named '", *stranger, "'");
   if (std::ranges::none_of(given_, [](const Given& given) { return given.child.has_value(); }))

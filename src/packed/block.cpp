@@ -246,7 +246,7 @@ void read_chunks(const Store& store, std::span<const Block> blocks, std::span<co
   std::vector<std::uint64_t> starts(store.shape.size() + 1);
   std::vector<std::uint64_t> value_bytes(columns.size());
   for (const Block& block : blocks) {
-    starts[0] = block.position * kLineBytes + header_bytes(store.shape.size());
+    starts[0] = block.position * kLineBytes + header_bytes(block.chunks.size());
     for (std::size_t column = 0; column < store.shape.size(); ++column)
       starts[column + 1] = starts[column] + chunk_bytes(store.shape, block, column);
     for (std::size_t i = 0; i < columns.size(); ++i) {

@@ -100,3 +100,14 @@ def test_a_handle_takes_frames_with_a_column_that_another_has_added(table):
     for handle, given in zip(handles[1:], [rows, rows.to_batches()[0], rows.to_reader()]):
         handle.append(given)
     assert stored(handles[0]) == {"n": [1] * 3, "word": ["a"] * 3}
+
+
+def test_a_named_index_is_stored_however_its_numbers_are_spaced(table):
+    sales = table.dataset("sales", {"id": "int64", "word": "string"})
+    frames = [pandas.DataFrame({"word": "a"}, index=index).rename_axis("id")
+              for index in ([1, 2, 4], pandas.RangeIndex(7, 9))]
+    for frame in frames:
+        sales.append(frame)
+    with pytest.raises(errors.InvalidArgument, match="'id' was a pandas index"):
+        sales.append(pa.Table.from_pandas(frames[1]))
+    assert stored(sales)["id"] == [1, 2, 4, 7, 8]

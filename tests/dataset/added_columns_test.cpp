@@ -43,6 +43,17 @@ TEST(AddedColumns, AnEarlierSnapshotKeepsItsColumns) {
   EXPECT_EQ(Widening::read(earlier), rows);
 }
 
+TEST(AddedColumns, BlocksWithShorterDirectoriesAreStillRead) {
+  Scene scene(1, kRegion);
+  const Dataset dataset = Widening::open(scene.join().table);
+  Widening model;
+  for (int column = 0; column < 12; ++column) {
+    for (int row = 0; row < 60; ++row) model.append(dataset, 1);
+    dataset.add_column(std::to_string(column), "int8").value();
+    ASSERT_EQ(Widening::read(dataset.snapshot({.columns = Texts{"id"}}).value()), model.rows());
+  }
+}
+
 TEST(AddedColumns, OneWhoseAdderIsKilledAtAnyStepIsWholeOrAbsent) {
   for (const sim::Fate fate : std::span(kFates).first(kSanitized ? 1 : kFates.size())) {
     at_every_step([&](std::uint64_t step) {

@@ -1,6 +1,7 @@
 """The command's view of datasets, which the Python module makes."""
 
 import asyncio
+import collections
 import csv
 import datetime
 import decimal
@@ -118,3 +119,10 @@ def test_ls_and_metrics_give_kinds_bounds_and_refused_rows(command, region):
 
 def test_status_gives_each_peers_version(command, table):
     assert [peer["version"] for peer in json.loads(command("status", "--json"))["peers"]] == [fablock.version]
+
+
+def test_a_named_tuple_finds_a_column_that_another_peer_has_added(command, table, other):
+    events = table.dataset("events", {"user": "int64", "page": "string"})
+    other.dataset("events").add_column("country", "string")
+    events.append(collections.namedtuple("Row", "user country")(1, "NZ"))
+    assert command("cat", "events") == "user,page,country\n1,,NZ\n"

@@ -26,10 +26,19 @@ std::optional<std::uint64_t> last_to_follow(const ColumnQueue& column, std::uint
   return last;
 }
 
+std::uint64_t rows_for_dataset(const Job& job) {
+  std::uint64_t rows = job.bulk ? job.bulk->rows : 0;
+  if (!job.bulk) job.for_each_row([&](Bytes frame) { rows += load_as<RowCount>(frame.data()); });
+  return rows;
+}
+
 void count_refusal(Tally& tally, const Job& job) {
   job.for_each_part([&](const Job::Part& part) {
     const DomainEntry& entry = part.column->entry();
-    tally.count_refusal(entry.index, entry.generation, job.joint() ? 1 : job.row_count);
+    tally.count_refusal(entry.index, entry.generation,
+                        job.joint()     ? 1
+                        : entry.dataset ? rows_for_dataset(job)
+                                        : job.row_count);
   });
 }
 
