@@ -51,7 +51,7 @@ So the gain shows through stewards, though the ranges overlap. None could be sho
 | No mutex: a ring for each thread | Not built. The mutex fixes the order between threads, the limits and what a flush covers. Uncontended, it had 3% of the samples after step 2 |
 | Spares for each thread | Not built. Jobs end on another thread than the one that made them, and a thread's spares would outlive the table |
 
-A row still takes the mutex once. A call with more than 68 bytes of rows allocates once for them, and a row that is bound to a guard allocates as before. On memory a submit reads the clock twice, to notice bursts.
+A row still takes the mutex once. A call with more than 84 bytes of rows allocates once for them, and a row that is bound to a guard allocates as before. On memory a submit reads the clock twice, to notice bursts.
 
 The 2,830 instructions are spread over more than 50 functions, of which none has 6%. Through stewards at 150,000 rows a second for each peer, the kernel's sleeps and wake-ups cost more than the queue does.
 The next step in the queue would be to keep a domain's peer, its kind and the pointer to its column in one line. The functions that first read them had 19% of the samples after step 2.

@@ -35,7 +35,7 @@ A steward in a wrapped sender saw them, and one beside the leader did not.
 
 ## On memory
 
-The path works there, and passes the conformance suite and the fault search. But no peer starts it, because it has not shown a gain on real processes. These are single runs, with every row forced through the offices.
+[A later entry](stewards-on-memory.md) has how stewards came to be used there. At first the path worked, but no peer started it, because it had not shown a gain on real processes. These are single runs, with every row forced through the offices.
 
 | | Visits | Stewards |
 |---|---|---|
@@ -43,5 +43,5 @@ The path works there, and passes the conformance suite and the fault search. But
 | `shm`, 8 peers, 1 M/s offered, on a crowded machine: rows a second | 946,000 | 708,000, with two stewards |
 | The same: processor time for a row | 5.5 µs | 4.4 µs |
 
-The simulator charges nothing for code, yet stewards are near a p99 of 2 ms at half of the 8 M/s that is wanted. Each row still has a frame of its own, and a steward shares its thread with its own peer's sending.
-On `direct` an office has no seat, so a sender does not serve there at all.
+The simulator charges nothing for code, yet stewards were near a p99 of 2 ms at half of the 8 M/s that is wanted. A steward shared its thread with its own peer's sending.
+On `direct` an office has no seat, so a sender did not serve there at all.
