@@ -84,9 +84,8 @@ void RestoredColumn::salvage(const Root& root, const OfficeSpace& offices) {
   if (!has_lines && (foreign || domain_.over_leftovers)) blank_start_ = 0;
 
   StoredBounds said = hear_lines(root, first, second);
-  // A backup may have caught a column that was added to a dataset after it had copied the head line.
-  if (!decode_if_intact(ring_, first, decode_head_line) || (ring_.entry.dataset && !line_.has_annex))
-    line_.has_annex = has_labelled_annex(ring_, offices);
+  // Even an intact head line may be older than the annex, in a backup or after a loss of power.
+  if (!line_.has_annex) line_.has_annex = has_labelled_annex(ring_, offices);
   if (said.plain && shows_rows(ring_, said)) {
     said.plain = false;
     blank_start_ = 0;

@@ -170,6 +170,16 @@ TEST(SourceRestore, AHeadLineFromBeforeTheFirstSourceLosesNoneInSilence) {
   }
 }
 
+TEST(SourceRestore, AColumnWithSuchAHeadLineKeepsItsSources) {
+  Rig rig;
+  rig.column("x");
+  const Rig::Copy head = rig.copy(head_line(rig.layout, rig.entry("x").index), kLineBytes);
+  feed(*rig.column("x").source("a"), 3);
+  rig.put_back(head);
+  EXPECT_THAT(rig.restore().losses, IsEmpty());
+  EXPECT_EQ(rig.column("x").source("a")->offset(), 3U);
+}
+
 TEST(SourceRestore, DamagedStampsOfABlockTakeNoOffsetBack) {
   Rig rig;
   feed(*samples(rig.open(), kDatasetBytes).source("a"), 80, 40);
