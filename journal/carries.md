@@ -33,6 +33,46 @@ These are counts for one checkpoint of a lone server under `fablock-passes` at 5
 
 So the second load makes a sixth of the requests a second, and two thirds of the bytes. Its rows alone are 420 of those 460 MiB.
 
+## A small disk
+
+With the carry, the separate machines still wrote 205 to 226 MB/s for 30 MB/s of entries. Their disks have 8 GiB, so the log was cut to 256 MiB, and the memory for changed pages followed the log.
+The pages of 16,384 columns alone then called for a checkpoint, and did not fit in the carry's share. That memory now follows the number of columns, and a carry needs 1 GiB of free disk, where it needed 4.
+
+| A lone server with 16,384 columns and a log of 256 MiB, at 250,000 rows/s | A checkpoint every | Its requests | Its MiB |
+|---|---|---|---|
+| Before | 0.7 s | 25,500 | 123 |
+| After | 2.2 s | 5,600 | 103 |
+
+## The pace, and what each change gained
+
+A sync waits behind one piece of every mirror that shares the disk, and twelve pieces of 4 MiB take 36 ms. A checkpoint also began at 55% of the log and ran half of the time, so it needed twice the rows' rate.
+It now begins at 38%, from which it ends about when the next is due, and its pieces have at most 1 MiB.
+
+These are `fablock-bench --fabric tcp --mirrors 3 --durable --servers 4 --api submit --dead-after-ms 500`, with 64 peers, on a 32-core AMD EPYC virtual machine with one disk. Each is a single run, in this order, and none had a violation.
+
+| 2 M rows/s offered for 7 s, after 3 s of warm-up | Thousands a second | p50, p99 in ms | Longest sync of a log | Steal, % |
+|---|---|---|---|---|
+| Compression and carries, at the old pace | 1,967 | 85, 209 | 66 | 2.6 |
+| Beginning at 38% | 1,576 | 391, 2,768 | 186 | 1.3 |
+| That, pieces of 1 MiB, and the log by `O_DIRECT` | 1,973 | 42, 170 | 23 | 0.4 |
+| **That without `O_DIRECT`, as shipped** | **1,987** | **38, 67** | 37 | 0.2 |
+| The third row with no carries | 1,948 | 90, 631 | 32 | 0.2 |
+| The third row with no compression | 1,438 | 885, 3,557 | 35 | 0.2 |
+
+**So the rate is carried, and the p99 of 60 ms is missed,** in the one run that we have. The earlier start by itself did harm, and the small pieces were not tried without it, so it may be worth nothing.
+The disk took 1.3 to 1.45 GB/s, which is about its limit, and the processes took 23 of the 32 cores.
+
+In an earlier sitting, at the old pace, with the first rule for carrying and 1 s of warm-up, neither change showed a clear gain: 1,771 with neither, 1,877 with compression, 1,621 with carries and 1,621 with both.
+`O_DIRECT` then gave 1,931, and 1,953 with written pages dropped from the kernel's cache. It shortened the syncs in both sittings, but not the p99 in the second, so it stays out.
+A run on tmpfs, meant to show the limit without a disk, held only 1,104. We take that for the cost of touching new memory on those machines, which was 2 µs for each KiB in a profile.
+
+| 1 M rows/s offered to 65,536 columns for 14 s, after 5 s, as the third row, with logs of 768 MiB | Thousands a second | p50, p99 in ms | Requests of its 24 checkpoints | Their GiB |
+|---|---|---|---|---|
+| Carries | 996 | 22, 77 | 88,000 | 5.9 |
+| None | 984 | 21, 347 | 425,000 | 7.6 |
+
+Those logs were shorter than the usual 2 GiB, so that the run would meet checkpoints. The start and the end of such a checkpoint each stop the core for about 25 ms, which is the next thing to cut.
+
 ## What went wrong
 
 - **The first version had a p99 of 416 and 429 ms, against 58 with no carry,** in that second load. As a checkpoint begins, every busy page is copied, and the copies counted as load. So the writers were at once too far ahead,

@@ -22,4 +22,6 @@ at 45,000 requests a second. Then the disk fell to 0.4 GB/s for large writes, ha
 The prices are disk, memory and time. A busy mirror took 1.1 to 1.5 GB of memory. The first start took 2 to 3 s for three logs of 1 GiB, and 17 to 32 s for twelve of 2 GiB on one disk.
 A restart reads the whole log, which was not timed. Filling the log in the background was rejected: it would compete with the first minute's load, and a full disk would show late.
 
+[Carries](carries.md) were built later, and the memory for changed pages no longer depends on the log that the disk had room for.
+
 So only a stripe of over 128 GiB with about 2,000 domains or more gets one. The extra part lies after all areas, so no other offset moves, and a file that was served before keeps its log.

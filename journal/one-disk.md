@@ -19,7 +19,7 @@ From [a probe](../bench/alternatives/fabric/disk_probe.md), in runs of 2 s. The 
 | 42 | As many new blocks as it takes, 1,350 MB/s, in pieces of 4 MiB | 3.1 | 105 | 105 |
 
 So a sync is long only behind checkpoints. There are two limits: about 42,000 requests a second, and 1.3 GB/s once new blocks are among them.
-A row costs three mirrors about 900 bytes, so **the roofline of this disk is 1.3 to 1.5 million rows a second.** Two million need smaller frames.
+A row costs three mirrors about 900 bytes, so **the roofline of this disk is 1.3 to 1.5 million rows a second.** Two million needed [fewer bytes](logged-bytes.md) and [cheaper checkpoints](carries.md).
 
 ## What each change gained
 

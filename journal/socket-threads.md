@@ -11,7 +11,7 @@ At the headline load through twelve mirrors, the servers took about 10 cores and
 | Two socket threads | 3.7 | 2.2 | 1.4 | 1.7 | 55.1 | 27.7 | 9.4, 19 |
 | One, with the three changes above | 3.1 | 0.8 | 1.5 | 1.9 | 46.9 | 23.5 | 7.3, 13 |
 
-The first run also paid a core for memory that its machine had never touched. We had expected the small syncs to matter most, and none of the three changes to them showed in processor time.
+The first run also paid a core for memory that its machine had never touched. We had expected the small syncs to matter most, and none of the three changes to them showed in processor time. Two are in [log-syncs.patch](../bench/alternatives/log-syncs.patch).
 
 With eight threads nearly every packet wakes one, and the sender pays for that too. Threads also meet at the core, and the loser's request then goes to the core's own thread and back, which is two more wake-ups.
 One thread finds several packets ready each time, and has the core to itself.
@@ -24,5 +24,8 @@ But [one thread was a wrong guess before](server-store.md): it halved a stripe's
 | The thread's processor time alone | A virtual machine that loses a quarter of its time never shows a full thread |
 | How late its timer runs, alone | It cannot tell when fewer would do, so it would have to try, and overload a thread every second |
 | **Either of those to double, and both to halve** | Chosen. It takes 150 ms to double |
+
+In a later sitting, with other changes to the senders, the chosen rule gave 52.9 µs a row, with 3.0 cores for sockets and 1.6 for the core, at a steal of 1.9%. With the first two changes to the log it gave 49.8, and a p99 of 14 ms.
+So it gets most of the gain of one thread. A stripe's highest rate under `fablock-scatter` was not measured again.
 
 A profile after the change is flat. Nearly half of the socket thread is `sendto`, which on loopback includes the delivery, and three quarters of the log's thread is its one write. What is left needs fewer packets.

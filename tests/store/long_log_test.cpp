@@ -28,6 +28,26 @@ TEST(LongLog, IsOnlyForALargeStripeOfManyColumnsOnADiskWithRoom) {
   }
 }
 
+TEST(LongLog, ThatASmallDiskCutsShortLeavesManyColumnsTheirMemory) {
+  const StoreOptions options{.label = label_of(512, 16384), .memory = true, .cache_bytes = 64 * kPageBytes};
+  MemoryDisk disk;
+  Store::create(disk, options, kMinLogBytes);
+  ManualLoop loop;
+  Idle listener;
+  Store store(loop, disk, options, listener);
+  store.start();
+  loop.run_until_idle();  // A new store makes a checkpoint of its own.
+  Bytes accesses, payload;
+  detail::word::AccessWriter().put(accesses, writing(kGibibyte, filled(100 * kPageBytes, 1)));
+  put_command(payload, RunCommand{1, 0, 1, {1, 0}, accesses});
+  const Entry entry{{2, 1}, Entry::kCommands, std::make_shared<Bytes>(payload)};
+  store.append(entry);
+  store.apply(entry);
+  loop.run_until_idle();
+  EXPECT_FALSE(store.checkpoint_is_going_on());
+  EXPECT_EQ(store.checkpointed(), kFirstPosition);
+}
+
 TEST(LongLog, KeepsAFlushThatCrossesFromEitherPartToTheOtherAndTouchesNothingElse) {
   const detail::Label label = label_of(512, 4096);
   constexpr std::uint64_t kBlocks = kGibibyte / kBlockBytes;

@@ -43,6 +43,12 @@ Bytes filled(std::size_t size, unsigned value);
 // Whether some block of the file has those bytes.
 bool holds(MemoryDisk& disk, const Area& area, View wanted);
 
+struct Idle : Store::Listener {
+  void on_durable(Position /*last*/) override {}
+  void on_checkpoint() override {}
+  void on_fault() override { ADD_FAILURE(); }
+};
+
 class FakeNetwork : public Network {
  public:
   struct Line {

@@ -13,12 +13,6 @@ void wait(Rig& rig, detail::Duration time) {
   rig.loop().run_until_idle();
 }
 
-struct Idle : Store::Listener {
-  void on_durable(Position /*last*/) override {}
-  void on_checkpoint() override {}
-  void on_fault() override { ADD_FAILURE(); }
-};
-
 TEST(DiscardedBytes, LeaveThePagesAndTheLogWithinASecondOrAtAStop) {
   for (const std::string ending : {"wait", "stop", "kill"}) {
     Rig rig;
