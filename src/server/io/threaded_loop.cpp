@@ -14,6 +14,13 @@ constexpr std::size_t kTurnsInARound = 32;
 
 }  // namespace
 
+// One thread's handlers may hold a socket that has moved to another, so all of them go before any thread
+// does.
+ThreadedLoop::~ThreadedLoop() {
+  stop();
+  for (Thread& thread : sockets_) thread.context.shutdown();
+}
+
 void ThreadedLoop::start() {
   const auto run = [](Thread& thread, std::string_view name) {
     thread.activity = system_platform().start_thread(name, [&thread] { thread.context.run(); });

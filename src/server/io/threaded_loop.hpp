@@ -20,7 +20,7 @@ namespace fablock::detail::server {
 class ThreadedLoop : public EventLoop {
  public:
   explicit ThreadedLoop(unsigned socket_threads) : sockets_(socket_threads), handshakes_(socket_threads) {}
-  ~ThreadedLoop() override { stop(); }
+  ~ThreadedLoop() override;
 
   // Nothing runs before this. Every thread is made here, so that a later shortage cannot stop the server.
   void start();
@@ -48,8 +48,12 @@ class ThreadedLoop : public EventLoop {
   void offload(Worker worker, Step job, Step done) override;
 
  private:
+  struct Context : asio::io_context {
+    using asio::io_context::io_context;
+    using asio::io_context::shutdown;
+  };
   struct Thread {
-    asio::io_context context{1};
+    Context context{1};
     asio::executor_work_guard<asio::io_context::executor_type> work{context.get_executor()};
     std::unique_ptr<Activity> activity;
   };
