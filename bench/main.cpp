@@ -79,6 +79,10 @@ void declare_load(CLI::App& app, Settings& settings) {
   app.add_flag("--consume", settings.consume,
                "Truncate columns under --api submit too, however short the run");
   app.add_flag("--sources", settings.sources, "Submit through a source for each worker and column");
+  app.add_flag("--retain", settings.retain, "Let full columns drop their oldest rows, under --api submit");
+  add("--retain-seconds", settings.retain_seconds, "With --retain, drop rows of this age too")
+      ->check(between(0, 1e9))
+      ->needs("--retain");
   add("--trace", settings.trace, "Replay this CSV file instead of generating a load");
   add("--dead-after-ms", settings.dead_after_ms, "Silence that revokes a peer")->check(between(1, 3'600'000));
   add("--timeout-ms", settings.timeout_ms, "Deadline of each call")->check(between(1, 3'600'000));
@@ -212,6 +216,9 @@ void complete(const CLI::App& app, Command& command) {
   const bool served = settings.fabric.starts_with("tcp://");
   const bool by_path = settings.fabric.starts_with('/');
   if (by_path && !command.prepare) throw CLI::ValidationError("--fabric takes a path only with --prepare");
+  if (settings.retain &&
+      (settings.api != Api::submit || settings.consume || !settings.trace.empty() || !command.part.empty()))
+    throw CLI::ValidationError("--retain needs --api submit, and no --consume, --trace or --part");
   if (!command.merge.empty() && settings.api == Api::submit) {
     throw CLI::ValidationError("--api submit needs no --merge: part 0 prints the whole run's results");
   }

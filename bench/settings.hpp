@@ -48,6 +48,11 @@ struct Settings {
   // See journal/switches.md.
   bool consume = false;
   bool sources = false;  // Each worker submits through a source of its own in each column.
+  // Submits go to columns that hold a second of their rows, and make room by their retention. It gains no
+  // speed, and is off because the rows that are dropped can only be counted. Turn it on to time a service
+  // that never stops. See journal/retention.md.
+  bool retain = false;
+  double retain_seconds = 0;  // With that, a limit of age too.
 
   std::uint32_t followers = 0;
   std::uint32_t busy = 0;    // Other programs, each of which wants a whole core.

@@ -18,7 +18,7 @@ deleted, and `bench/alternatives` keeps their patches. What is left trades safet
 | `metrics --no-domains` | A fixed number of series. Not measured | An alert cannot name a domain | |
 | `fence_command` | A silent host's domains are reclaimed with no operator. Not measured | Only the site knows how to cut a host off | [direct.md](direct.md) has why a fence is needed |
 | `never_rejoin` | A revocation is final, and its reason stays | The table is useless afterwards | [run-command.md](run-command.md) |
-| The benchmark's `--consume` and `--durable` | A load more like a service's | A short run would time the consumer or the disk too | |
+| The benchmark's `--consume`, `--retain` and `--durable` | A load more like a service's | A short run would time the consumer or the disk too | |
 | The benchmark's `--direct` | 1.4 M rows a second against 1 M | This machine's coherent caches hide a missing flush | [baseline.md](baseline.md) |
 | `fablock-nats --stream-per-host` | A p99 of 57 ms against 502 on separate machines, in a review's runs | No column is then shared between hosts | [baseline.md](baseline.md) |
 | The benchmark's `--allow-lost-parts` | A report though a machine was destroyed | That machine's calls go unchecked | |

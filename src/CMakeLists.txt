@@ -3,7 +3,7 @@ find_path(XXHASH_INCLUDE_DIR xxhash.h REQUIRED)
 find_path(ASIO_INCLUDE_DIR asio.hpp REQUIRED)
 
 # The library's layers, lowest first. Each uses only those before it.
-set(layers platform wire fabric region membership lock reclaim catalogue offer migrate table column raw packed restore capacity steward submit dataset source follow c)
+set(layers platform wire fabric region membership lock reclaim catalogue offer migrate table column raw packed retention restore capacity steward submit dataset source follow c)
 list(TRANSFORM layers APPEND /*.cpp OUTPUT_VARIABLE patterns)
 file(GLOB_RECURSE sources CONFIGURE_DEPENDS ${patterns})
 

@@ -125,6 +125,7 @@ void Reconciler::close(std::uint32_t domain) {
     verdict_.tallies[static_cast<std::size_t>(promise)].checked += audit.rows;
   }
   verdict_.rows_of_lost_peers += audit.of_lost_parts;
+  verdict_.rows_dropped_unread += audit.dropped;
   audit = {};
   audit.closed = true;
 }
@@ -154,6 +155,11 @@ void Reconciler::close_stream(std::uint32_t domain, const Accounts& accounts, st
   const Found& mine = found(audit, accounts.part(), stream);
   const Placement last{RowId{.number = told.last, .stream = stream, .part = accounts.part()}.packed(),
                        domain};
+  if (audit.dropped != 0) {
+    if (mine.newest != 0 && mine.newest < told.last)
+      accuse(Promise::appends, last, "its writer's last row is gone, though an earlier one is kept");
+    return;
+  }
   if (told.digest == mine.account.digest) {
     audit.verified += mine.rows;
   } else if (const auto missing = static_cast<std::int8_t>(told.rows_beyond(mine.account)); missing > 0) {

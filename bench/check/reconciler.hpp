@@ -17,6 +17,8 @@ class Reconciler {
   // A column's rows come in their order. Different columns may be added at once.
   void add(std::uint32_t domain, const Rows& rows);
   void add_unreadable(std::uint32_t domain, Position position, Errc error);
+  // Retention has taken so many, so the rest cannot be matched with the accounts' digests.
+  void add_dropped(std::uint32_t domain, std::uint64_t rows) { audits_[domain].dropped += rows; }
   // The writers have stopped, and the column has been added to its end. Several may be closed at once.
   void close(std::uint32_t domain);
   // The same for those of these columns that are still open.
@@ -36,6 +38,7 @@ class Reconciler {
     std::set<CallId> excepted;
     Placement previous;
     std::uint64_t rows = 0;
+    std::uint64_t dropped = 0;
     std::uint64_t of_lost_parts = 0;
     std::uint64_t verified = 0;
     bool closed = false;

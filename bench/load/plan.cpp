@@ -70,8 +70,9 @@ void Plan::generate() {
     const double enough = all + kDeviations * std::sqrt(all) + kFewestRows;
     const double for_submits =
         all_fit ? enough : std::min(enough, rate * kSecondsInAColumn + kSpareRowsForSubmits);
-    const double wanted =
-        settings_.api == Api::submit ? for_submits : std::min(all, rate * kSecondsInAColumn);
+    const double wanted = settings_.api == Api::submit && !settings_.retain
+                              ? for_submits
+                              : std::min(all, rate * kSecondsInAColumn);
     size_column(enough * row, wanted * row, row);
   }
 }
@@ -131,7 +132,7 @@ void Plan::size_column(double enough_bytes, double wanted_bytes, std::uint64_t w
   const auto wanted =
       settings_.column_bytes != 0 ? settings_.column_bytes : static_cast<std::uint64_t>(wanted_bytes);
   column_bytes_.push_back((std::max(wanted, kFewestRows * widest_row) / kPageBytes + 1) * kPageBytes);
-  lasts_.push_back(static_cast<double>(column_bytes_.back()) >= enough_bytes);
+  lasts_.push_back(settings_.retain || static_cast<double>(column_bytes_.back()) >= enough_bytes);
   // Columns of one size are made together, and room that nobody maps costs nothing.
   const bool unmapped = settings_.parts != 0 || settings_.starts_servers();
   if (unmapped && lasts_.back()) column_bytes_.back() = std::bit_ceil(column_bytes_.back());

@@ -23,7 +23,7 @@ class Plan {
   Duration length() const { return trace_.length; }
   Duration warm_up() const { return warm_up_; }
   std::uint64_t column_bytes(std::uint32_t domain) const { return column_bytes_[domain]; }
-  // Whether the column holds all of the run's rows, so that it needs no truncation.
+  // Whether the column holds all of the run's rows or makes its own room, so that it needs no truncation.
   bool lasts(std::uint32_t domain) const { return lasts_[domain]; }
   bool all_last() const { return all_last_; }
   std::uint32_t most_domains_in_a_call() const { return most_domains_; }

@@ -16,13 +16,24 @@ class Auditor {
       : fabric_(pool.observe()), layout_(detail::read_layout(*fabric_, pool.spec())) {}
 
   // Hands over the rows from `from` to the tail as it stands, and gives where to go on next time.
-  Position scan(const std::string& name, Position from, auto&& take, auto&& unreadable) {
+  // `skip_dropped` hears how many bytes are gone, and says whether they may be.
+  Position scan(const std::string& name, Position from, auto&& take, auto&& unreadable,
+                const std::function<bool(std::uint64_t)>& skip_dropped = {}) {
     const detail::DomainEntry entry = find(name);
     const detail::Ring ring{*fabric_, layout_, entry};
     Position tail = from;
     const Result<> outcome = detail::attempt([&] {
       for (tail = detail::bounds_unlocked(ring).tail; from < tail;) {
-        const Rows rows = detail::read_unlocked(ring, {.from = from, .max_bytes = kBytesAtOnce});
+        const Result<Rows> read = detail::attempt(
+            [&] { return detail::read_unlocked(ring, {.from = from, .max_bytes = kBytesAtOnce}); });
+        if (read.is(Errc::truncated) && skip_dropped) {
+          const Position head = ring.read_head();
+          if (skip_dropped((head - std::max(from, entry.origin)) * detail::kLineBytes)) {
+            from = head;
+            continue;
+          }
+        }
+        const Rows& rows = read.value();
         if (rows.rows.empty()) break;
         take(rows);
         from = rows.next;

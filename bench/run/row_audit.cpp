@@ -47,14 +47,20 @@ Result<> RowAudit::read(std::uint32_t domain) {
     audited = rows.next;
     return !rows.rows.empty();
   };
+  const auto skip_dropped = [&](std::uint64_t bytes) {
+    if (board_.settings.retain)
+      reconciler_.add_dropped(domain, bytes / Column::footprint(board_.settings.bytes));
+    return board_.settings.retain;
+  };
   return detail::attempt([&] {
     if (const AtomicColumns* columns = board_.atomic_columns()) {
       while (take(columns->read(domain, audited, Auditor::kBytesAtOnce))) continue;
       return;
     }
-    audited = auditor_.scan(board_.plan.names()[domain], audited, take, [&](Position position, Errc error) {
-      reconciler_.add_unreadable(domain, position, error);
-    });
+    audited = auditor_.scan(
+        board_.plan.names()[domain], audited, take,
+        [&](Position position, Errc error) { reconciler_.add_unreadable(domain, position, error); },
+        skip_dropped);
   });
 }
 

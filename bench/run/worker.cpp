@@ -1,9 +1,11 @@
 #include "run/worker.hpp"
 
+#include "catalogue/side_by_side.hpp"
 #include "fabric/fabric.hpp"
 #include "platform/prefetch.hpp"
 #include "run/feeder.hpp"
 #include "run/gather.hpp"
+#include "table/open_domain.hpp"
 
 namespace fablock::bench {
 
@@ -45,6 +47,7 @@ void Worker::create_columns() {
     persist(peer_.host,
             [&] { return table.domains(names.subspan(first, end - first), plan.column_bytes(first)); });
   }
+  if (board_.settings.retain) set_retention();
   if (board_.settings.parts == 0) return;
 
   const std::array exchange{std::string(kAccountsColumn), std::string(kExchangeColumn)};
@@ -53,6 +56,17 @@ void Worker::create_columns() {
       detail::attempt([&] { persist(peer_.host, [&] { return table.domains(exchange, kExchangeBytes); }); });
   // A table with no room for these still serves parts that write histories.
   if (!made.is(Errc::table_full)) made.value();
+}
+
+void Worker::set_retention() {
+  const Plan& plan = board_.plan;
+  detail::Peer& peer = detail::Access::peer(peer_.table);
+  side_by_side(peer.platform(), peer.pool(), plan.names().size(), [&](std::size_t domain) {
+    Retention limits{.bytes = plan.column_bytes(domain)};
+    if (board_.settings.retain_seconds > 0) limits.age = from_seconds(board_.settings.retain_seconds);
+    const Column column(persist(peer_.host, [&] { return peer_.table.find(plan.names()[domain]); }));
+    persist(peer_.host, [&] { return column.keep(limits); });
+  });
 }
 
 // Parts share nothing but the table, so each peer adds a row to the first column. A part starts once all its

@@ -10,6 +10,7 @@
 // Threads. Column and ColumnReader are cheap handles that any number of threads may copy and use.
 #pragma once
 
+#include <chrono>
 #include <cstddef>
 #include <cstdint>
 #include <memory>
@@ -136,6 +137,16 @@ struct SourceInfo {
   bool operator==(const SourceInfo&) const = default;
 };
 
+// The rows that a column or a dataset keeps. Older ones are dropped. docs/retention.md is the manual.
+struct Retention {
+  // With this, a row that finds the column full takes the place of the oldest, even if the column is smaller.
+  std::optional<std::uint64_t> bytes{};
+  // Rows go once they are this old, and never sooner, as long as any peer of the region runs.
+  std::optional<std::chrono::nanoseconds> age{};
+
+  bool operator==(const Retention&) const = default;
+};
+
 class Column {
  public:
   class Source;
@@ -179,9 +190,18 @@ class Column {
   // Closes one and forgets its offset, or fails with Errc::not_found. Its rows stay.
   Result<> remove_source(std::string_view name, Deadline deadline = Deadline::never()) const;
 
+  // Takes the lock, and stores both limits in the region in place of the last. Even with neither, the times
+  // of commits are recorded from now on. Rows from before the first call count as committed by it.
+  Result<> keep(const Retention& retention, Deadline deadline = Deadline::never()) const;
+
   // These take no lock and never delay a writer. They see committed rows only.
   Result<Bounds> bounds(Deadline deadline = Deadline::never()) const;
   Result<Rows> read(const Range& range = {}, Deadline deadline = Deadline::never()) const;
+  Result<Retention> retention(Deadline deadline = Deadline::never()) const;
+  // Where to read from for the rows that were committed at that time or later. Times are coarse, so a few
+  // earlier rows may come too. It fails with Errc::invalid_argument if keep() has never been called.
+  Result<Position> position_at(std::chrono::system_clock::time_point time,
+                               Deadline deadline = Deadline::never()) const;
 
  private:
   friend class detail::TiedCall;
@@ -222,6 +242,7 @@ class ColumnReader {
 
   Result<Bounds> bounds() const;
   Result<Rows> read(const Range& range = {}) const;
+  Result<Position> position_at(std::chrono::system_clock::time_point time) const;
 
  private:
   explicit ColumnReader(std::shared_ptr<detail::SeatlessDomain> column) : column_(std::move(column)) {}

@@ -42,6 +42,9 @@ struct Selection {
   // wait(), 0 stands for the first row that the dataset ever had.
   std::optional<RowNumber> from{};
   std::optional<RowNumber> to{};  // Rows from here on are left out.
+  // None of its rows is dropped for this long, or until the snapshot is released or this peer is revoked. It
+  // needs a seat, and takes the dataset's lock for a moment.
+  std::optional<std::chrono::nanoseconds> hold{};
 };
 
 // One pass through a snapshot, which its copies share.
@@ -71,6 +74,8 @@ class Snapshot {
   Scan scan() const;
   // A new scan as a stream of record batches. The caller releases `out`.
   void export_to(ArrowArrayStream& out) const;
+  // Ends its hold, as does the end of its last copy, scan and stream. It can still be read.
+  void release() const;
 
  private:
   friend class DatasetReader;
@@ -94,6 +99,9 @@ class DatasetReader {
   // Waits until there is a row from `row` on, or that one is known to be lost, and gives the bounds. It
   // polls, since no host can wake another.
   Result<RowRange> wait(RowNumber row, Deadline deadline = Deadline::never()) const;
+  // As Column::position_at, for Selection::from.
+  Result<RowNumber> row_at(std::chrono::system_clock::time_point time,
+                           Deadline deadline = Deadline::never()) const;
 
  protected:
   explicit DatasetReader(std::shared_ptr<detail::DatasetSource> source) : source_(std::move(source)) {}
@@ -152,8 +160,16 @@ class Dataset : public DatasetReader {
                       Deadline deadline = Deadline::never()) const;
 
   // Drops every row before that one from every column, or drops nothing. It may be repeated after a failure.
-  // The space of a block of rows is erased and reused once all of them have been dropped.
+  // The space of a block of rows is erased and reused once all of them have been dropped. It fails with
+  // Errc::busy if a held snapshot has one of the rows.
   Result<> drop_before(RowNumber row, Deadline deadline = Deadline::never()) const;
+  // As Column::keep and Column::retention.
+  Result<> keep(const Retention& retention, Deadline deadline = Deadline::never()) const {
+    return log_.keep(retention, deadline);
+  }
+  Result<Retention> retention(Deadline deadline = Deadline::never()) const {
+    return log_.retention(deadline);
+  }
 
  private:
   friend class detail::DatasetInput;

@@ -4,7 +4,7 @@ import os
 from collections.abc import Callable, Generator, Iterator, Mapping, Sequence
 from contextvars import Context, ContextVar
 from types import TracebackType
-from typing import Any, Literal, Protocol, TypeAlias, TypeVar, overload
+from typing import Any, Literal, Protocol, TypeAlias, TypedDict, TypeVar, overload
 
 from _typeshed import ReadableBuffer
 
@@ -282,7 +282,25 @@ class DatasetSource(_SourceHandle):
     def _place(self, caller: Caller, rows: DatasetRows, offset: int, /) -> Submission: ...
 
 
-class Column(_HasSources):
+class _Limits(TypedDict):
+    bytes: int | None
+    seconds: float | None
+
+
+class _Retaining:
+    def keep(
+        self, *, bytes: int | None = None, seconds: float | None = None, timeout: float | None = None
+    ) -> None:
+        """Stores both limits in the region, in place of the last. Rows beyond either are dropped.
+
+        Even with neither, the times of commits are recorded from now on.
+        """
+
+    def retention(self, timeout: float | None = None) -> _Limits:
+        """The arguments of the last keep()."""
+
+
+class Column(_HasSources, _Retaining):
     """Append-only rows that take the whole extent of a domain.
 
     An append repairs what a crashed writer left. With `mark_clean` it then clears the dirty notice too.
@@ -291,6 +309,12 @@ class Column(_HasSources):
     def __init__(self, domain: Domain, *, mark_clean: bool = ...) -> None: ...
     @property
     def domain(self) -> Domain: ...
+
+    def position_at(self, time: float, timeout: float | None = ...) -> int:
+        """Where to read from for the rows that were committed at that time or later. It needs keep().
+
+        The time is as time.time() gives it. A few earlier rows may come too.
+        """
 
     def under(self, guard: Guard) -> Column:
         """The same column, tied to a guard of another domain, as the argument `under` does for one call.
@@ -376,6 +400,7 @@ class ColumnReader:
 
     def __init__(self, region: _Path, name: str, *, secret_file: _Path = ...) -> None: ...
     def bounds(self) -> tuple[int, int]: ...
+    def position_at(self, time: float) -> int: ...
 
     def read(
         self, start: int | None = ..., max_bytes: int | None = ..., *,
@@ -458,6 +483,11 @@ class Snapshot:
     def stop(self) -> int:
         """Where the next snapshot starts, to see each row once."""
 
+    def release(self) -> None:
+        """Ends its hold, as does the end of its `with` block. It can still be read."""
+
+    def __enter__(self) -> Snapshot: ...
+    def __exit__(self, *exception: object) -> None: ...
     def __len__(self) -> int: ...
     def __arrow_c_schema__(self) -> object: ...
     def __arrow_c_stream__(self, requested_schema: object = None) -> object: ...
@@ -477,8 +507,16 @@ class _DatasetReading:
         start: int | None = None,
         stop: int | None = None,
         timeout: float | None = None,
+        *,
+        hold: float | None = None,
     ) -> Snapshot:
-        """Takes no lock. Raises Truncated if `start` has been dropped."""
+        """Raises Truncated if `start` has been dropped.
+
+        With `hold`, none of its rows is dropped for so many seconds. Only that needs a seat and the lock.
+        """
+
+    def row_at(self, time: float, timeout: float | None = None) -> int:
+        """As Column.position_at(), for a snapshot's `start`."""
 
     def wait(self, row: int, timeout: float | None = None) -> None:
         """Waits until that row has been committed."""
@@ -490,7 +528,7 @@ class DatasetReader(_DatasetReading):
     def __init__(self, region: _Path, name: str, *, secret_file: _Path = "") -> None: ...
 
 
-class Dataset(_HasSources, _DatasetReading):
+class Dataset(_HasSources, _DatasetReading, _Retaining):
     """Typed columns with one row numbering. All the rows of one call are committed, or none."""
 
     @property
@@ -592,6 +630,15 @@ def listing_sources(caller: Caller, of: Column | Dataset, /) -> Errand: ...
 def removing_source(caller: Caller, of: Column | Dataset, name: str, /) -> Errand: ...
 def adding_column(caller: Caller, dataset: Dataset, name: str, type: str, /) -> Errand: ...
 def dropping(caller: Caller, dataset: Dataset, row: int, /) -> Errand: ...
+def keeping(caller: Caller, column: Column | Dataset, size: int | None, age: float | None, /) -> Errand: ...
+
+
+def taking_snapshot(
+    caller: Caller, dataset: Dataset | DatasetReader, columns: Sequence[str] | None, start: int | None,
+    stop: int | None, hold: float | None, /
+) -> Errand: ...
+
+
 def flush_every_table() -> list[Error]: ...
 def lock_all(domains: list[Domain], timeout: float | None, /) -> list[Guard]: ...
 

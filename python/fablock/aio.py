@@ -9,7 +9,7 @@ from __future__ import annotations
 import asyncio
 import functools
 import sys
-from collections.abc import AsyncIterator, Awaitable, Callable, Coroutine, Iterable
+from collections.abc import AsyncIterator, Awaitable, Callable, Coroutine, Iterable, Sequence
 from contextlib import AbstractAsyncContextManager, AsyncExitStack, asynccontextmanager, suppress
 from typing import Any, TypeVar, Union, overload
 
@@ -318,6 +318,25 @@ async def _finish(errand: Errand) -> None:
 def remove_source(column: Column | Dataset, name: str) -> Coroutine[Any, Any, None]:
     """Column.remove_source() or Dataset.remove_source(). If it is cancelled, the source may be gone."""
     return _finish(_native.removing_source(Caller(), column, name))
+
+
+async def _keep(caller: Caller, column: Column | Dataset, size: int | None, seconds: float | None) -> None:
+    await _result_of(_native.keeping(caller, column, size, seconds))
+
+
+def keep(
+    column: Column | Dataset, *, bytes: int | None = None, seconds: float | None = None
+) -> Coroutine[Any, Any, None]:
+    """Column.keep() or Dataset.keep(). If it is cancelled, the limits are the old ones or the new."""
+    return _keep(Caller(), column, bytes, seconds)
+
+
+def snapshot(
+    dataset: Dataset | DatasetReader, columns: Sequence[str] | None = None, start: int | None = None,
+    stop: int | None = None, *, hold: float | None = None,
+) -> Coroutine[Any, Any, Snapshot]:
+    """Dataset.snapshot(), which with `hold` waits for the dataset's lock."""
+    return _value_of(_native.taking_snapshot(Caller(), dataset, columns, start, stop, hold))
 
 
 async def read(follower: Follower) -> dict[str, Rows | Snapshot]:

@@ -1,6 +1,7 @@
 #include "appending.hpp"
 #include "column/scan.hpp"
 #include "platform/fail.hpp"
+#include "retention.hpp"
 #include "row_views.hpp"
 
 namespace fablock::python {
@@ -126,6 +127,16 @@ std::pair<Position, Position> bounds_seatless(const ColumnReader& reader) {
   return {head, tail};
 }
 
+Position position_at(const Column& column, double time, Timeout timeout) {
+  const auto date = date_of(time);
+  return wait_in_line(timeout, [&](Deadline deadline) { return column.position_at(date, deadline); }).value();
+}
+
+Position seatless_position_at(const ColumnReader& reader, double time) {
+  const auto date = date_of(time);
+  return call([&] { return reader.position_at(date); }).value();
+}
+
 Column open_column(const Domain& domain, bool mark_clean) {
   return Column(domain, mark_clean ? OnDirty::mark_clean : OnDirty::keep);
 }
@@ -180,6 +191,8 @@ HandleClass<Column> bind_column(py::module_& module, py::class_<SharedGuard>& gu
       .def("read", read_column, start, max_bytes, timeout, py::kw_only(), stop, skip_damage)
       .def("bounds", bounds_of, timeout)
       .def("truncate", truncate_alone, "position"_a = py::none(), timeout);
+  define_retention(column);
+  column.def("position_at", position_at, "time"_a, timeout);
   module.def("append_all", append_to_all, "columns"_a, "rows"_a, timeout, py::kw_only(), under);
   module.def("bounds_all", bounds_of_all, "columns"_a, timeout);
   module.def("read_all", rows_of_all, "columns"_a, timeout);
@@ -188,6 +201,7 @@ HandleClass<Column> bind_column(py::module_& module, py::class_<SharedGuard>& gu
   HandleClass<ColumnReader>(module, "ColumnReader")
       .def(py::init(&open_reader), "region"_a, "name"_a, py::kw_only(), "secret_file"_a = "")
       .def("bounds", bounds_seatless)
+      .def("position_at", seatless_position_at, "time"_a)
       .def("read", read_seatless, start, max_bytes, py::kw_only(), stop, skip_damage);
 
   guard.def("append", append_held, "row"_a)

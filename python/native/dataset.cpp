@@ -1,4 +1,5 @@
 #include "appending.hpp"
+#include "retention.hpp"
 #include "rows.hpp"
 
 namespace fablock::python {
@@ -42,6 +43,11 @@ void drop_before(const Dataset& dataset, RowNumber row, Timeout timeout) {
   wait_in_line(timeout, [&](Deadline deadline) { return dataset.drop_before(row, deadline); }).value();
 }
 
+void release_rows(const Snapshot& snapshot) {
+  const Unlocked unlocked;
+  snapshot.release();
+}
+
 Dataset open_dataset(const Table& table, const std::string& name, const py::object& schema,
                      std::uint64_t size, Timeout timeout) {
   const std::optional<Schema> fields = schema.is_none() ? std::nullopt : std::optional(schema_from(schema));
@@ -72,12 +78,14 @@ void define_reading(HandleClass<Reader>& scope) {
     return std::pair(range.first, range.end);
   };
   const auto snapshot = [](const Reader& reader, const std::optional<std::vector<std::string>>& columns,
-                           Row start, Row stop, Timeout timeout) {
-    return wait_in_line(timeout,
-                        [&](Deadline deadline) {
-                          return reader.snapshot({columns, start, stop}, deadline);
-                        })
+                           Row start, Row stop, Timeout timeout, std::optional<double> hold) {
+    const Selection selection = selection_of(columns, start, stop, hold);
+    return wait_in_line(timeout, [&](Deadline deadline) { return reader.snapshot(selection, deadline); })
         .value();
+  };
+  const auto row_at = [](const Reader& reader, double time, Timeout timeout) {
+    const auto date = date_of(time);
+    return wait_in_line(timeout, [&](Deadline deadline) { return reader.row_at(date, deadline); }).value();
   };
   const auto wait = [](const Reader& reader, RowNumber row, Timeout timeout) {
     wait_in_line(timeout, [&](Deadline deadline) { return reader.wait(row, deadline); }).value();
@@ -86,7 +94,8 @@ void define_reading(HandleClass<Reader>& scope) {
   define_schema(scope);
   scope.def("bounds", bounds, timeout)
       .def("snapshot", snapshot, "columns"_a = py::none(), "start"_a = py::none(), "stop"_a = py::none(),
-           timeout)
+           timeout, py::kw_only(), "hold"_a = py::none())
+      .def("row_at", row_at, "time"_a, timeout)
       .def("wait", wait, "row"_a, timeout);
 }
 
@@ -131,6 +140,9 @@ void bind_dataset(py::module_& module) {
   define_schema(snapshot);
   snapshot.def_property_readonly("start", [](const Snapshot& taken) { return taken.range().first; })
       .def_property_readonly("stop", [](const Snapshot& taken) { return taken.range().end; })
+      .def("release", release_rows)
+      .def("__enter__", [](const py::object& taken) { return taken; })
+      .def("__exit__", [](const Snapshot& taken, const py::args&) { release_rows(taken); })
       .def("__len__", [](const Snapshot& taken) { return call([&] { return taken.count(); }).value(); })
       .def(
           "__arrow_c_stream__",
@@ -143,6 +155,7 @@ void bind_dataset(py::module_& module) {
 
   HandleClass<Dataset> dataset(module, "Dataset");
   define_reading(dataset);
+  define_retention(dataset);
   dataset.def_property_readonly("domain", &Dataset::domain)
       .def(
           "under", [](const Dataset& plain, SharedGuard& guard) { return tied(plain, &guard); }, "guard"_a)

@@ -6,6 +6,7 @@
 #include "calls.hpp"
 #include "platform/beacon.hpp"
 #include "platform/system.hpp"
+#include "retention.hpp"
 #include "submit/flush.hpp"
 #include "table/open_domain.hpp"
 
@@ -207,6 +208,24 @@ void define_sources(py::module_& module) {
   });
 }
 
+template <class Handle>
+Owned keeping(const SharedCaller& caller, const Handle& handle, std::optional<std::uint64_t> bytes,
+              std::optional<double> seconds) {
+  return with_no_result(caller, [handle, wanted = retention_of(bytes, seconds)](Deadline deadline) {
+    return handle.keep(wanted, deadline);
+  });
+}
+
+template <class Reader>
+Owned taking_snapshot(const SharedCaller& caller, const Reader& reader, const Names& columns,
+                      std::optional<RowNumber> start, std::optional<RowNumber> stop,
+                      std::optional<double> hold) {
+  const Selection selection = selection_of(columns, start, stop, hold);
+  return with_value(
+      caller, [reader, selection](Deadline deadline) { return reader.snapshot(selection, deadline); },
+      [](const Snapshot& snapshot) { return py::cast(snapshot); });
+}
+
 }  // namespace
 
 void bind_errand(py::module_& module) {
@@ -236,6 +255,10 @@ void bind_errand(py::module_& module) {
   module.def("dropping", dropping);
   define_sources<Column>(module);
   define_sources<Dataset>(module);
+  module.def("keeping", keeping<Column>);
+  module.def("keeping", keeping<Dataset>);
+  module.def("taking_snapshot", taking_snapshot<DatasetReader>);
+  module.def("taking_snapshot", taking_snapshot<Dataset>);
 }
 
 }  // namespace fablock::python

@@ -22,6 +22,11 @@ std::vector<std::byte> RowBook::contents(RowId row) {
 
 void RowBook::acknowledge(RowId row, const Receipt& receipt) {
   settle(row, receipt.outcome);
+  const auto has_room = [&](ColumnId column) {
+    return room_from_.contains(column) && room_from_[column] <= row;
+  };
+  if (receipt.is(Errc::column_full) && std::ranges::all_of(attempts_[row].columns, has_room))
+    checker_.fail(fmt::format("row {} was refused by a column that should have made room", row));
   if (receipt) place(row, attempts_[row].columns.front(), receipt.position, receipt.epoch);
 }
 

@@ -280,6 +280,7 @@ void Client::audit() {
   stage_.rows.audit();
   if (stage_.setting.dataset) audit_dataset();
   stage_.sources.audit();
+  if (stage_.setting.retention) audit_retained();
   stage_.witness.audit();
   stage_.reigns.audit(stage_.rows);
   audit_registers();

@@ -86,6 +86,13 @@ class Client {
   void list_sources();
   void remove_source();
 
+  // Retention.
+  void set_all_limits();
+  void change_limit();
+  void find_by_time();
+  void overfill_dataset();
+  void hold_snapshot();
+
   // Leaders.
   void lead();  // Holds a plain domain for a while, and has other threads write rows that are tied to it.
   void lead_helpers();  // The same with no tie, so that only the process's fence binds their rows.
@@ -191,6 +198,9 @@ class Client {
   std::optional<Feed> open_feed();
   Fed feed_with(const Column::Source& source, const Feed& feed, bool waits);
   Fed feed_with(const Dataset::Source& source, const Feed& feed, bool waits);
+  void set_limit(ColumnId number, Deadline deadline);
+  Dataset open_retained();
+  void audit_retained();
   void conclude(RowBook::RowId row, const Receipt& receipt, RowOrigin origin = RowOrigin::plain);
   std::optional<Rows> read_all(ColumnId column, Guard& guard);
   Register open_register(Register::Number number);

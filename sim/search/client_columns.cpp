@@ -91,6 +91,7 @@ void Client::truncate() {
   const std::optional<Rows> rows = guard ? read_all(number, *guard) : std::nullopt;
   if (!guard || !rows) return;
   const std::size_t dropped = world_.random(2 * rows->rows.size() + 1);
+  stage_.drops.truncating(number, dropped < rows->rows.size() ? rows->rows[dropped].position : rows->next);
   succeeded(dropped < rows->rows.size() ? fablock::truncate(*guard, rows->rows[dropped].position)
                                         : fablock::truncate(*guard));
 }

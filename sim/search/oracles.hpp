@@ -74,6 +74,8 @@ class RowBook {
   void swept(std::uint32_t process, ColumnId column, Position tail) {
     last_chances_.try_emplace({process, column}, tail);
   }
+  // Its retention makes room, so no row for it alone that is begun from now on may find it full.
+  void must_have_room(ColumnId column) { room_from_.try_emplace(column, attempts_.size()); }
   static std::vector<std::byte> contents(RowId row);
   void acknowledge(RowId row, const Receipt& receipt);
   void settle(RowId row, Outcome outcome);
@@ -115,6 +117,7 @@ class RowBook {
     std::set<RowId> rows;
   };
   std::vector<Backup> backups_;
+  std::map<ColumnId, RowId> room_from_;
   std::set<std::pair<ColumnId, Epoch>> guarded_;
   std::map<std::pair<std::uint32_t, ColumnId>, Position> last_chances_;
 };

@@ -57,9 +57,9 @@ struct SwarmOptions {
 // with rows that are tied to guards; every kind, with growths and backups; mostly transactions and peeks; a
 // dataset's calls. `mailboxes` is `offers` on a network's paths, with no stewards. `sources` adds sources to
 // one of the others.
-inline const std::set<std::string> kMixes{"all",     "capacity",  "datasets", "helpers", "leaders",
-                                          "locks",   "mailboxes", "network",  "offers",  "raw",
-                                          "servers", "sources",   "stewards"};
+inline const std::set<std::string> kMixes{"all",       "capacity",  "datasets", "helpers", "leaders",
+                                          "locks",     "mailboxes", "network",  "offers",  "raw",
+                                          "retention", "servers",   "sources",  "stewards"};
 void search_swarms(Workers& workers, const SwarmOptions& options);
 void run_swarm(const Trial& trial, Tally& tally);
 

@@ -23,10 +23,11 @@ constexpr Duration kProgressLimit = std::chrono::seconds(1);
 FormatOptions sized(const Setting& setting) {
   FormatOptions format = setting.format;
   format.peers = std::max(format.peers, setting.peers);
-  format.domains = setting.plain_domains + setting.columns + setting.registers + (setting.dataset ? 1 : 0) +
-                   std::max(setting.passing_names, 2U) - 1;
+  format.domains = setting.plain_domains + setting.columns + setting.registers +
+                   (setting.dataset || setting.retention ? 1 : 0) + std::max(setting.passing_names, 2U) - 1;
   format.size = (format.domains + 16) * (format.peers + 512) * std::uint64_t{4} * kLineBytes * format.stripes;
-  if (setting.offices || setting.sources != 0) format.size *= 4;  // Even their smallest parts need more.
+  // Even their smallest parts need more.
+  if (setting.offices || setting.sources != 0 || setting.retention) format.size *= 4;
   return format;
 }
 
@@ -57,9 +58,17 @@ Stage::Stage(const Setting& setting, Tally& tally)
   if (setting.world.servers && setting.world.servers->judged) {
     world.servers().history()->on_violation = [this](std::string_view what) { checker.fail(what); };
   }
+  if (setting.retention) world.on_landing([this](const Landing& landing) { drops.see(landing); });
   if (setting.patient) checker.expect_patient_visitors();
   for (std::uint32_t peer = 0; peer < setting.peers; ++peer) restart(peer);
   restart_dead_stewards();
+}
+
+void Stage::note_opened(const Domain& domain) {
+  if (!indexes_.try_emplace(domain.name(), id_of(domain).first).second || !setting.retention) return;
+  for (std::uint32_t column = 0; column < setting.columns; ++column) {
+    if (domain.name() == column_name(column)) drops.watch(column, domain);
+  }
 }
 
 void Stage::note_sweeps() {

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "sim/search/client.hpp"
+#include "sim/search/drop_book.hpp"
 #include "sim/search/tally.hpp"
 
 namespace fablock::sim {
@@ -21,6 +22,7 @@ struct Setting {
   std::uint32_t registers = 0;
   bool dataset = false;
   std::uint32_t sources = 0;   // Names in use at one time, in each column or the dataset.
+  bool retention = false;      // The columns have policies, and there is a dataset with one in place of that.
   bool offices = false;        // Every row that can goes to an office, with no wait for a demand.
   std::uint32_t stewards = 0;  // Processes that are no peers. With none, senders serve.
   bool patient = false;        // No append has a deadline.
@@ -51,7 +53,7 @@ class Stage {
   static std::string plain_name(std::uint32_t number) { return "plain" + std::to_string(number); }
   static std::string column_name(std::uint32_t number) { return "column" + std::to_string(number); }
 
-  void note_opened(const Domain& domain) { indexes_.try_emplace(domain.name(), id_of(domain).first); }
+  void note_opened(const Domain& domain);
 
   // A peer's present process.
   Client& client(std::uint32_t peer) { return *peers_.at(peer); }
@@ -78,6 +80,7 @@ class Stage {
   Checker checker;
   Witness witness{world, checker};
   RowBook rows{checker};
+  DropBook drops{world, checker, rows};
   NameBook names{checker};
   ReignBook reigns{world, checker};
   RegisterBook registers{checker};

@@ -81,6 +81,14 @@ Setting draw_setting(Chance& chance, const Trial& trial, std::uint32_t peers) {
     setting.offices = true;
     setting.stewards = one_of(chance, {0U, 1U, 3U});
   }
+  if (trial.scenario == "retention") {
+    setting.retention = true;
+    setting.sources = one_of(chance, {0U, 0U, 1U, 3U});
+    setting.plain_domains = 1;
+    setting.columns = one_of(chance, {1U, 2U, 2U, 4U});
+    setting.offices = chance.one_in(2);
+    setting.stewards = setting.offices ? one_of(chance, {0U, 1U, 3U}) : 0;
+  }
   if (trial.scenario == "raw") setting.registers = one_of(chance, {1U, 2U, 3U, 5U});
   if (trial.scenario == "all") {
     setting.columns = one_of(chance, {0U, 1U, 2U, 4U});
@@ -158,6 +166,16 @@ Script draw_acts(Chance& chance, const Setting& setting, unsigned threads, const
       acts.insert(acts.end(), one_of<std::size_t>(chance, {0, 2, 16}), act);
     return acts;
   }
+  if (mix == "retention") {
+    Script acts = draw_acts(chance, setting, threads, true);
+    for (const Act act : {&Client::change_limit, &Client::find_by_time, &Client::overfill_dataset,
+                          &Client::hold_snapshot, &Client::idle})
+      acts.insert(acts.end(), one_of<std::size_t>(chance, {0, 1, 8}), act);
+    acts.insert(acts.end(), chance.one_in(4) ? 1 : 0, &Client::back_up);
+    acts.insert(acts.end(), std::size_t{8} * setting.sources, &Client::feed_source);
+    acts.insert(acts.end(), setting.sources, &Client::list_sources);
+    return acts;
+  }
   if (mix == "stewards")
     return draw_acts(chance, setting, threads,
                      one_of<std::string>(chance, {"offers", "offers", "leaders", "helpers"}));
@@ -223,6 +241,7 @@ class Swarm {
   void put_to_work(Client& client) {
     for (unsigned thread = 0; thread < threads_; ++thread) {
       stage_.start(client, [this, &client] {
+        if (stage_.setting.retention && calls_left_ > 0) client.set_all_limits();
         while (calls_left_ > 0) {
           client.process().sleep_for(chance_.between(1ns, longest_rest_ + 1ns));
           (client.*acts_[chance_.below(acts_.size())])();

@@ -3,21 +3,18 @@
 
 #include "c/boundary.hpp"
 #include "c/dataset.hpp"
+#include "fablock/retention.h"
 #include "platform/fail.hpp"
 
 using namespace fablock;
 using namespace fablock::c;
 
-struct fablock_dataset {
-  std::variant<Dataset, DatasetReader> handle;
-};
-
-namespace {
-
-const DatasetReader& reader(const fablock_dataset* dataset) {
+const DatasetReader& c::reader(const fablock_dataset* dataset) {
   return std::visit([](const DatasetReader& any) -> const DatasetReader& { return any; },
                     required(dataset, "dataset")->handle);
 }
+
+namespace {
 
 Value value_of(const fablock_value& value) {
   const auto bytes = [&] { return bytes_at(value.as.bytes.data, value.as.bytes.size, "a value's bytes"); };
@@ -55,6 +52,19 @@ Selection selection_at(const fablock_selection* given) {
 int give(RowRange found, fablock_row_range* range) {
   if (range != nullptr) *range = {found.first, found.end};
   return 0;
+}
+
+int snapshot_into(const fablock_dataset* dataset, const fablock_selection* given,
+                  std::optional<std::chrono::nanoseconds> hold, int64_t timeout, ArrowArrayStream* batches,
+                  fablock_row_range* range) {
+  return boundary([&] {
+    *required(batches, "batches") = {};
+    Selection selection = selection_at(given);
+    selection.hold = hold;
+    const Snapshot snapshot = reader(dataset).snapshot(selection, after(timeout)).value();
+    snapshot.export_to(*batches);
+    return give(snapshot.range(), range);
+  });
 }
 
 }  // namespace
@@ -183,10 +193,11 @@ int fablock_dataset_wait(const fablock_dataset* dataset, uint64_t row, int64_t t
 
 int fablock_dataset_snapshot(const fablock_dataset* dataset, const fablock_selection* selection,
                              int64_t timeout, ArrowArrayStream* batches, fablock_row_range* range) {
-  return boundary([&] {
-    *required(batches, "batches") = {};
-    const Snapshot snapshot = reader(dataset).snapshot(selection_at(selection), after(timeout)).value();
-    snapshot.export_to(*batches);
-    return give(snapshot.range(), range);
-  });
+  return snapshot_into(dataset, selection, {}, timeout, batches, range);
+}
+
+int fablock_dataset_held_snapshot(const fablock_dataset* dataset, const fablock_selection* selection,
+                                  int64_t hold, int64_t timeout, ArrowArrayStream* batches,
+                                  fablock_row_range* range) {
+  return snapshot_into(dataset, selection, std::chrono::nanoseconds(hold), timeout, batches, range);
 }

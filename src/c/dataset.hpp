@@ -1,12 +1,17 @@
-// What the C calls that write a dataset share.
+// What the files for datasets share.
 #pragma once
 
 #include "fablock/dataset.h"
 #include "fablock/dataset.hpp"
 
+struct fablock_dataset {
+  std::variant<fablock::Dataset, fablock::DatasetReader> handle;
+};
+
 namespace fablock::c {
 
-// Fails if it was opened only for reading.
+const DatasetReader& reader(const fablock_dataset* dataset);
+// Fails with Errc::invalid_argument if it has no seat.
 const Dataset& writer(const fablock_dataset* dataset);
 std::vector<Value> row_at(const fablock_value* values, std::size_t count);
 

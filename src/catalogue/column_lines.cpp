@@ -107,6 +107,8 @@ HeadLine decode_head_line(const Layout& layout, const DomainEntry& entry, const 
   return contents;
 }
 
+bool may_have_annex(const Line& line) { return (line[kFirstCut + 3] & kHasAnnex) != 0; }
+
 std::uint64_t decode_head(const Layout& layout, const DomainEntry& entry, const Line& line) {
   return head_words(layout, entry).get(line, kHead, kPositionBits);
 }

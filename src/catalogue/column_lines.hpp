@@ -6,6 +6,9 @@
 
 namespace fablock::detail {
 
+// Of the lines that a column may keep.
+inline constexpr std::uint64_t kNoLimit = ~std::uint64_t{0};
+
 // The domain's owner writes this line.
 inline Address head_line(const Layout& layout, DomainIndex index) { return layout.domain(index).column(0); }
 
@@ -26,6 +29,8 @@ struct HeadLine {
 
 Line encode_head_line(const Layout& layout, const DomainEntry& entry, const HeadLine& contents);
 HeadLine decode_head_line(const Layout& layout, const DomainEntry& entry, const Line& line);
+// It checks nothing, and is right if the line is intact.
+bool may_have_annex(const Line& line);
 // Needs only that one word to be intact.
 std::uint64_t decode_head(const Layout& layout, const DomainEntry& entry, const Line& line);
 

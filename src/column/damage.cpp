@@ -8,6 +8,7 @@ namespace fablock::detail {
 namespace {
 
 constexpr std::uint64_t kLinesPerRead = 4096;
+constexpr std::uint64_t kFirstLines = 16;  // The next row is mostly near.
 
 Bytes line_of(const std::vector<std::byte>& lines, std::uint64_t line) {
   return Bytes(lines).subspan(line * kLineBytes, kLineBytes);
@@ -36,7 +37,7 @@ Position next_header(const Ring& ring, const Bounds& bounds, Position from) {
   const std::uint64_t distance = bounds.tail - from;
   const Position end = from + (distance <= ring.capacity() ? distance : distance % ring.capacity());
   for (Position at = from; at < end;) {
-    std::vector<std::byte> lines(std::min(end - at, kLinesPerRead) * kLineBytes);
+    std::vector<std::byte> lines(std::min({end - at, kFirstLines + at - from, kLinesPerRead}) * kLineBytes);
     ring.read(at, lines);
     for (std::uint64_t line = 0; line < lines.size() / kLineBytes; ++line, ++at) {
       if (const auto found = identify(ring, at, bounds.tail, line_of(lines, line))) return *found;

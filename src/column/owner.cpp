@@ -186,8 +186,10 @@ void Owner::require_room(Position at, std::size_t size, std::uint64_t spare_line
          ring.entry.name, "' has only ", ring.capacity() * kLineBytes,
          " even when it is empty: grow it, or send less at once");
   }
-  if (end - std::max(memory.known_head, ring.entry.origin) <= ring.capacity()) return;
-  if (!found_full_) memory.known_head = tail() - lines_used(ring, bounds());
+  const std::uint64_t limit =
+      kept_lines() < ring.capacity() && !ring.entry.dataset ? kept_lines() : ring.capacity();
+  if (end - std::max(memory.known_head, ring.entry.origin) <= limit) return;
+  if (!found_full_ && memory.known_head != tail()) drop_for_room(at, end);
   const Position head = memory.known_head;
   if (end - head <= ring.capacity()) return;
   found_full_ = true;

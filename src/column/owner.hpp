@@ -1,8 +1,8 @@
 // A column while one of this peer's threads holds its lock.
 #pragma once
 
-#include "column/annex.hpp"
 #include "column/frame.hpp"
+#include "column/retention_lines.hpp"
 #include "table/open_domain.hpp"
 
 namespace fablock::detail {
@@ -65,7 +65,8 @@ class Owner {
   void expect_promise();
   // Fails if Guard::write() has used the domain.
   void require_no_plain_data();
-  // Fails also unless a row of `size` bytes fits at `at`, with `spare_lines` after it.
+  // Fails also unless a row of `size` bytes fits at `at`, with `spare_lines` after it. It drops the oldest
+  // rows if the column's retention says so.
   void require_room(Position at, std::size_t size, std::uint64_t spare_lines = 0);
   // Stores a frame of this grant past the tail, without flushing it. Returns its end.
   Position store(Position at, FrameHeader header, Bytes contents, Position link = 0);
@@ -104,11 +105,19 @@ class Owner {
   // Puts it in use, as zeros, unless it is already. Fails with Errc::pool_full if it has no place.
   Annex make_annex();
 
+  // The lines that its retention allows, or kNoLimit: as this life last knew, and as it is now.
+  std::uint64_t kept_lines() { return holding_.kept_lines != 0 ? holding_.kept_lines : read_kept_lines(); }
+  std::uint64_t read_kept_lines();
+  // The head that leaves room for so many more lines within that limit, or else the tail.
+  Position head_within(const Bounds& now, std::uint64_t limit, std::uint64_t more_lines) const;
+
   const Ring ring;
   ColumnMemory& memory;
 
  private:
   void abandon_store(const Error& error, Position at, Position end);
+  // Reads the head, and moves it if retention wants room for rows up to `end`. Those up to `at` are stored.
+  void drop_for_room(Position at, Position end);
   void adopt_rows_of_the_dead();
   void adopt_erasure_of_the_dead();
   // Empty if there is nothing to erase.

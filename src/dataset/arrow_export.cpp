@@ -159,7 +159,7 @@ void Snapshot::export_to(ArrowArrayStream& out) const {
   out.get_last_error = [](ArrowArrayStream* stream) {
     return static_cast<OwnedStream*>(stream->private_data)->error.c_str();
   };
-  out.release = release<OwnedStream>;
+  out.release = fablock::release<OwnedStream>;
 }
 
 void detail::export_stream(const Snapshot& snapshot, ArrowArrayStream& out, AroundRead around) {

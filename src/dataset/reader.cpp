@@ -2,8 +2,10 @@
 #include "column/gaps.hpp"
 #include "column/ring_copy.hpp"
 #include "column/scan.hpp"
+#include "dataset/held_rows.hpp"
 #include "dataset/snapshot.hpp"
 #include "packed/seek.hpp"
+#include "retention/retention.hpp"
 
 namespace fablock {
 
@@ -148,7 +150,19 @@ void choose_rows(SnapshotData& snapshot, const Store& store, const Heads& heads,
   snapshot.blocks = {place.block, to > from ? last.after : 0, last.links};
 }
 
+std::shared_ptr<HeldRows> hold_rows(const DatasetSource& source, std::optional<RowNumber> from,
+                                    Duration length, Time deadline) {
+  if (!source.seated)
+    fail(Errc::invalid_argument, "a reader with no seat cannot hold rows: open the dataset through a table");
+  if (length < Duration{}) fail(Errc::invalid_argument, "a snapshot cannot be held for less than no time");
+  return HeldRows::take(*source.seated, from, length, deadline);
+}
+
 }  // namespace
+
+void Snapshot::release() const {
+  if (data_->held) data_->held->release();
+}
 
 RowNumber detail::first_row_from(DatasetSource& source, RowNumber row, Time deadline) {
   return source.read(deadline, [&](const Store& store) {
@@ -180,6 +194,7 @@ Result<Snapshot> DatasetReader::snapshot(const Selection& selection, Deadline de
     const Time until = deadline.from(source_->platform.now());
     const auto snapshot = std::make_shared<SnapshotData>();
     snapshot->source = source_;
+    if (selection.hold) snapshot->held = hold_rows(*source_, selection.from, *selection.hold, until);
     source_->read(until, [&](const Store& store) {
       choose_columns(*snapshot, store.shape, selection);
       return at_one_moment(*source_, store, until,
@@ -189,6 +204,17 @@ Result<Snapshot> DatasetReader::snapshot(const Selection& selection, Deadline de
     });
     source_->last_snapshot.set(snapshot->log);
     return Snapshot(snapshot);
+  });
+}
+
+Result<RowNumber> DatasetReader::row_at(std::chrono::system_clock::time_point time, Deadline deadline) const {
+  return source_->maker.call([&] {
+    const Time until = deadline.from(source_->platform.now());
+    const RowRange rows = bounds(until).value();
+    const RowNumber marked = source_->read(
+        until, [&](const Store& store) { return committed_by(source_->platform, store.log, time); });
+    const RowNumber row = std::clamp(marked, rows.first, rows.end);
+    return may_have_gaps(row, rows.end) ? first_row_from(*source_, row, until) : row;
   });
 }
 

@@ -6,9 +6,12 @@
 
 namespace fablock::detail {
 
+class HeldRows;
+
 struct SnapshotData {
   std::shared_ptr<DatasetSource> source;
   std::shared_ptr<const StoredShape> stored;
+  std::shared_ptr<HeldRows> held;  // If any are.
   Schema schema;
   std::vector<std::size_t> columns;  // Where each of `schema` is in the dataset.
   RowRange range{};

@@ -18,7 +18,10 @@ std::shared_ptr<DatasetSource> DatasetSource::of(const Domain& domain, Time dead
       if (!read.is(Errc::revoked) || !read.error().transient()) return read.value();
     }
   };
-  return std::make_shared<DatasetSource>(Access::open(domain)->peer().platform(), through_lives, deadline);
+  auto source =
+      std::make_shared<DatasetSource>(Access::open(domain)->peer().platform(), through_lives, deadline);
+  source->seated = domain;
+  return source;
 }
 
 std::shared_ptr<DatasetSource> DatasetSource::of(const std::string& region, std::string_view name,

@@ -58,6 +58,7 @@ class DatasetSource {
 
   Platform& platform;
   const Maker maker;
+  std::optional<Domain> seated;  // Empty for a reader with no seat.
   Bookmark last_bounds;
   Bookmark last_snapshot;
 

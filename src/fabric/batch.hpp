@@ -75,6 +75,7 @@ class AccessBatch {
     bool writes;
     bool after_fence;
     Kind kind;
+    bool discards = false;  // A write that has no bytes among written().
   };
 
   AccessBatch(const PoolSpec& spec, std::uint32_t stripe)
@@ -102,6 +103,11 @@ class AccessBatch {
   void write_volatile(Address address, std::span<const std::byte> bytes) {
     std::ranges::copy(bytes, write_volatile(address, bytes.size()).begin());
   }
+  // As Fabric::discard(). It is strict.
+  void discard(Address address, std::size_t size) {
+    add(address, size, /*writes=*/true, Kind::strict);
+    if (size > 0) items_.back().discards = has_discards_ = true;
+  }
   // What comes after it takes effect after what came before. A batch also begins and ends with one.
   void fence() { fenced_ = true; }
 
@@ -109,9 +115,10 @@ class AccessBatch {
     items_.clear();
     read_bytes_ = written_bytes_ = answered_bytes_ = posted_bytes_ = 0;
     fenced_ = true;
+    has_discards_ = false;
   }
   bool empty() const { return items_.empty(); }
-  bool writes() const { return written_bytes_ > 0; }
+  bool writes() const { return written_bytes_ > 0 || has_discards_; }
   bool is_relaxed() const { return !items_.empty() && items_.front().kind != Kind::strict; }
   std::uint32_t stripe() const { return stripe_; }
 
@@ -163,7 +170,7 @@ class AccessBatch {
   std::vector<Item> items_;
   Bytes written_;
   std::size_t written_bytes_ = 0, read_bytes_ = 0;
-  bool fenced_ = true;
+  bool fenced_ = true, has_discards_ = false;
 
   BatchTicket latest_;
   std::shared_ptr<Bytes> answer_;  // A posting that is still on its way shares it.

@@ -68,7 +68,7 @@ class MemoryBatchStream final : public BatchStream {
   WaitEnd reserve(const AccessBatch& batch, const WaitPolicy& /*policy*/) override {
     require_own_stripe(batch);
     for (const AccessBatch::Item& item : batch.items()) {
-      if (item.writes) fabric_.reserve(item.address, item.size);
+      if (item.writes && !item.discards) fabric_.reserve(item.address, item.size);
     }
     return WaitEnd::done;
   }
@@ -95,7 +95,9 @@ class MemoryBatchStream final : public BatchStream {
     fabric_.fence();
     posts_.clear();
     for (const AccessBatch::Item& item : unordered) {
-      if (item.writes) {
+      if (item.discards) {
+        fabric_.discard(item.address, item.size);
+      } else if (item.writes) {
         posts_.push_back({item.address, {std::exchange(next.written, next.written + item.size), item.size}});
       } else {
         fabric_.load(item.address, {std::exchange(next.answer, next.answer + item.size), item.size});

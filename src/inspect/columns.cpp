@@ -9,6 +9,7 @@
 #include "fabric/bulk.hpp"
 #include "packed/upkeep.hpp"
 #include "platform/fail.hpp"
+#include "retention/retention.hpp"
 
 namespace fablock::inspect {
 namespace {
@@ -67,6 +68,7 @@ void verify_sources(const Ring& ring) {
 // Up to the tail as it is at the start. Overtaken by a truncation, it goes on from the new head.
 void read_to_tail(const Ring& ring, Verdict& verdict) {
   if (ring.read_head_line().has_annex) verify_sources(ring);
+  read_retention(ring);
   ring.read_deliveries();
   read_promises(ring, ring.read_cargo());  // Or its redo.
   if (ring.entry.dataset) {

@@ -18,16 +18,43 @@ constexpr unsigned kBits = 52;
 
 CheckedWord word_of(const Layout& layout) { return {layout.hush(), 0, kBits, layout.salt()}; }
 
+// Any of the seven counts. The first word is the request.
+Line announcement(const Layout& layout) {
+  Line line{};
+  for (std::size_t word = 1; word < line.size(); ++word)
+    CheckedWord(layout.hush(), word, kSeatAt, layout.salt()).put(line, 1);
+  return line;
+}
+
+bool announces_retention(const Layout& layout, const Line& line) {
+  const Line wanted = announcement(layout);
+  return !std::equal(line.begin() + 1, line.end(), wanted.begin() + 1, std::not_equal_to());
+}
+
+void write_request(Member& member, std::uint64_t word) {
+  Line line = read_line(member.fabric, member.layout.hush());
+  line[0] = word;
+  write_line(member.fabric, member.layout.hush(), line);
+}
+
 }  // namespace
 
+bool is_retention_announced(Fabric& fabric, const Layout& layout) {
+  return announces_retention(layout, read_line(fabric, layout.hush()));
+}
+
+void announce_retention(Fabric& fabric, const Layout& layout) {
+  write_line(fabric, layout.hush(), announcement(layout));
+}
+
 HushRequest::~HushRequest() {
-  std::ignore = attempt([&] { write_word(member_.fabric, member_.layout.hush(), 0); });
+  std::ignore = attempt([&] { write_request(member_, 0); });
 }
 
 void HushRequest::ask() {
   const std::uint64_t request =
       member_.platform.random() << kSerialAt | std::uint64_t{member_.seat} << kSeatAt | member_.life;
-  write_word(member_.fabric, member_.layout.hush(), word_of(member_.layout).encode(request));
+  write_request(member_, word_of(member_.layout).encode(request));
   ring_roster_bell(member_.platform, member_.fabric, News::routine);
 }
 
@@ -38,7 +65,9 @@ void Hush::request() {
 void Hush::show() {
   if (!expected_) return;
   const Layout& layout = member_.layout;
-  const std::uint64_t request = word_of(layout).get(load_line(member_.fabric, layout.hush())).value_or(0);
+  const Line line = load_line(member_.fabric, layout.hush());
+  if (announces_retention(layout, line)) region_has_retention = true;
+  const std::uint64_t request = word_of(layout).get(line).value_or(0);
   const Time now = member_.platform.now();
   if (std::exchange(last_, request) != request && request != 0) {
     last_heard_at_ = now;

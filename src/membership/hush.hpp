@@ -2,6 +2,8 @@
 //
 // It only lets the backup succeed, which still has to see that nothing changed. So a request may be missed,
 // and a holder heeds none for long.
+//
+// The rest of its line says whether the region has ever had a retention policy, so that costs no read.
 #pragma once
 
 #include <atomic>
@@ -10,7 +12,12 @@
 
 namespace fablock::detail {
 
+class Layout;
 class Member;
+
+bool is_retention_announced(Fabric& fabric, const Layout& layout);
+// For the owner of the catalogue's lock. The roster's bell must ring afterwards.
+void announce_retention(Fabric& fabric, const Layout& layout);
 
 // For the owner of the catalogue's lock. Destroying it ends the hush.
 class HushRequest {
@@ -46,6 +53,8 @@ class Hush {
   void expect() { expected_ = true; }
   void request();
   void show();
+
+  std::atomic<bool> region_has_retention{false};
 
  private:
   void wait_for_end() const;

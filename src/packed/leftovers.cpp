@@ -1,6 +1,6 @@
 // Finishing the erasures that ended lives have left. Nothing records whose an erasure is, so this looks at
 // all domains.
-#include "column/owner.hpp"
+#include "column/chore_hold.hpp"
 #include "packed/packer.hpp"
 
 namespace fablock::detail {
@@ -62,21 +62,11 @@ std::vector<DomainEntry> find_leftovers(Member& member, const std::function<void
 
 // True if somebody's hold has kept it from that.
 bool is_held_up(Peer& peer, const std::shared_ptr<Tenure>& tenure, const DomainEntry& entry) {
-  const auto shared = std::make_shared<Holding>(peer.shared_from_this(), tenure, entry);
-  Holding& holding = *shared;
-  const Time until = peer.platform().now() + Holding::kChoresPatience;
-  if (!holding.acquire(until)) return true;
-  peer.platform().mark("chore.inherited", entry.index);
-  const SeenThrough seen_through = holding.see_through(until);
-  const Result<> erased = attempt([&] {
-    Owner owner(holding);
-    owner.repair(until);
-    entry.dataset ? Packer().resume_erasure(holding) : owner.resume_erasure();
-    holding.fabric().complete();
-  });
-  erased&& holding.chore ? holding.release(holding.hold().grant()) : holding.give_back(until);
-  if (!erased.is(Errc::timeout)) erased.value();
-  return !erased;
+  return !hold_for_chore(peer, tenure, entry, peer.platform().now() + Holding::kChoresPatience,
+                         [&](Holding& holding) {
+                           peer.platform().mark("chore.inherited", entry.index);
+                           entry.dataset ? Packer().resume_erasure(holding) : Owner(holding).resume_erasure();
+                         });
 }
 
 }  // namespace

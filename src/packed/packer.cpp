@@ -3,7 +3,9 @@
 #include "catalogue/erase.hpp"
 #include "column/gaps.hpp"
 #include "packed/block_stamps.hpp"
+#include "packed/holds.hpp"
 #include "packed/seek.hpp"
+#include "packed/surplus.hpp"
 
 namespace fablock::detail {
 namespace {
@@ -108,16 +110,43 @@ Heads erase_past_tail(Holding& holding, const Store& store, const Manifest& mani
   return heads;
 }
 
+// Drops the blocks that retention has no room for beside those up to `end`.
+Heads drop_for_room(Holding& holding, const Store& store, Heads heads, const Manifest& manifest,
+                    Position end) {
+  Owner owner(holding);
+  if (owner.kept_lines() == kNoLimit ||
+      end - heads.first_block <= std::min(store.capacity(), owner.kept_lines()) ||
+      end - manifest.tail > store.capacity() || owner.read_kept_lines() == kNoLimit)
+    return heads;
+  const RowNumber surplus = end_of_surplus(store, heads, manifest, end, owner.kept_lines());
+  const std::optional<RowHold> hold = surplus > heads.first_row ? earliest_hold(holding) : std::nullopt;
+  const RowNumber row = hold ? std::min(surplus, hold->from) : surplus;  // [room-spares-holds]
+  if (row > heads.first_row) {
+    heads.first_row = row;
+    store.write_heads(heads);
+    holding.peer().platform().mark("retention.dropped_blocks", owner.ring.entry.index);
+  }
+  heads = pass_dropped_blocks(store, heads, manifest);
+  heads = erase_up_to(holding, store, heads, heads.first_block);
+  if (hold && end - heads.erased > store.capacity())
+    fail(Errc::column_full, "there is no room for more rows while ", describe(holding, *hold));
+  return heads;
+}
+
 // Runs `body(writer)`. If there is no room, a drop may have been cut short, so it finishes that and tries
 // again.
 template <class Body>
 Manifest write_blocks(Holding& holding, const Store& store, const Log& log, Body&& body) {
   const auto write = [&](Heads heads) {
     Result<Manifest> written = attempt([&] {
-      BlockWriter writer(store, heads, log.manifest, Owner(holding).tail(), [&](Position end) {
+      const auto announce = [&](Position end) {
         heads.written = end;
         store.write_heads(heads);
-      });
+      };
+      const auto make_room = [&](Position end) {
+        return (heads = drop_for_room(holding, store, heads, log.manifest, end)).erased;
+      };
+      BlockWriter writer(store, heads, log.manifest, Owner(holding).tail(), announce, make_room);
       body(writer);
       return writer.manifest();
     });
@@ -128,7 +157,7 @@ Manifest write_blocks(Holding& holding, const Store& store, const Log& log, Body
   const Heads heads = erase_past_tail(holding, store, log.manifest);
   const Result<Manifest> written = write(heads);
   if (!written.is(Errc::column_full)) return *written;
-  const Heads passed = pass_dropped_blocks(store, heads, log.manifest);
+  const Heads passed = pass_dropped_blocks(store, store.read_heads(), log.manifest);
   const Heads reclaimed = erase_up_to(holding, store, passed, passed.first_block);
   return reclaimed.erased == heads.erased ? *written : *write(reclaimed);
 }
@@ -193,9 +222,10 @@ void BlockWriter::add(std::span<const Array> columns, RowNumber first_row, bool 
                                columns, encoded));
 }
 
-void BlockWriter::require_room(std::uint64_t lines) const {
+void BlockWriter::require_room(std::uint64_t lines) {
   if (manifest_.tail + lines > kMaxPosition)
     fail(Errc::exhausted, "the dataset '", store_.name(), "' has used all its positions");
+  if (make_room_) heads_.erased = make_room_(manifest_.tail + lines);
   const std::uint64_t free = store_.capacity() - std::min(store_.capacity(), manifest_.tail - heads_.erased);
   if (lines <= free) return;
   fail(Errc::column_full, "the dataset '", store_.name(), "' is full: its next rows need ",
@@ -234,7 +264,7 @@ std::uint64_t Packer::make_room(Holding& holding) {
     const Heads heads = store.read_heads();
     progress = heads.first_row + heads.erased;
     if (obstacle_ && obstacle_->progress == progress &&
-        obstacle_->extent_bytes == owner.ring.entry.extent.size)
+        obstacle_->extent_bytes == owner.ring.entry.extent.size && owner.kept_lines() == kNoLimit)
       return;
     pack(holding, store, read_log(owner.ring, owner.bounds()));
     used = lines_in_log(owner, limit);
@@ -310,6 +340,21 @@ void Packer::resume_erasure(Holding& holding) {
   holding.work_until_wanted();
 }
 
+bool Packer::trim(Holding& holding, RowNumber expired) {
+  Owner owner(holding);
+  const Store store = store_of(owner);
+  const Heads heads = store.read_heads();
+  if (owner.read_kept_lines() != kNoLimit) {
+    const Manifest manifest = read_log(owner.ring, owner.bounds()).manifest;
+    expired = std::max(expired, end_of_surplus(store, heads, manifest, manifest.tail, owner.kept_lines()));
+  }
+  const std::optional<RowHold> hold = earliest_hold(holding);
+  const RowNumber row = hold ? std::min(expired, hold->from) : expired;
+  CallDoubt doubt;
+  if (row > heads.first_row) drop_before(holding, row, doubt);
+  return row == expired;
+}
+
 void Packer::drop_before(Holding& holding, RowNumber row, CallDoubt& doubt) {
   Owner owner(holding);
   attempt_as_owner(owner, [&] {
@@ -320,6 +365,8 @@ void Packer::drop_before(Holding& holding, RowNumber row, CallDoubt& doubt) {
       fail(Errc::out_of_range, "row ", row, " is past the end of the dataset '", store.name(), "', ",
            log.end);
     }
+    if (const std::optional<RowHold> hold = earliest_hold(holding); hold && row > hold->from)
+      fail(Errc::busy, "no rows were dropped, because ", describe(holding, *hold));
     // It stops short of a restore's gap, so that a reader who waits there is not told of a loss.
     if (row > heads.first_row && may_have_gaps(heads.first_row, row)) {
       const Result<RowNumber> end = attempt([&] { return end_of_rows_before(store, log, heads, row); });

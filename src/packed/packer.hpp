@@ -14,10 +14,17 @@ class BlockWriter {
  public:
   // Hears where each block will end, before it is written.
   using Announce = std::function<void(Position)>;
+  // May drop rows, so that blocks can end there. It gives the position before which the space is free.
+  using MakeRoom = std::function<Position(Position)>;
 
   BlockWriter(const Store& store, const Heads& heads, const Manifest& manifest, Position commit,
-              Announce announce)
-      : store_(store), heads_(heads), manifest_(manifest), commit_(commit), announce_(std::move(announce)) {}
+              Announce announce, MakeRoom make_room = {})
+      : store_(store),
+        heads_(heads),
+        manifest_(manifest),
+        commit_(commit),
+        announce_(std::move(announce)),
+        make_room_(std::move(make_room)) {}
 
   // The log's loose rows, but for frames that have been dropped. Later rows are numbered from the log's end.
   void add(const Log& log);
@@ -28,13 +35,14 @@ class BlockWriter {
   // The stamps go with the last block of an append.
   void add(std::span<const Array> columns, RowNumber first_row, bool continues, bool continued,
            const LastStamps& stamps);
-  void require_room(std::uint64_t lines) const;
+  void require_room(std::uint64_t lines);
 
   const Store& store_;
   Heads heads_;
   Manifest manifest_;
   Position commit_;
   Announce announce_;
+  MakeRoom make_room_;
 };
 
 // One peer's way of writing a dataset. Only the thread that holds the lock uses it.
@@ -55,6 +63,8 @@ class Packer {
   void drop_before(Holding& holding, RowNumber row, CallDoubt& doubt);
   // It does nothing if the dataset has a column of that name.
   void add_column(Holding& holding, const Field& field, CallDoubt& doubt);
+  // Drops the rows before that one and those beyond its limit of bytes. False if a hold has kept some.
+  bool trim(Holding& holding, RowNumber expired);
   // Erases the blocks that a drop has left, all in this hold.
   void resume_erasure(Holding& holding);
 

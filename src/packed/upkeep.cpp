@@ -13,10 +13,10 @@ bool has_schema(const Ring& log) { return tail_of(log.read_cargo()) != log.entry
 
 }  // namespace
 
-Log read_live_log(const Ring& log) {
+Log read_live_log(const Ring& log, const LogCursor& known) {
   for (;;) {
     const Bounds bounds = bounds_unlocked(log);
-    Result<Log> read = attempt([&] { return read_log(log, bounds); });
+    Result<Log> read = attempt([&] { return read_log(log, bounds, known); });
     if (read || log.read_head() <= bounds.head) return *std::move(read);
   }
 }

@@ -32,6 +32,7 @@
 #include "restore/records.hpp"
 #include "restore/restored_column.hpp"
 #include "restore/unowned.hpp"
+#include "retention/retention.hpp"
 
 namespace fablock::detail {
 namespace {
@@ -94,7 +95,10 @@ class Restorer {
     find_rows_to_take_out();
     pass([&](RestoredColumn& column) { column.end_phase(floors_.epoch); });
     for (const Extent& run : unowned_) erase(pool_, *fabric_, first_pages(run, run.size));
-    pass([&](RestoredColumn& column) { column.take_out_rows(floors_.epoch); });
+    pass([&](RestoredColumn& column) {
+      column.take_out_rows(floors_.epoch);
+      restore_retention({*fabric_, layout_, column.entry()}, column.bounds().tail);
+    });
     renew_offices();
     jump();
     pass([&](RestoredColumn& column) { column.mend_if_dataset(floors_.epoch); });
@@ -165,6 +169,7 @@ class Restorer {
     post_new_seats(*fabric_, layout_);
     post_new_baton(*fabric_, layout_);
     post_no_clock_floor(*fabric_);
+    restore_region_clock(*fabric_, layout_);
     reset_lock(*fabric_, layout_, kCatalogueIndex, floors_.epoch, {.value = salvage_.highest});
     if (!salvage_.offers_intact) post_no_offer_space(*fabric_, layout_, salvage_.stripes_without_offers);
     for (std::uint32_t stripe = 0; stripe < salvage_.offices.size(); ++stripe)

@@ -62,6 +62,8 @@ RunVerdict StewardPass::place(ServedColumn& column, const RunHeader& run, Packed
     }
     if (at + lines > column.limit) return {RunVerdict::send_again};
   }
+  if (at + lines >= column.retention_due && !columns_.retention().make_room(column, at, at + lines))
+    return {RunVerdict::send_again};
   if (at + lines > column.limit) return {RunVerdict::full};  // [run-room]
 
   const auto placed = static_cast<std::uint32_t>(runs_.size());

@@ -35,6 +35,7 @@ ServedColumns::ServedColumns(Term& term, std::function<bool(Seat, Life)> known_r
       erases_in_turns_(!term.pool().costs().network),
       locks_(term.platform(), term.pool(), term.fabric(), map_,
              {std::bind_front(&ServedColumns::admit, this), std::move(known_revoked)}),
+      retention_(term),
       stream_(open_stream(term.fabric(), map_.stripe())),
       batch_(term.pool().spec(), map_.stripe()) {}
 
@@ -51,7 +52,7 @@ ServedColumns::Standing ServedColumns::take(ServedColumn& column, const RunHeade
                                             Time now) {
   if (floor > column.floor) {
     column.floor = floor;
-    column.state = State::absent;
+    move_out(column);
   }
   if (column.state == State::absent && now >= column.refused_until) {
     if (run.generation >= column.generation) {
@@ -97,7 +98,7 @@ std::optional<ColumnPlace> ServedColumns::admit(DomainIndex index, const Record&
   return ColumnPlace{entry->generation, entry->extent, entry->origin, entry->dataset};
 }
 
-// Its head cannot move while the office has it.
+// Only the steward moves its head while the office has it. A new floor brings it here again in the same hold.
 void ServedColumns::move_in(ServedColumn& column, Time now) {
   HeldColumn& held = *locks_.held(column.index);
   const DomainEntry entry = entry_of(column.index, held.place());
@@ -111,6 +112,7 @@ void ServedColumns::move_in(ServedColumn& column, Time now) {
   column.limit = std::min(
       held.tail() + column.capacity - most_lines_used({*head, held.tail()}, column.capacity), kMaxPosition);
   column.openings = {};  // [openings-of-this-hold]
+  retention_.move_in(column, entry);
   column.pack_at.reset();
   column.awaits_packer_until = Time::min();
   if (entry.dataset) {
@@ -122,8 +124,13 @@ void ServedColumns::move_in(ServedColumn& column, Time now) {
   if (column.state == State::checking) to_check_.push_back(&column);
 }
 
-void ServedColumns::refuse(ServedColumn& column, Time now) {
+void ServedColumns::move_out(ServedColumn& column) {
   column.state = State::absent;
+  retention_.move_out(column);
+}
+
+void ServedColumns::refuse(ServedColumn& column, Time now) {
+  move_out(column);
   column.refused_until = now + kRefusedFor;
   column.contested_until = now + kContestedFor;
   locks_.let_go(column.index);
@@ -132,13 +139,13 @@ void ServedColumns::refuse(ServedColumn& column, Time now) {
 void ServedColumns::lend(DomainIndex index, Time now) {
   ServedColumn* const column = find(index);
   if (column == nullptr) return;
-  column->state = State::absent;
+  move_out(*column);
   column->contested_until = now + kContestedFor;
   locks_.lend(index);
 }
 
 void ServedColumns::let_go_of_all() {
-  for (ServedColumn& column : columns_) column.state = State::absent;
+  for (ServedColumn& column : columns_) move_out(column);
   locks_.let_go_of_all();
 }
 

@@ -9,6 +9,7 @@
 #include "lock/office/columns.hpp"
 #include "lock/office/term.hpp"
 #include "steward/served_openings.hpp"
+#include "steward/served_retention.hpp"
 #include "steward/verdict.hpp"
 
 namespace fablock::detail {
@@ -45,6 +46,8 @@ struct ServedColumn {
   // it.
   std::optional<Position> pack_at{};
   Time awaits_packer_until = Time::min();
+  std::shared_ptr<RetainedColumn> retained;  // Null unless it may have a retention policy.
+  Position retention_due = kNoLimit;         // Its retention need not hear of a run that ends before this.
 
   ServedOpenings openings;
   std::uint32_t place_in_pass = 0;
@@ -91,6 +94,7 @@ class ServedColumns {
   // What advance() is waiting for.
   const BatchTicket& ticket() const { return checks_.empty() ? locks_.ticket() : checked_; }
   std::size_t held_count() const { return locks_.held_count(); }
+  ServedRetention& retention() { return retention_; }
 
  private:
   struct Check {
@@ -114,6 +118,7 @@ class ServedColumns {
   Standing take(ServedColumn& column, const RunHeader& run, Epoch floor, Time now);
   std::optional<ColumnPlace> admit(DomainIndex index, const Record& record, const ColumnLines& lines);
   void move_in(ServedColumn& column, Time now);
+  void move_out(ServedColumn& column);
   void refuse(ServedColumn& column, Time now);
   void post_checks();
   void see_checks(Time now);
@@ -127,6 +132,7 @@ class ServedColumns {
   const std::uint32_t stride_ = map_.shards() * map_.layout().geometry().stripes;
   std::uint32_t remainder_ = 0;
   std::vector<ServedColumn*> by_place_;
+  ServedRetention retention_;
 
   const std::shared_ptr<BatchStream> stream_;
   AccessBatch batch_;

@@ -82,6 +82,7 @@ class Steward::Work {
     bool moved = false;
     for (int advance = 0; advance < kAdvancesInAStep; ++advance) {
       moved = columns_.advance(now_);
+      moved |= columns_.retention().advance(now_, rest_.keeping(now_));
       if (make_pass()) return inbox_.has_parcels() || moved ? now_ : next_look_;
       if (!moved && (columns_.idle() || !columns_.ticket().has_ended())) break;
     }
@@ -250,8 +251,10 @@ class Steward::Work {
       if (!has_room) break;
     }
     const bool judged = pass_.parcels() > 0;
+    columns_.retention().write_drops(batch, /*sparing=*/!judged || refuses_);
     if (judged) refuses_ ? pass_.write_refusals(batch, counts_) : write_pass(batch);
     rows_.store(counts_.rows, std::memory_order_relaxed);
+    columns_.retention().note_drops_written();
     batch.fence();  // [seals-before-reassurance]
     inbox_.add_reassurances(batch, cursors_);
     farewells_.add_to(batch);
@@ -265,6 +268,7 @@ class Steward::Work {
     if (!reserved.is(Errc::no_space) && reserved.value() == WaitEnd::done)
       return pass_.write_commit(batch, counts_);
     batch.clear();
+    columns_.retention().write_drops(batch, /*sparing=*/true);
     pass_.write_refusals(batch, counts_);
   }
 

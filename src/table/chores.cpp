@@ -19,18 +19,20 @@ Duration longest_stall(const Costs& costs) {
 }  // namespace
 
 // A guard may outlive its table, so this can meet the close.
-void Chores::start(std::function<bool()> body) {
+bool Chores::start(std::function<bool()> body) {
   ++adopting_;
   auto run = [this, body = std::move(body)]() mutable {
     if (!body()) dropped_ = true;
     body = nullptr;  // It may be all that keeps an ended life.
   };
-  if (closed_at_.load() != kNever || !attempt([&] { tasks_.start(std::move(run)); })) dropped_ = true;
+  const bool started = closed_at_.load() == kNever && attempt([&] { tasks_.start(std::move(run)); });
+  if (!started) dropped_ = true;
   --adopting_;
+  return started;
 }
 
-void Chores::adopt(std::function<bool()> turn) {
-  start([this, turn = std::move(turn)] {
+bool Chores::adopt(std::function<bool()> turn) {
+  return start([this, turn = std::move(turn)] {
     while (!closed_for(kWaitAtClose)) {
       if (!turn()) return true;
     }

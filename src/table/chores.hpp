@@ -22,8 +22,8 @@ class Chores {
   explicit Chores(Platform& platform) : platform_(platform) {}
 
   // Has a task call `turn` for as long as it says that there is more. Each call must soon return. The chore
-  // is dropped if the peer has closed, or no task can start.
-  void adopt(std::function<bool()> turn);
+  // is dropped if the peer has closed, or no task can start, and then this gives false.
+  bool adopt(std::function<bool()> turn);
   // Comes before that life marks another as swept.
   void inherit(Peer& peer, const std::shared_ptr<Tenure>& tenure);
   // Waits for them, and drops those that are left after kWaitAtClose. Inherited ones go as soon as they
@@ -33,7 +33,7 @@ class Chores {
 
  private:
   // `body` gives false if it leaves its chore undone.
-  void start(std::function<bool()> body);
+  bool start(std::function<bool()> body);
   bool closed_for(Duration length) const { return platform_.now() - length >= closed_at_.load(); }
 
   Platform& platform_;

@@ -14,14 +14,14 @@ std::string printable(std::string name) {
   return name;
 }
 
+}  // namespace
+
 std::string name_process(Member& member, Seat seat, Life life) {
   if (seat == member.seat && life == member.life) return "this process";
   const std::optional<Occupant> occupant = read_occupants(member.fabric, member.layout, {&seat, 1}).front();
   if (!occupant || occupant->life != life) return "a peer that has gone";
   return text("pid ", occupant->process.number, " on ", printable(occupant->host));
 }
-
-}  // namespace
 
 std::string name_holder(Member& member, DomainIndex index) {
   const ScopedDeadline bounded(member.fabric, member.platform.now());

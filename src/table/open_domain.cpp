@@ -24,6 +24,7 @@ Holding::Holding(std::shared_ptr<Peer> peer, std::shared_ptr<Tenure> tenure, Dom
   blank_.load(record.holder_epoch());
   head_at_open = load_line(fabric(), head_line(tenure_->member->layout, entry_.index));
   head_is_current_in = record.holder_epoch();
+  note_annex(head_at_open);
   adopt_clock_floor(tenure_->locks);
 }
 
@@ -78,14 +79,19 @@ bool Holding::keep(Hold hold, Time deadline) {
 // circle. A column may stay dirty for good, but its next row ends Cargo::kCutShort.
 bool Holding::exists(const Grant& grant, Time deadline) {
   const bool cut_short = grant.dirty && (grant.cargo.value & Cargo::kCutShort) != 0;
-  if (grant.cargo.stamp == entry_.stamp() && !cut_short && grant.epoch - existed_at_ < kEpochsTrusted)
-    return true;
+  const bool warned = grant.cargo.stamp != entry_.stamp() || grant.epoch - existed_at_ >= kEpochsTrusted;
+  if (!warned && !cut_short) return true;
   const ScopedDeadline bounded(fabric(), deadline);
+  const Address head = head_line(tenure_->member->layout, entry_.index);
+  if (warned) request_line(fabric(), head);
   if (!find_extent()) return false;
+  if (warned) note_annex(load_line(fabric(), head));
   if (!entry_.owns(grant.cargo))
     fail(Errc::corrupt, "the record of domain '", entry_.name, "' belongs to another domain");
   return true;
 }
+
+void Holding::note_annex(const Line& head) { kept_lines = may_have_annex(head) ? 0 : kNoLimit; }
 
 bool Holding::find_extent() {
   const std::optional<Extent> extent = current_extent(fabric(), tenure_->member->layout, entry_);

@@ -23,6 +23,7 @@ class Holding : public std::enable_shared_from_this<Holding> {
   const DomainEntry& entry() const { return entry_; }
   Peer& peer() const { return *peer_; }
   Tenure& tenure() const { return *tenure_; }
+  const std::shared_ptr<Tenure>& shared_tenure() const { return tenure_; }
   Fabric& fabric() const { return tenure_->member->fabric; }
   Hold& hold() { return *hold_; }
   Blank& blank() { return blank_; }
@@ -39,7 +40,7 @@ class Holding : public std::enable_shared_from_this<Holding> {
   // Ends the grant unchanged, for a call that is failing and must keep its deadline.
   void give_back(Time deadline);
   Hold take_hold();
-  // Comes before the extent changes, so that every later owner finds the new one.
+  // Comes before the extent or the limit of bytes changes, so that every later owner finds the new one.
   void warn_of_growth();
   // Asks the catalogue. False if the domain is gone.
   bool find_extent();
@@ -82,6 +83,8 @@ class Holding : public std::enable_shared_from_this<Holding> {
   // The head line as the opening found it, and the grant in which that is current until its owner writes it.
   Line head_at_open{};
   Epoch head_is_current_in = 0;
+  // What its retention allows, or 0 if that must be read. Nothing is dropped on its word alone.
+  std::uint64_t kept_lines = 0;
   std::atomic<bool> kept_by_office{false};  // As the last visit found it.
   std::atomic<bool> gone{false};            // See OpenDomain::note_gone().
 
@@ -94,6 +97,7 @@ class Holding : public std::enable_shared_from_this<Holding> {
   bool work_in_turns(Chore& rest);
   bool may_await_a_row(const Cargo& cargo) const;
   Grant as_left(Grant outcome) const;
+  void note_annex(const Line& head);
   bool exists(const Grant& grant, Time deadline);
   [[noreturn]] void fail_deleted() const;
 

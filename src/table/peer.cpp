@@ -41,6 +41,7 @@ Time join_deadline(Platform& platform, const Layout& layout, Deadline timeout) {
 Peer::Peer(Platform& platform, std::shared_ptr<Pool> pool, const Protocol& protocol,
            const OpenOptions& options, Settled settled)
     : chores(platform),
+      timekeeping(platform, *this),
       platform_(platform),
       maker_(platform),
       present_pool_(std::move(pool)),
@@ -67,6 +68,7 @@ std::shared_ptr<Peer> Peer::join(Platform& platform, std::shared_ptr<Pool> pool,
   std::shared_ptr<Peer> handle(peer.get(), [peer](Peer* /*closed*/) mutable {
     const NoCancel no_cancel;
     if (!peer->forked() && peer->on_close) peer->on_close();
+    if (!peer->forked()) peer->timekeeping.close();
     if (!peer->forked()) peer->chores.close();
     if (!peer->forked()) peer->take_last_look();
     peer.reset();
@@ -296,6 +298,8 @@ void Peer::beat_until_leaving(const std::shared_ptr<Tenure>& tenure, Heartbeat& 
     const Time began = platform_.now();
     answered = beat();
     if (answered) scribe->look(assistant);
+    if (in_service && member.hush.region_has_retention && !timekeeping.serves(*tenure))
+      assistant.post([this, tenure] { timekeeping.serve(tenure); });
     next_beat = began + heartbeat.interval();
     if (answered && !in_service) {
       in_service = platform_.now() >= noticed || member.roster.live_count() == 1;

@@ -14,6 +14,7 @@
 #include "table/chores.hpp"
 #include "table/open_domains.hpp"
 #include "table/tenure_copies.hpp"
+#include "table/timekeeping.hpp"
 
 namespace fablock::detail {
 
@@ -79,6 +80,7 @@ class Peer : public std::enable_shared_from_this<Peer> {
   Tally tally;
   OpenDomains domains;
   Chores chores;
+  Timekeeping timekeeping;
   Attachment attachment;
   // It runs when the last pointer from join() or open() goes. Those from shared_from_this() do not count, so
   // a higher layer can keep some until then.

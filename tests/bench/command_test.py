@@ -54,6 +54,13 @@ def test_every_fault_of_a_mirror_costs_only_time(bench, flags):
     assert report["commit_max_us"] < 1e6
 
 
+@pytest.mark.parametrize("flags", ["", "--mirrors 3"])
+def test_columns_with_retention_take_many_laps_of_rows(bench, flags):
+    report = bench.report("--peers 4 --domains 8 --rate 20000 --seconds 0.5 --api submit --retain "
+                          f"--column-bytes 8192 {flags}")
+    assert report["requests"] == report["appends"] > report["rows_dropped_unread"] > 8000
+
+
 def test_a_broken_lock_is_caught_by_the_submitted_rows_that_it_loses(bench):
     report = bench.report(SMALL, "--lock", "broken", "--api", "submit", status=1)
     assert report["promises"]["appends"]["broken"] > 0

@@ -31,7 +31,7 @@ void at_each_step(Trial&& trial, std::size_t seeds = kSanitized ? 1 : kFates.siz
   for (std::size_t seed = 0; seed < seeds; ++seed) {
     at_every_step([&](std::uint64_t step) {
       Scene scene(seed);
-      return trial(scene, step, kFates.at(kFates.size() - 1 - seed));
+      return trial(scene, step, kFates.at(kFates.size() - 1 - seed % kFates.size()));
     });
   }
 }
@@ -183,7 +183,7 @@ TEST(DatasetCrash, AWriterRevokedAtAnyStepIsToldTheTruthOrGetsATokenThatTellsItA
       endings.emplace(receipt.outcome, outcome == Outcome::committed);
       return struck;
     };
-    at_each_step(trial, kFates.size());  // One seed does not reach every ending.
+    at_each_step(trial, 3 * kFates.size());  // A few seeds may not reach every ending.
   }
   EXPECT_EQ(endings.size(), 4U);
 }

@@ -36,6 +36,7 @@ SEARCHES = [
     "swarm --runs 100 --mix raw",
     "swarm --runs 100 --mix datasets",
     "swarm --runs 70 --calls 300 --mix sources",
+    "swarm --runs 80 --mix retention",
     "swarm --runs 200 --peers 3 --calls 3000 --mix network",
     "swarm --runs 30 --calls 500 --mix servers",
     "swarm --runs 2 --peers 64 --calls 2000",

@@ -113,7 +113,9 @@ TEST(SourceRestore, ADatasetsOffsetsGoBackWithItsLostBlocks) {
     events().source("dropped")->append(sim::SampleRow(0).values(), 9).value();
     feed(*events().source("a"), 120, rows);
     events().drop_before(50).value();
-    while (rows == 1 && in_file(rig, "events", detail::read_live_log).stamps.of(1) != nullptr)
+    while (rows == 1 && in_file(rig, "events", [](const detail::Ring& ring) {
+                          return read_live_log(ring);
+                        }).stamps.of(1) != nullptr)
       append_samples(events(), 1000, 1).value();
     EXPECT_THAT(rig.restore().losses, IsEmpty());
     EXPECT_EQ(events().sources().value(), (Sources{{"a", 120}, {"dropped", 9}}));

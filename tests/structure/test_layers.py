@@ -6,8 +6,8 @@ from pathlib import Path
 CHECKOUT = Path(__file__).parents[2]
 
 LIBRARY = ["platform", "fabric", "region", "membership", "lock", "reclaim", "catalogue", "offer", "migrate",
-           "table", "column", "raw", "packed", "restore", "capacity", "steward", "submit", "dataset",
-           "source", "follow"]
+           "table", "column", "raw", "packed", "retention", "restore", "capacity", "steward", "submit",
+           "dataset", "source", "follow"]
 # The folders under src/ whose headers each folder may include, besides its own.
 BELOW = {layer: LIBRARY[:height] for height, layer in enumerate(LIBRARY)} | {
     "c": ["platform"],

@@ -21,6 +21,7 @@ std::vector<AddressRange> questions_about(std::vector<AddressRange> writes) {
 }
 
 Operation operation_of(const AccessBatch::Item& item, bool in_relaxed_run) {
+  if (item.discards) return Operation::discard;
   if (!in_relaxed_run) return item.writes ? Operation::write : Operation::read;
   return item.writes                               ? kVolatileWrite
          : item.kind == AccessBatch::Kind::relaxed ? kRelaxedRead
@@ -139,15 +140,16 @@ void WordBatchStream::encode(const AccessBatch& batch, const StripeLink& link,
   for (const AccessBatch::Item& item : batch.items()) {
     for (Address next = item.address, end = next + item.size; next < end;) {
       // A cut falls between words.
-      const auto size = static_cast<std::uint32_t>(std::min(end - next, kPieceBytes - next % kWordBytes));
-      const Access access{operation_of(item, relaxed), next, size, written};
+      const std::uint64_t most = item.discards ? kMaxDiscardBytes : kPieceBytes - next % kWordBytes;
+      const auto size = static_cast<std::uint32_t>(std::min(end - next, most));
+      const Access access{operation_of(item, relaxed), next, size, item.discards ? nullptr : written};
       if (!run->has_room_for(access)) {
         run = &begin_run(link, answer, read_bytes);
         writer = {};
       }
       run->is_relaxed = relaxed;
       run->add(writer, access, /*joins=*/!item.after_fence);
-      item.writes ? void(written += size) : void(read_bytes += size);
+      if (!item.discards) item.writes ? void(written += size) : void(read_bytes += size);
       next += size;
     }
   }

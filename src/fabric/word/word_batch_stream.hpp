@@ -23,7 +23,8 @@ class WordBatchStream final : public BatchStream {
   BatchRun& begin_run(const StripeLink& link, const std::shared_ptr<Bytes>& answer, std::size_t offset);
   void encode(const AccessBatch& batch, const StripeLink& link, const std::shared_ptr<Bytes>& answer);
   bool needs_room(const AccessBatch::Item& item) const {
-    return item.writes && item.kind == AccessBatch::Kind::strict && !spec_.is_table(item.address);
+    return item.writes && !item.discards && item.kind == AccessBatch::Kind::strict &&
+           !spec_.is_table(item.address);
   }
 
   Remote& remote_;

@@ -34,6 +34,8 @@ class HeldColumn {
   bool dirty() const { return record_.dirty; }
   const ColumnPlace& place() const { return place_; }
   const ColumnLines& lines() const { return lines_; }
+  // For a steward that has moved the head.
+  void note_head_line(const Line& line) { lines_[0] = line; }
   std::uint64_t commits() const { return commits_; }
 
   // The batch must be posted before any other that has this record, and a whole journal must have landed that

@@ -9,19 +9,27 @@ namespace fablock::detail {
 // Says which of a column's first jobs one commit has room for. A dataset's log is small, so making this may
 // pack it, and jobs that do not fit then wait for the next commit. If even the first does not, the dataset is
 // full and waiting gains nothing, so this commit answers them all. Bulk goes first, since it packs the rows
-// before it.
+// before it. Retention drops only committed rows, so a column with a limit takes one lap at a time.
 class CommitRoom {
  public:
   CommitRoom(ColumnState& column, Holding& holding)
-      : free_(holding.entry().dataset ? column.packer.make_room(holding) : kMaxPosition) {}
+      : dataset_(holding.entry().dataset),
+        free_(dataset_ ? column.packer.make_room(holding) : lines_of_a_lap(holding)) {}
 
   bool takes(const Job& job) {
     const bool first = std::exchange(used_, used_ + job.lines) == 0;
-    if (first && !job.bulk && used_ > free_) free_ = kMaxPosition;
+    if (dataset_ && first && !job.bulk && used_ > free_) free_ = kMaxPosition;
     return first || (!job.bulk && used_ <= free_);
   }
 
  private:
+  static std::uint64_t lines_of_a_lap(Holding& holding) {
+    Owner owner(holding);
+    return owner.kept_lines() == kNoLimit ? kMaxPosition
+                                          : std::min(owner.ring.capacity(), owner.kept_lines());
+  }
+
+  bool dataset_;
   std::uint64_t free_;
   std::uint64_t used_ = 0;
 };

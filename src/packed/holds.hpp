@@ -1,0 +1,35 @@
+// Held snapshots. Each has a line in its dataset's annex, which names a life and the first row that it needs.
+//
+// A hold is placed under the dataset's lock, so no drop can pass it unseen. Its own life clears it with no
+// lock, and it counts for nothing once that life has been revoked. So no two clocks are ever compared.
+#pragma once
+
+#include "column/owner.hpp"
+#include "fablock/schema.hpp"
+
+namespace fablock::detail {
+
+struct RowHold {
+  RowNumber from = 0;
+  SeatedLife holder{};
+};
+
+// Where a hold lies, and what it says.
+struct PlacedHold {
+  Address address = 0;
+  Line line{};
+};
+
+// These are for the dataset's owner.
+
+// The one that keeps the most rows.
+std::optional<RowHold> earliest_hold(Holding& holding);
+// Such as "pid 7 on ann, in seat 2, holds a snapshot of the dataset 'events' from row 40".
+std::string describe(Holding& holding, const RowHold& hold);
+// Fails with Errc::busy if every line is in use.
+PlacedHold place_hold(Holding& holding, RowNumber from);
+
+// It leaves a line that has since gone to another dataset.
+void clear_hold(Fabric& fabric, const PlacedHold& hold);
+
+}  // namespace fablock::detail

@@ -1,0 +1,121 @@
+// Datasets with limits, and held snapshots.
+#include "tests/dataset/ids.hpp"
+#include "tests/retention/scene.hpp"
+
+namespace fablock::test {
+namespace {
+
+using testing::HasSubstr;
+
+constexpr std::uint64_t kSize = 64 << 10;
+
+void expect_newest(const Dataset& dataset, sim::SampleId end) {
+  EXPECT_EQ(ids_in(dataset), ids_from(dataset.bounds()->first, end));
+}
+
+class RetainedDataset : public testing::Test {
+ protected:
+  // Gives the refusal, if one comes within many laps.
+  Receipt fill(std::size_t rows_at_once) {
+    Receipt receipt;
+    for (const sim::SampleId end = next + 12'000;
+         next < end && (receipt = append_samples(dataset, next, rows_at_once));)
+      next += rows_at_once;
+    return receipt;
+  }
+
+  Scene scene{1, slow_table()};
+  Peer &writer = scene.join(), &reader = scene.join();
+  const Dataset dataset = samples(writer.table, kSize), theirs = samples(reader.table, kSize);
+  sim::SampleId next = 0;
+};
+
+TEST_F(RetainedDataset, TakesSingleRowsAndBatchesForEver) {
+  std::vector<std::size_t> kept;
+  for (const std::uint64_t limit : {kSize * 2, kSize / 4}) {
+    dataset.keep({.bytes = limit}).value();
+    for (const std::size_t rows : {1, 300}) {
+      fill(rows).value();
+      expect_newest(theirs, next);
+    }
+    kept.push_back(ids_in(theirs).size());
+  }
+  EXPECT_NEAR(static_cast<double>(kept[0]) / static_cast<double>(kept[1]), 4, 1);
+}
+
+TEST_F(RetainedDataset, LosesOldRowsAndFindsRowsByTheirTime) {
+  dataset.keep({.age = 10s}).value();
+  append_singly(dataset, 0, 100);
+  scene.world.run_for(5s);
+  const detail::Date between = writer.process.platform().date();
+  append_samples(dataset, 100, 7).value();
+  scene.world.run_for(4s);
+  EXPECT_EQ(*theirs.row_at(between), 100U);
+  EXPECT_EQ(*theirs.row_at(between - 1h), 0U);
+  EXPECT_EQ(*theirs.row_at(between + 1h), 107U);
+  scene.world.run_for(3s);
+  EXPECT_EQ(ids_in(theirs), ids_from(100, 107));
+}
+
+TEST_F(RetainedDataset, KeepsHeldRowsAndNamesTheHolderToWriters) {
+  dataset.keep({.bytes = kSize / 2, .age = 2s}).value();
+  for (const std::size_t rows : {1, 300}) {
+    fill(rows).value();
+    const Snapshot held = theirs.snapshot({.hold = 1h}).value();
+    const Ids ids = ids_in(held);
+    EXPECT_THAT(refusal(fill(rows), Errc::column_full),
+                HasSubstr(detail::text("pid ", reader.process.number())));
+    EXPECT_THAT(refusal(dataset.drop_before(next), Errc::busy), HasSubstr("holds a snapshot"));
+    scene.world.run_for(5s);
+    EXPECT_EQ(ids_in(held), ids);
+    held.release();
+    fill(rows).value();
+  }
+}
+
+TEST_F(RetainedDataset, DropsTheRowsBeforeAHoldAndTheRestOnceItsTimeIsUp) {
+  dataset.keep({.age = 1s}).value();
+  append_singly(dataset, 0, 100);
+  const Snapshot held = theirs.snapshot({.from = 40, .hold = 10s}).value();
+  scene.world.run_for(9990ms);
+  EXPECT_EQ(dataset.bounds()->first, 40U);
+  scene.world.run_for(1s);
+  EXPECT_EQ(dataset.bounds()->first, 100U);
+}
+
+TEST_F(RetainedDataset, IsNotHeldByTheDead) {
+  dataset.keep({.bytes = kSize}).value();
+  const Snapshot held = theirs.snapshot({.hold = 1h}).value();
+  EXPECT_TRUE(fill(300).is(Errc::column_full));
+  reader.process.kill();
+  scene.world.run_for(3s);
+  fill(300).value();
+}
+
+TEST_F(RetainedDataset, RefusesAHoldTooManyAndReusesALineThatIsFreed) {
+  std::vector<Snapshot> held;
+  for (Result<Snapshot> one = theirs.snapshot({.hold = 1h}); !one.is(Errc::busy);
+       one = theirs.snapshot({.hold = 1h}))
+    held.push_back(*one);
+  EXPECT_GE(held.size(), 32U);
+  held.pop_back();
+  EXPECT_TRUE(dataset.snapshot({.hold = 1h}));
+}
+
+TEST(RetainedDatasets, AreWholeAfterACrashAtAnyStepOfADrop) {
+  at_every_crash(4, [](Scene& scene, std::uint64_t step, sim::Fate fate) {
+    Peer &victim = scene.join(), &heir = scene.join();
+    const Dataset mine = samples(victim.table, kMinDatasetBytes), theirs = samples(heir.table, 0);
+    mine.keep({.bytes = kMinDatasetBytes}).value();
+    for (sim::SampleId id = 0; id < 500; id += 50) append_samples(mine, id, 50).value();
+    const bool struck = scene.crash(victim, step, fate, [&] { std::ignore = append_samples(mine, 500, 50); });
+    theirs.drop_before(0).value();
+    for (sim::SampleId id = theirs.bounds()->end; id < 700; id += 50) append_samples(theirs, id, 50).value();
+    EXPECT_GT(theirs.bounds()->first, 0U);
+    expect_newest(theirs, 700);
+    return struck;
+  });
+}
+
+}  // namespace
+}  // namespace fablock::test
