@@ -17,3 +17,6 @@ target_link_libraries(dictionary PRIVATE fablock::fablock)
 
 add_executable(compactor compactor.cpp)
 target_link_libraries(compactor PRIVATE fablock::fablock)
+
+add_executable(pipeline-stages pipeline/stages.cpp)
+target_link_libraries(pipeline-stages PRIVATE fablock::fablock)

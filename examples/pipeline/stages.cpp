@@ -1,0 +1,121 @@
+// The two stages of a pipeline. Kill either at any moment and start it again: each sale is counted once.
+//
+//   pipeline-stages ingest REGION FILE    copies one partition of the upstream log into the dataset `sales`
+//   pipeline-stages roll-up REGION        follows `sales`, and adds what each shop has sold to `totals`
+//
+// Neither has any state of its own, or any code for recovery. stages.py is the same in Python.
+#include <array>
+#include <fablock/fablock.hpp>
+#include <filesystem>
+#include <fstream>
+#include <iostream>
+#include <map>
+#include <sstream>
+#include <thread>
+
+using namespace std::chrono_literals;
+using fablock::Dataset;
+
+constexpr int kBurst = 2000;
+// Far fewer rows than `sales` keeps, so none is dropped before it has been rolled up.
+constexpr std::uint64_t kMostLag = 10'000;
+
+std::uint64_t rolled_up(const Dataset& totals) {
+  for (const auto& [name, offset] : totals.sources().value()) {
+    if (name == "roll-up") return offset;
+  }
+  return 0;
+}
+
+// Each line is a sale's number, its shop and its cents. The offset is a place in the file.
+void ingest(const fablock::Table& table, const std::filesystem::path& partition) {
+  const Dataset sales = Dataset::find(table, "sales").value(),
+                totals = Dataset::find(table, "totals").value();
+  std::ifstream log(partition);
+  if (!log) throw std::runtime_error("cannot read " + partition.string());
+  const Dataset::Source source = sales.source(partition.filename().string()).value();
+  for (std::uint64_t offset = source.offset();;) {
+    log.clear();
+    log.seekg(offset);
+    std::vector<std::string> lines;
+    for (std::string line; lines.size() < kBurst && std::getline(log, line).good();) lines.push_back(line);
+    if (lines.empty() || sales.bounds()->end > rolled_up(totals) + kMostLag) {
+      std::this_thread::sleep_for(10ms);
+      continue;
+    }
+    for (const std::string& line : lines) {
+      std::int64_t sale = 0, shop = 0, cents = 0;
+      if (!(std::istringstream(line) >> sale >> shop >> cents))
+        throw std::runtime_error("not a sale: " + line);
+      offset += line.size() + 1;
+      source.submit({sale, shop, cents}, offset).value();
+    }
+    fablock::flush(table).value();
+  }
+}
+
+struct Sum {
+  std::int64_t sales = 0, cents = 0;
+};
+
+// Several rows share a commit as one Arrow batch. A program that links Arrow would export a RecordBatch here.
+void append(const Dataset::Source& source, const std::map<std::int64_t, Sum>& by_shop, std::uint64_t offset) {
+  constexpr std::size_t kColumns = 3;
+  std::array<std::vector<std::int64_t>, kColumns> values;
+  for (const auto& [shop, sum] : by_shop) {
+    values[0].push_back(shop);
+    values[1].push_back(sum.sales);
+    values[2].push_back(sum.cents);
+  }
+  std::array<std::array<const void*, 2>, kColumns + 1>
+      buffers{};                                  // There are no nulls, and so no bits for them.
+  std::array<ArrowArray, kColumns + 1> arrays{};  // The last is the batch.
+  std::array<ArrowArray*, kColumns> columns{};
+  for (std::size_t i = 0; i <= kColumns; ++i) {
+    arrays[i].length = std::ssize(by_shop);
+    arrays[i].n_buffers = i < kColumns ? 2 : 1;
+    arrays[i].buffers = buffers[i].data();
+    arrays[i].release = [](ArrowArray*) {};
+    if (i == kColumns) break;
+    buffers[i][1] = values[i].data();
+    columns[i] = &arrays[i];
+  }
+  arrays.back().n_children = kColumns;
+  arrays.back().children = columns.data();
+  ArrowSchema schema;
+  fablock::export_schema(source.dataset().schema(), schema).value();
+  const fablock::Receipt receipt = source.append(schema, arrays.back(), offset);
+  schema.release(&schema);
+  receipt.value();
+}
+
+// The offset is the number of the next row of `sales`.
+void roll_up(const fablock::Table& table) {
+  const Dataset::Source source = Dataset::find(table, "totals")->source("roll-up").value();
+  const auto follower =
+      fablock::Follower::open(table, std::array{fablock::Cursor{"sales", source.offset()}}).value();
+  for (;;) {
+    const fablock::Update news = follower.read()->at(0);
+    if (news.error) throw fablock::Error(*news.error);
+    std::map<std::int64_t, Sum> by_shop;
+    for (fablock::Scan scan = news.snapshot.value().scan(); const auto batch = scan.next().value();) {
+      for (std::size_t row = 0; row < batch->size(); ++row) {
+        Sum& sum = by_shop[std::get<std::int64_t>(batch->value(1, row))];
+        ++sum.sales;
+        sum.cents += std::get<std::int64_t>(batch->value(2, row));
+      }
+    }
+    append(source, by_shop, news.next);
+  }
+}
+
+int main(int argc, char** argv) try {
+  const std::vector<std::string> words(argv + 1, argv + argc);
+  if (words.size() == 3 && words[0] == "ingest") ingest(fablock::Table::open(words[1]).value(), words[2]);
+  if (words.size() == 2 && words[0] == "roll-up") roll_up(fablock::Table::open(words[1]).value());
+  std::cerr << "usage: pipeline-stages ingest REGION FILE, or pipeline-stages roll-up REGION\n";
+  return 2;
+} catch (const std::exception& error) {
+  std::cerr << error.what() << '\n';
+  return 1;
+}
