@@ -24,16 +24,7 @@ std::string base_of_sources(std::uint64_t seed) {
   return kBases.at(seed % kBases.size());
 }
 
-Setting draw_setting(Chance& chance, const Trial& trial, std::uint32_t peers) {
-  if (trial.scenario == "sources") {
-    Trial base = trial;
-    base.scenario = base_of_sources(trial.seed);
-    Setting setting = draw_setting(chance, base, peers);
-    setting.sources = one_of(chance, {1U, 3U, 12U});
-    setting.patient = false;  // A closed source's rows give up, as cancelled ones do.
-    setting.offices |= setting.dataset && chance.one_in(2);
-    return setting;
-  }
+Setting draw_base_setting(Chance& chance, const Trial& trial, std::uint32_t peers) {
   Setting setting{
       .world = {.seed = trial.seed, .timeline_events = trial.timeline_events}, .format = {}, .peers = peers};
   setting.world.wild_starts = trial.seed % 3 == 0;
@@ -106,6 +97,16 @@ Setting draw_setting(Chance& chance, const Trial& trial, std::uint32_t peers) {
   // The costs of a region decide where its mailboxes lie, so its peers must agree on them.
   if ((setting.columns != 0 || setting.dataset) && setting.remote != Remote::none)
     setting.remote = Remote::all;
+  return setting;
+}
+
+Setting draw_setting(Chance& chance, Trial trial, std::uint32_t peers) {
+  if (trial.scenario != "sources") return draw_base_setting(chance, trial, peers);
+  trial.scenario = base_of_sources(trial.seed);
+  Setting setting = draw_base_setting(chance, trial, peers);
+  setting.sources = one_of(chance, {1U, 3U, 12U});
+  setting.patient = false;  // A closed source's rows give up, as cancelled ones do.
+  setting.offices |= setting.dataset && chance.one_in(2);
   return setting;
 }
 
