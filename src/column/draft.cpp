@@ -52,13 +52,17 @@ template <class RowFor>
 void write_together(std::span<Guard> guards, RowFor&& row_for) {
   const std::size_t lead = &decider_of(guards) - guards.data();
   const std::uint64_t list_lines = frame_lines((guards.size() - 1) * sizeof(Promise));
+  std::array<Position, kMaxColumnsPerRow> ends;
   for (std::size_t i = 0; i < guards.size(); ++i) {
     Owner owner(holding_of(guards[i]));
     owner.prepare_for_rows();
     const std::size_t size = row_for(i).size();
     const std::uint64_t link_lines = frame_lines(size + kLinkBytes) - frame_lines(size);
-    owner.require_room(owner.tail(), size, link_lines + (i == lead ? list_lines : 0));
+    const std::uint64_t spare_lines = link_lines + (i == lead ? list_lines : 0);
+    owner.require_room_to_be_had(size, spare_lines);
+    ends[i] = owner.tail() + frame_lines(size) + spare_lines;
   }
+  for (std::size_t i = 0; i < guards.size(); ++i) Owner(holding_of(guards[i])).make_room(ends[i]);
   for (std::size_t i = 0; i < guards.size(); ++i) {
     if (i != lead) Owner(holding_of(guards[i])).request_for_promise();
   }

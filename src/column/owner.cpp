@@ -174,7 +174,7 @@ void Owner::require_no_plain_data() {
   }
 }
 
-void Owner::require_room(Position at, std::size_t size, std::uint64_t spare_lines) {
+Position Owner::end_of_row(Position at, std::size_t size, std::uint64_t spare_lines) {
   if (size > kMaxRowBytes)
     fail(Errc::invalid_argument, "a row has at most ", kMaxRowBytes, " bytes, not ", size);
   require_no_plain_data();
@@ -186,6 +186,11 @@ void Owner::require_room(Position at, std::size_t size, std::uint64_t spare_line
          ring.entry.name, "' has only ", ring.capacity() * kLineBytes,
          " even when it is empty: grow it, or send less at once");
   }
+  return end;
+}
+
+void Owner::require_room(Position at, std::size_t size, std::uint64_t spare_lines) {
+  const Position end = end_of_row(at, size, spare_lines);
   const std::uint64_t limit =
       kept_lines() < ring.capacity() && !ring.entry.dataset ? kept_lines() : ring.capacity();
   if (end - std::max(memory.known_head, ring.entry.origin) <= limit) return;

@@ -68,6 +68,10 @@ class Owner {
   // Fails also unless a row of `size` bytes fits at `at`, with `spare_lines` after it. It drops the oldest
   // rows if the column's retention says so.
   void require_room(Position at, std::size_t size, std::uint64_t spare_lines = 0);
+  // The same at the tail, in two steps, for a call that may yet be refused for another reason. Only the
+  // second drops rows.
+  void require_room_to_be_had(std::size_t size, std::uint64_t spare_lines);
+  void make_room(Position end);
   // Stores a frame of this grant past the tail, without flushing it. Returns its end.
   Position store(Position at, FrameHeader header, Bytes contents, Position link = 0);
   // The same for frames that have been encoded.
@@ -116,6 +120,8 @@ class Owner {
 
  private:
   void abandon_store(const Error& error, Position at, Position end);
+  // It fails if no drop could make room for the row.
+  Position end_of_row(Position at, std::size_t size, std::uint64_t spare_lines);
   // Reads the head, and moves it if retention wants room for rows up to `end`. Those up to `at` are stored.
   void drop_for_room(Position at, Position end);
   void adopt_rows_of_the_dead();

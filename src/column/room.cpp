@@ -21,6 +21,17 @@ Position Owner::head_within(const Bounds& now, std::uint64_t limit, std::uint64_
   return surplus >= used ? now.tail : next_header(ring, now, now.head + surplus);
 }
 
+void Owner::require_room_to_be_had(std::size_t size, std::uint64_t spare_lines) {
+  if (kept_lines() == kNoLimit ||
+      (end_of_row(tail(), size, spare_lines) - memory.known_head > ring.capacity() &&
+       read_kept_lines() == kNoLimit))
+    require_room(tail(), size, spare_lines);
+}
+
+void Owner::make_room(Position end) {
+  if (kept_lines() != kNoLimit) require_room(tail(), 0, end - tail() - frame_lines(0));
+}
+
 void Owner::drop_for_room(Position at, Position end) {
   const Bounds now = bounds();
   memory.known_head = tail() - lines_used(ring, now);

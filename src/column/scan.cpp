@@ -8,6 +8,7 @@
 #include "column/gaps.hpp"
 #include "column/promise.hpp"
 #include "column/redo.hpp"
+#include "column/retention_lines.hpp"
 #include "column/ring_copy.hpp"
 #include "platform/fail.hpp"
 
@@ -203,6 +204,22 @@ Bounds look_at_bounds(const Ring& ring) {
                                                                   : bounds_of_one_moment(ring);
 }
 
+// For a column whose head moves more often than it can be read: leaves out the rows that were dropped during
+// the read. It still fails if that is all of them.
+Rows read_what_stays(const Ring& ring, const Range& range) {
+  const Bounds bounds = look_at_bounds(ring);
+  Result<Rows> read = attempt([&] { return read_owned(ring, bounds, range); });
+  const Position head = ring.read_head();
+  if (!read || read->next <= head) require_kept(ring, bounds.head, head);
+  Rows rows = std::move(read).value();
+  std::erase_if(rows.rows, [&](const Row& row) { return row.position < head; });
+  std::erase_if(rows.skipped, [&](const Bounds& damage) { return damage.tail <= head; });
+  const std::size_t gone = rows.rows.empty() ? rows.bytes.size() : rows.rows.front().offset;
+  rows.bytes.erase(rows.bytes.begin(), rows.bytes.begin() + static_cast<std::ptrdiff_t>(gone));
+  for (Row& row : rows.rows) row.offset -= gone;
+  return rows;
+}
+
 }  // namespace
 
 Rows unframe(const Ring& ring, Position from, std::vector<std::byte> window) {
@@ -329,9 +346,13 @@ Bounds column_bounds(const Ring& ring) {
 }
 
 Rows read_column(const Ring& ring, const Range& range) {
-  Rows rows = read_unlocked(ring, range);
-  require_no_plain_bytes(ring, rows.next);
-  return rows;
+  constexpr int kMostTries = 8;
+  Result<Rows> rows = attempt([&] { return read_unlocked(ring, range); });
+  for (int tries = 1; tries < kMostTries && rows.is(Errc::truncated) && !range.from && retention_lines(ring);
+       ++tries)
+    rows = attempt([&] { return unless_deleted(ring, [&] { return read_what_stays(ring, range); }); });
+  require_no_plain_bytes(ring, rows.value().next);
+  return std::move(rows).value();
 }
 
 }  // namespace fablock::detail

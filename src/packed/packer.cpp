@@ -133,6 +133,30 @@ Heads drop_for_room(Holding& holding, const Store& store, Heads heads, const Man
   return heads;
 }
 
+// Nulls are short in the log, so its rows may be too many even for an empty ring. Retention then drops the
+// oldest of them. False if it may drop none.
+bool drop_from_log(Holding& holding, const Store& store, const Log& log) {
+  Owner owner(holding);
+  if (log.loose.empty() || owner.kept_lines() == kNoLimit || owner.read_kept_lines() == kNoLimit)
+    return false;
+  Heads heads = store.read_heads();
+  std::uint64_t rows = 0;
+  const auto first = std::ranges::upper_bound(log.loose, heads.first_row, {}, &LooseFrame::end_row);
+  for (auto frame = first; frame != log.loose.end(); ++frame) rows += frame->rows;
+  const std::uint64_t most = store.capacity() * kLineBytes / (store.shape.least_row_bytes + 1);
+  const std::uint64_t kept = std::min(rows, most) * 7 / 8;
+  RowNumber row = heads.first_row;
+  for (auto frame = first; rows > kept; ++frame) {
+    rows -= frame->rows;
+    row = frame->end_row();
+  }
+  const std::optional<RowHold> hold = earliest_hold(holding);
+  if (row == heads.first_row || (hold && hold->from < row)) return false;
+  heads.first_row = row;
+  store.write_heads(heads);
+  return true;
+}
+
 // Runs `body(writer)`. If there is no room, a drop may have been cut short, so it finishes that and tries
 // again.
 template <class Body>
@@ -155,11 +179,14 @@ Manifest write_blocks(Holding& holding, const Store& store, const Log& log, Body
     return written;
   };
   const Heads heads = erase_past_tail(holding, store, log.manifest);
-  const Result<Manifest> written = write(heads);
+  Result<Manifest> written = write(heads);
   if (!written.is(Errc::column_full)) return *written;
   const Heads passed = pass_dropped_blocks(store, store.read_heads(), log.manifest);
   const Heads reclaimed = erase_up_to(holding, store, passed, passed.first_block);
-  return reclaimed.erased == heads.erased ? *written : *write(reclaimed);
+  if (reclaimed.erased != heads.erased) written = write(reclaimed);
+  while (written.is(Errc::column_full) && drop_from_log(holding, store, log))
+    written = write(store.read_heads());
+  return *written;
 }
 
 }  // namespace

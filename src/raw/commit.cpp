@@ -106,6 +106,7 @@ class Commit {
     for (Party& party : parties_) {
       if (party.has_redo) require_redo_room(party);
     }
+    for (const Party* column : columns_) column->owner().make_room(column->redo.bounds.tail);
   }
 
   // False if nothing would change.
@@ -157,7 +158,7 @@ class Commit {
       const std::uint64_t lines = frame_lines(row.size() + (columns_.size() > 1 ? kLinkBytes : 0));
       end += lines;
       // They go in together, so it is all of them that may be too large for the column.
-      owner.require_room(owner.tail(), row.size(), end - owner.tail() - frame_lines(row.size()));
+      owner.require_room_to_be_had(row.size(), end - owner.tail() - frame_lines(row.size()));
     }
     return end;
   }

@@ -84,6 +84,36 @@ TEST(KeptBytes, MakeRoomForRowsOfSeveralColumnsAndOfTransactions) {
   for (const Column& column : columns) EXPECT_EQ(numbers_in(column).second, 300U);
 }
 
+TEST(KeptBytes, LoseNothingToACallThatIsRefused) {
+  Scene scene(1, slow_table());
+  const std::vector<Column> columns = scene.join().columns({"kept", "full"});
+  columns[0].keep({.bytes = kPage}).value();
+  append_numbered(columns[0], 0, 10);
+  const std::string large = pattern(3500);
+  columns[1].append(bytes(large)).value();
+  EXPECT_TRUE(append_all(columns, bytes(large)).is(Errc::column_full));
+  std::vector<Guard> guards = lock_all(std::array{columns[0].domain(), columns[1].domain()}).value();
+  for (Guard& second : guards)
+    EXPECT_FALSE(Transaction().append(guards[0], bytes(large)).append(second, bytes(large)).commit());
+  guards.clear();
+  EXPECT_THAT(numbers_in(columns[0]), testing::Pair(0, 10));
+}
+
+TEST(KeptBytes, CanBeReadFromTheHeadWhileItMoves) {
+  at_every_step([](std::uint64_t step) {
+    Scene scene(1, slow_table());
+    Peer& reader = scene.join();
+    const Column column = scene.join().column("events"), theirs = reader.column("events");
+    column.keep({.bytes = kPage}).value();
+    append_numbered(column, 0, 40);
+    std::pair<std::uint64_t, std::uint64_t> seen;
+    const bool struck = scene.interrupt(
+        reader, step, [&] { append_numbered(column, 40, 50); }, [&] { seen = numbers_in(theirs); });
+    EXPECT_LT(seen.first, seen.second);
+    return struck;
+  });
+}
+
 TEST(KeptBytes, KeepARowThatIsLargerThanTheLimitAndDropNothingForOneThatCannotFit) {
   Scene scene(1, slow_table());
   const Column column = scene.join().column("events");

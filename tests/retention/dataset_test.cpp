@@ -43,6 +43,15 @@ TEST_F(RetainedDataset, TakesSingleRowsAndBatchesForEver) {
   EXPECT_NEAR(static_cast<double>(kept[0]) / static_cast<double>(kept[1]), 4, 1);
 }
 
+TEST_F(RetainedDataset, TakesNullsThatAreShortInItsLogAndTooWideForItsBlocks) {
+  const Dataset wide = Dataset::open(writer.table, "wide", {{"id", "int64"}}, kSize).value();
+  wide.keep({.bytes = kSize}).value();
+  Dataset::find(reader.table, "wide")->add_column("vector", "fixed_size_binary[1536]").value();
+  for (std::int64_t id = 0; id < 1000; ++id) wide.append({id}).value();
+  EXPECT_EQ(wide.bounds()->end, 1000U);
+  EXPECT_GT(wide.snapshot()->count().value(), 20U);
+}
+
 TEST_F(RetainedDataset, LosesOldRowsAndFindsRowsByTheirTime) {
   dataset.keep({.age = 10s}).value();
   append_singly(dataset, 0, 100);
