@@ -76,7 +76,8 @@ def test_looking_takes_no_seat_and_changes_no_byte(regions, served):
         fablock(*look, region)
 
 
-def test_the_hottest_domain_comes_first(region):
+def test_the_hottest_domain_comes_first(regions, served):
+    region = regions(served, size="320M")
     for _ in range(3):
         region.grant("lukewarm")
     with subprocess.Popen(["yes"], stdout=subprocess.PIPE) as lines:
