@@ -37,7 +37,9 @@ class ClockFloor : public testing::TestWithParam<std::uint32_t> {
     return servers;
   }
 
+  // A leader that outlasted it would keep its term and every write, so that would be no new start.
   void restart(const std::function<void(sim::Server&)>& meanwhile = [](sim::Server&) {}) {
+    world_.servers().leader(0).kill();
     for (sim::Server* server : majority()) server->kill();
     for (sim::Server* server : majority()) meanwhile(*server);
     world_.servers().start_all();
