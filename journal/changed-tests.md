@@ -87,3 +87,42 @@ These are still not checked.
 - Every run of the mirrors' search now has relaxed traffic. This review did not repeat `remove_rules.py`, which would show whether that hides a rule.
 - Tests on real processes that submit through a server were not traced, and most will now use an office. On real sockets the pair mailboxes have few tests left.
 - `PausedSweeperReclaimsLateThoughItNeverBegan` passes by its seed. Of 100 seeds, 15 missed its 250 ms at 5903779f (up to 274 ms), and 7 do now (up to 263 ms). So a round trip of 14 ms is already too long for that promise.
+
+## The changes that came with sources, retention and pledges
+
+A model that wrote none of them read each modification and deletion since 74e361d6 in `tests/`, `sim/`, `audit/`, `bench/check` and `spec/`. No test was removed. One judge had become weaker, and is mended.
+
+| Test | What it had lost | Now |
+|---|---|---|
+| The search's judge of errors | It excused `source_closed` for every row and every flush, in every mix. A plain row that was refused along with a source's would have passed | Only a source's own rows have that excuse, and a flush only where there are sources |
+
+| Weaker, for a reason | Reason |
+|---|---|
+| The load in `Mirrors.*` makes its second table independent | An append that must ask another table's guard gives `unavailable` after 2 s of silence, even with no deadline. Its author saw that fail one run in 20, at 74e361d6 too. **The workload changed and the library did not,** though the manual says that such a call waits. No test now takes a bound second table through real failovers |
+| `OfficeSpace.*` allows 3/32 of a stripe's data | The extent now has the annexes too. The offices alone still have their 1/32 |
+| The benchmark with `--retain` | Once a column has dropped rows unread, its digests cannot match. It then checks only the rows' bytes and order, and each writer's last row. It counts none as verified. Runs without the option are judged as before |
+| `test_another_type_is_refused_by_name` | Dictionaries and views of strings are now accepted. It asks for a dictionary of times and a view of lists instead |
+
+| As strict | Why |
+|---|---|
+| `Bystanders.AServingHolderEndsTheGrant...` | It tries ten phases, and fails unless one gives the old scene. There the unlock has its old timing. The other phases that reach the cut must unlock too |
+| `Standby.WakesAtOnceForAStop` | Its 5 ms had included closing the table, which it never meant to time. The waking alone now has 3 ms |
+| `Mirrors.WaitForAnAbsentOne...` | The scene now prevents a pledge, and the assertions are the same. A new test covers the restart with one |
+| `Crashes.*` | The client hangs up at a redirect, as a real one does. It still sends each unanswered run again, and every answer and byte is compared |
+| `GuardedSender.HasATrueReceipt...` | On memory the caller now sends, so the pause is aimed there. It still fails if no pause comes |
+| `LongLog.*` | The carries now end the file. The last stripe's log must end where the areas do, which says the same |
+| The inspection's lists | `in_bulk` returns a `Fabric`, and `malloc` is what the compiler makes of `realloc`, which was allowed |
+| The search's backups | Half of them unlock columns early, so each way gets half of the runs. The judge is the same, and also checks sources |
+| `bench/check`'s accounts | The sender now picks each auditor's columns, by the function that the auditor uses |
+| `spec/mirror.pml` | Without `PLEDGES` each new condition is true, and no new step can run |
+| The rest | New cases, new arguments, and moved helpers |
+
+The reviewer changed one checker itself, so this has had no second reader. The search excused a life that began during a close, but only once the close had returned. In `swarm/offers/204/2/1000` a timeout
+struck the close's last write, and the life ended itself a moment sooner. The real client gives such a timeout only after 2 s of silence, and ending the life is then right. Sparing a close from timeouts would have
+made the simulator kinder. So the excuse now also covers a life that ends itself during a close. A revocation by another peer still fails the run.
+
+These are still not checked.
+
+- The mix `sources` does without the rule for patient visitors. An office's verdict resets the library's count of missed grants, and not the checker's.
+- A run with `--retain` cannot see one row missing from among those that are kept. The mix `retention` can.
+- Peers on memory now start stewards when they fall behind. This review did not trace which unedited tests took the mailboxes before and take an office now.
