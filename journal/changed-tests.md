@@ -115,14 +115,18 @@ A model that wrote none of them read each modification and deletion since 74e361
 | The search's backups | Half of them unlock columns early, so each way gets half of the runs. The judge is the same, and also checks sources |
 | `bench/check`'s accounts | The sender now picks each auditor's columns, by the function that the auditor uses |
 | `spec/mirror.pml` | Without `PLEDGES` each new condition is true, and no new step can run |
+| Two new argued removals | A source's record and an unlock do each fence first, and an opening is read when it is checked |
 | The rest | New cases, new arguments, and moved helpers |
 
 The reviewer changed one checker itself, so this has had no second reader. The search excused a life that began during a close, but only once the close had returned. In `swarm/offers/204/2/1000` a timeout
 struck the close's last write, and the life ended itself a moment sooner. The real client gives such a timeout only after 2 s of silence, and ending the life is then right. Sparing a close from timeouts would have
 made the simulator kinder. So the excuse now also covers a life that ends itself during a close. A revocation by another peer still fails the run.
 
+It also changed three scenes, and none of their assertions but a count. `ClockFloor.*` restarts the leader along with two mirrors, since the third now won the first failover and led through the second restart.
+The test of the hottest domain has a larger region, since 200 MiB no longer fit beside the annexes in 256. The benchmark replays 13 traces, where it had 8.
+
 These are still not checked.
 
-- The mix `sources` does without the rule for patient visitors. An office's verdict resets the library's count of missed grants, and not the checker's.
+- The mix `sources` does without the rule for patient visitors. A row that an office decides, or that ends with its source, resets the library's count of missed grants and not the checker's.
 - A run with `--retain` cannot see one row missing from among those that are kept. The mix `retention` can.
 - Peers on memory now start stewards when they fall behind. This review did not trace which unedited tests took the mailboxes before and take an office now.

@@ -105,7 +105,7 @@ Setting draw_setting(Chance& chance, Trial trial, std::uint32_t peers) {
   trial.scenario = base_of_sources(trial.seed);
   Setting setting = draw_base_setting(chance, trial, peers);
   setting.sources = one_of(chance, {1U, 3U, 12U});
-  setting.patient = false;  // A closed source's rows give up, as cancelled ones do.
+  setting.patient = false;  // That rule cannot see rows that end with no visit.
   setting.offices |= setting.dataset && chance.one_in(2);
   return setting;
 }
