@@ -114,7 +114,7 @@ StoredShape::StoredShape(Shape shape, bool from_origin)
 
 std::shared_ptr<const StoredShape> StoredShape::read(const Ring& log) {
   request_heads(log);
-  const std::shared_ptr<const StoredShape> original = read_original(log);
+  std::shared_ptr<const StoredShape> original = read_original(log);
   const std::optional<std::uint64_t> tag = load_shape_tag(log);
   if (!tag) return salvage(log);
   if (*tag == 0) return original;

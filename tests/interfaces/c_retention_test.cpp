@@ -9,7 +9,7 @@ constexpr std::int64_t kMinute = 60'000'000'000;
 class CRetention : public testing::Test {
  protected:
   CRetention() { EXPECT_EQ(fablock_open(file.path().c_str(), nullptr, &table), 0); }
-  ~CRetention() override { fablock_close(table); }
+  void TearDown() override { fablock_close(table); }
 
   TemporaryRegion file;
   fablock_table* table = nullptr;
