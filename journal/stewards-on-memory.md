@@ -2,7 +2,7 @@
 
 ## The problem
 
-One grant for each row costs about 12 µs of processor time, so visits fall behind at a million rows a second on 32 cores. With 4 M/s offered by 64 peers, they held 0.77 M/s.
+One grant for each row costs about 12 µs of processor time, so visits cannot make 3 million a second on 32 cores. With 4 M/s offered by 64 peers, they held 0.77 M/s in one run beside other work.
 [The stewards' path](when-to-use-stewards.md#on-memory) worked on memory, but was off.
 
 *Quiet* figures are from a 32-core virtual machine that ran nothing else. *Shared* ones are from 4 or 8 cores of another, with a load average of 30 to 130, and with the peers and the rate cut in proportion. Each is one run.
@@ -72,3 +72,32 @@ and each hand-over waits for a turn on a core. Stewards are the cure, but at fir
 | **Stewards take a dataset that has been packed** | Medians of 1.2, 3.2, 4.1 and 9.8 ms, and one of 1.2 s, which was not traced (shared) |
 
 A dataset's head line says `erasing` from its first packing on, and a steward on memory declined any column that said so.
+
+## As built
+
+These are single quiet runs of 2 or 3 s after a warm-up of 1 s, with at most 1.4% stolen. None had a violation, or revoked a healthy peer. The old code did not run beside them. Figures in bold miss their targets.
+
+| `submit` | Held, M/s | p50, p99, ms | Processor time for a row, µs |
+|---|---|---|---|
+| Headline: idle; a fault a second; 32 busy programs. No steward came | 0.4 | p99 0.29; 0.27; 7.7 | |
+| 64 peers, 1 M/s | 1.0 | 0.9, 7.4 | |
+| 2 M/s | 2.0 | 1.3, 7.5 | |
+| 4 M/s | 4.0 | 2.7, 12 | |
+| 6 M/s | 6.0 | 7.7, 361 | 5.1 |
+| 8 M/s | **6.1** | A backlog | 4.2 |
+| `direct`, 10 M/s; 20 M/s | 8.8; **6.7** | A backlog | 3.1; 3.0 |
+| The large load, twice (the second with a warm-up of 2 s) | **1.2, 1.6** | A backlog | 22, 18 |
+| The same with rounds of 6 ms; with workers that wake every 4 ms and not 2 | **2.4; 2.5** | A backlog | 12; 11 |
+| Its peers and columns at 3 M/s; at 0.4 M/s | 2.35; **0.30** | A backlog | 12; 87 |
+| One dataset, 128 writers, 4 cores, no warm-up, twice | 0.032 | 17, 950; 38, 1,271 | |
+| The same with 256 writers | It had not finished in 10 s | | |
+
+## What is left
+
+- **The large load is bound by its senders.** They had 53 of the profile's 60 processor seconds, and the stewards 4. A quarter of the senders' time was in the kernel, much of it for the backlog's new pages. The rest was led by first touches of a domain, a column's queue and a job.
+  A row behind a backlog costs more than one in a short queue, so the backlog of the start never drains. A job takes about 600 bytes in two allocations. Rows in rings, with no job, are the next design.
+- A quarter of that load on a quarter of the cores misled us. There 64 peers held 0.9 M/s on 7 cores at 7.7 µs a row, and we expected that to scale.
+- **256 peers fall behind even at 400,000 rows a second,** as they did with visits, and we do not know why. A suspect is that a sender whose offices are all late still polls each of them for every few new rows.
+- **Stewards may come too soon.** They came at 1 M/s, where an estimate says that visits have a p99 under 2 ms. The first uses of columns may be what made the visits late. We did not measure visits at that rate.
+- The first version's p99 at 1 and 2 M/s was 3.8 and 4.2 ms, with stewards and callers that yielded, and up to 16 parcels on their way. We do not know which of those made the difference. It is in `bench/alternatives/first-stewards-on-memory.patch`.
+- `lock` beside 32 busy programs held 312,000 a second. It held 289,000 with a crowd remembered for 3 s, and 362,000 with rests twice as long as well. That is within the spread of [earlier runs](short-queues.md), so nothing was changed. Steal was not measured.
