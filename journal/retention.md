@@ -34,5 +34,6 @@ The first version also had every heartbeat read a bell of its own. That one read
 - A steward's head went back from 308 to 294. A sender's new floor made it move in again with the lines it had read at first.
 - A row was refused with `column_full` by an owner whose life had ended. The next owner had moved the head further, so its own drop did nothing, and it kept its old idea of the head.
 - Testers found three more. A transaction that was then refused had already dropped rows, so the checks of all its columns now come before any drop. Nulls of a wide type made a log that could never be packed. A read from the head failed nearly every time beside a steady writer.
+- The timekeeper waited only 20 ms for a lock, so rows never expired where the lock always had a queue. Such a drop now waits on a task of its own.
 
 [retention.pml](../spec/retention.pml) passed with 30.5 million states. CI runs a size with 5.5 million. Each of its four removals fails.

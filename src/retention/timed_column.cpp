@@ -15,9 +15,19 @@ constexpr int kRoundsForASteward = 4;
 // The other columns wait meanwhile.
 constexpr Duration kLeastWaitForLock = 20ms;
 constexpr int kAccessesToWaitForLock = 64;
+// Then it makes way, in case other columns have found no task to wait on.
+constexpr Duration kLongestWaitInQueue = 1min;
 
 // Rows that are kept for long can wait for each other.
 Micros time_between_drops(Micros age) { return std::min<Micros>(age / 64, 1min); }
+
+// False if some of those rows stay.
+bool expire(Holding& holding, const RetentionLines& lines, Micros age, Position expired) {
+  const RetentionPolicy policy = read_policy(holding.fabric(), lines).value_or(RetentionPolicy{});
+  if (policy.age != age) return false;  // [age-under-the-lock]
+  holding.peer().platform().mark("retention.expired", holding.entry().index);
+  return trim(holding, expired);
+}
 
 }  // namespace
 
@@ -95,9 +105,10 @@ bool TimedColumn::leave_to_steward(Position expired, Micros now) {
 }
 
 void TimedColumn::drop_what_is_due(Peer& peer, const std::shared_ptr<Tenure>& tenure,
-                                   const RegionClock& clock) {
+                                   const RegionClock& clock, WaitingDrops& waiting) {
   const Micros age = policy_.age;
   due_ = clock.time.proven + time_between_drops(age);
+  if (waiting.has(entry_.index)) return;
   Position expired = 0;
   Micros next = kNeverDue;
   if (age != Micros{}) {
@@ -112,14 +123,17 @@ void TimedColumn::drop_what_is_due(Peer& peer, const std::shared_ptr<Tenure>& te
   }
   if (leave_to_steward(expired, clock.time.proven)) return;
   const Duration wait = std::max(kLeastWaitForLock, kAccessesToWaitForLock * member_.pool.costs().access);
-  hold_for_chore(peer, tenure, entry_, member_.platform.now() + wait, [&](Holding& holding) {
-    request_policy();
-    member_.fabric.fence();
-    load_policy();
-    if (policy_.age != age) return;  // [age-under-the-lock]
-    member_.platform.mark("retention.expired", entry_.index);
-    if (trim(holding, expired)) dropped_ = expired;
-  });
+  bool all_gone = false;
+  const auto drop = [lines = lines_, age, expired](Holding& holding) {
+    return expire(holding, lines, age, expired);
+  };
+  if (!hold_for_chore(peer, tenure, entry_, member_.platform.now() + wait,
+                      [&](Holding& holding) { all_gone = drop(holding); })) {
+    waiting.start(entry_.index, [&peer, tenure, entry = entry_, drop] {
+      hold_for_chore(peer, tenure, entry, peer.platform().now() + kLongestWaitInQueue, drop);
+    });
+  }
+  if (all_gone) dropped_ = expired;
 }
 
 }  // namespace fablock::detail

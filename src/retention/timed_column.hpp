@@ -3,6 +3,7 @@
 
 #include "packed/log.hpp"
 #include "retention/marks.hpp"
+#include "retention/waiting_drops.hpp"
 #include "table/peer.hpp"
 
 namespace fablock::detail {
@@ -33,7 +34,8 @@ class TimedColumn {
 
   // When it may next have rows to drop.
   Micros due() const { return due_; }
-  void drop_what_is_due(Peer& peer, const std::shared_ptr<Tenure>& tenure, const RegionClock& clock);
+  void drop_what_is_due(Peer& peer, const std::shared_ptr<Tenure>& tenure, const RegionClock& clock,
+                        WaitingDrops& waiting);
 
  private:
   Ring ring() const { return {member_.fabric, member_.layout, entry_, &member_.pool}; }

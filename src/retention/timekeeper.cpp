@@ -180,7 +180,7 @@ class Timekeeper {
     Columns due = those([&](const TimedColumn& column) { return column.due() <= clock_.time.proven; });
     std::ranges::stable_sort(due, {}, &TimedColumn::due);
     one_by_one(due, platform_.now() + round_length(),
-               [&](TimedColumn& column) { column.drop_what_is_due(peer_, tenure_, clock_); });
+               [&](TimedColumn& column) { column.drop_what_is_due(peer_, tenure_, clock_, waiting_); });
   }
 
   template <class Wanted>
@@ -245,6 +245,7 @@ class Timekeeper {
   std::optional<Line> bell_answered_;
   std::uint64_t rounds_ = 0;
   std::map<DomainIndex, TimedColumn> columns_;
+  WaitingDrops waiting_{platform_};
 };
 
 }  // namespace

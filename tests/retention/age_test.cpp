@@ -68,6 +68,24 @@ TEST_F(RowsOfAnAge, StayWhenAHostWhoseClocksAreAheadTakesOver) {
   EXPECT_THAT(numbers_in(ahead.column("events")), Pair(0, 5));
 }
 
+TEST_F(RowsOfAnAge, GoThoughTheLockAlwaysHasAQueue) {
+  column.keep({.age = 1s}).value();
+  append_numbered(column, 0, 5);
+  const auto take_turns = [&, until = world.now() + 5s](Peer& peer) {
+    return peer.process.async([&, until, domain = peer.column("events").domain()] {
+      while (world.now() < until) {
+        const Guard guard = domain.lock().value();
+        peer.process.platform().sleep_until(world.now() + 313ms);
+      }
+    });
+  };
+  Peer &bob = scene.join(), &cat = scene.join(), &dan = scene.join();
+  const std::array turns{take_turns(bob), take_turns(cat), take_turns(dan)};
+  world.run_for(4s);
+  EXPECT_EQ(bytes_in(column), 0U);
+  world.run_for(2s);
+}
+
 TEST_F(RowsOfAnAge, AgeWhileNoPeerOfTheirHostRuns) {
   column.keep({.age = 30s}).value();
   append_numbered(column, 0, 5);
