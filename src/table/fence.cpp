@@ -134,11 +134,12 @@ void Fence::confirm(const Member& member, DomainIndex held, Answers& answers) co
     if (bond.own) continue;
     auto answer = std::ranges::find(answers, bond.life.get(), &Answers::value_type::first);
     if (answer != answers.end() && answer->second) continue;
-    const std::optional<std::string> domain = bond.binding_domain();
-    if (!domain) continue;
+    if (!bond.binding_domain()) continue;
     if (answer == answers.end())
       answer = answers.emplace(answer, bond.life.get(), bond.life->has_access(held));
-    if (!answer->second) throw bond.refusal(*domain);
+    if (answer->second) continue;
+    // The guard may have been unlocked meanwhile, before its life ended.
+    if (const std::optional<std::string> domain = bond.binding_domain()) throw bond.refusal(*domain);
   }
 }
 

@@ -6,6 +6,7 @@
 #include "sim/net/servers.hpp"
 #include "table/open_domain.hpp"
 #include "tests/submit/serving.hpp"
+#include "tests/support/every_step.hpp"
 
 namespace fablock::test {
 namespace {
@@ -265,6 +266,29 @@ TEST(SecondTable, NoRowLandsBehindTheSuccessors) {
     }
     EXPECT_THAT(outcomes, ElementsAre(Texts{"new"}, Texts{"old", "new"}));
   }
+}
+
+TEST(SecondTable, IsNotRefusedForAGuardThatWasUnlockedBeforeItsTableClosed) {
+  at_every_step([](std::uint64_t step) {
+    sim::World world({.servers = {{}}});  // Only there is asking the other table a step.
+    world.format({.peers = 4, .domains = 8, .size = 4 << 20, .dead_after = 60s});
+    sim::Process& process = world.start_process();
+    const Column plans(process.open()->domain("plans", kPage).value());
+    Guard leading = process.open()->domain("leader", kPage)->lock().value();
+    bool delayed = false;
+    const auto delay = [&] {
+      delayed = true;
+      process.sleep_for(50ms);
+    };
+    process.at_step(step, delay, "task");
+    auto appended = process.async([&] { return plans.append(bytes("row")); });
+    EXPECT_TRUE(world.run_until([&] { return delayed || appended.done(); }));
+    leading.unlock().value();
+    leading = {};  // Its table closes with it.
+    const Receipt receipt = appended.get();
+    EXPECT_TRUE(receipt) << receipt.error->what();
+    return delayed;
+  });
 }
 
 TEST(SecondTable, AsksTheFirstThroughAServer) {
