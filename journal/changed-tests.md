@@ -90,11 +90,12 @@ These are still not checked.
 
 ## The changes that came with sources, retention and pledges
 
-A model that wrote none of them read each modification and deletion since 74e361d6 in `tests/`, `sim/`, `audit/`, `bench/check` and `spec/`. No test was removed. One judge had become weaker, and is mended.
+A model that wrote none of them read each modification and deletion since 74e361d6 in `tests/`, `sim/`, `audit/`, `bench/check` and `spec/`. No test was removed. Two checks had become weaker, and are mended.
 
 | Test | What it had lost | Now |
 |---|---|---|
 | The search's judge of errors | It excused `source_closed` for every row and every flush, in every mix. A plain row that was refused along with a source's would have passed | Only a source's own rows have that excuse, and a flush only where there are sources |
+| The inspection of machine code | **Nobody had edited its list of layers,** so it did not look at sources or retention | It does, and they pass |
 
 | Weaker, for a reason | Reason |
 |---|---|
@@ -130,3 +131,4 @@ These are still not checked.
 - The mix `sources` does without the rule for patient visitors. A row that an office decides, or that ends with its source, resets the library's count of missed grants and not the checker's.
 - A run with `--retain` cannot see one row missing from among those that are kept. The mix `retention` can.
 - Peers on memory now start stewards when they fall behind. This review did not trace which unedited tests took the mailboxes before and take an office now.
+- The inspection has never covered `src/steward`. In a trial all of it passed but `standby.cpp`, which calls `syscall` and `sched_yield`.

@@ -16,7 +16,7 @@ from collections.abc import Iterator
 from pathlib import Path
 
 UPPER_LAYERS = ("region", "membership", "lock", "reclaim", "catalogue", "migrate", "offer", "table", "column",
-                "raw", "packed", "restore", "capacity", "submit", "dataset")
+                "raw", "packed", "retention", "restore", "capacity", "submit", "dataset", "source")
 KEEPS_FILES_OF_ITS_OWN = "restore/notes.cpp.o"
 
 HARMLESS_C = re.compile(
