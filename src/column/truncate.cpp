@@ -13,12 +13,13 @@ namespace detail {
 std::optional<Position> Owner::head_for(Position position) {
   require_no_dataset(ring.entry);
   require_no_plain_data();
+  const Bounds now = bounds();
+  if (position <= now.head) return {};
   if (position > tail()) {
+    ring.fabric.complete();  // A revoked guard's tail may be behind the next owner's.
     fail(Errc::out_of_range, "position ", position, " is past the tail of the column '", ring.entry.name,
          "', ", tail());
   }
-  const Bounds now = bounds();
-  if (position <= now.head) return {};
   if (position == tail() || read_header(ring, position) || end_of_gap(ring, now, position)) {
     const Position head = start_of_gap(ring, now, position);
     return head > now.head ? std::optional(head) : std::nullopt;

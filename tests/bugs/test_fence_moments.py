@@ -42,6 +42,16 @@ def test_guard_released_under_its_caller_still_fences(scene):
     assert scene.fablock("cat", server.url, "plans") == "firstfree"
 
 
+def test_revoked_guard_does_not_judge_by_its_old_tail(scene):
+    server, leader = served(scene)
+    leader.holding("plans").run("guard.rows()")
+    scene.fablock("revoke", server.url, leader.seat)
+    scene.fablock("append", server.url, "plans", stdin="second")
+    leader.run(f"tail = fablock.ColumnReader({server.url!r}, 'plans').read().next")
+    assert leader.attempt("guard.truncate(tail)") == "Revoked"
+    assert scene.fablock("cat", server.url, "plans") == "firstsecond"
+
+
 def test_failed_unlock_frees_no_queued_row(scene):
     server, leader = served(scene)
     busy = Peer(scene, server.url).holding("plans")
