@@ -121,11 +121,11 @@ std::vector<std::string> draw(const MirrorReports& mirrors, std::size_t limit) {
                           [](const MirrorReport& mirror) { return !mirror.note.empty(); });
     shown.resize(limit);
   }
-  std::vector<Cells> rows{{"STRIPE", "MIRROR", "ADDRESS", "ROLE", "TERM", "APPLIED", "LAG", "VERSION", ""}};
+  std::vector<Cells> rows{{"STRIPE", "MIRROR", "ADDRESS", "ROLE", "TERM", "APPLIED", "LAG", ""}};
   for (const MirrorReport& mirror : shown) {
     rows.push_back({std::to_string(mirror.stripe), std::to_string(mirror.mirror), printable(mirror.address),
                     mirror.role, mirror.reachable() ? std::to_string(mirror.term) : "-", cell(mirror.applied),
-                    cell(mirror.lag), mirror.version, printable(mirror.note)});
+                    cell(mirror.lag), printable(mirror.note)});
   }
   std::vector<std::string> lines = align(rows);
   if (shown.size() < mirrors.size()) lines.push_back(fmt::format("... and {} more", mirrors.size() - limit));

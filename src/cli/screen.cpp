@@ -59,7 +59,6 @@ Cells peer_row(const PeerReport& peer) {
           std::to_string(peer.who.life),
           host(peer.who),
           pid(peer.who),
-          version_text(peer.version),
           about(peer.age),
           heartbeat_cell(peer),
           std::to_string(peer.holds),
@@ -190,8 +189,8 @@ Lines draw(const std::string& region, const Report& report, bool all, const RowL
       return std::tuple(peer.silence > report.geometry.dead_after / 2, peer.holds, peer.waits);
     });
   }
-  add_table(lines, {"SEAT", "LIFE", "HOST", "PID", "VERSION", "UP", "LAST HEARTBEAT", "HOLDS", "WAITS"},
-            peers, limits.peers, peer_row);
+  add_table(lines, {"SEAT", "LIFE", "HOST", "PID", "UP", "LAST HEARTBEAT", "HOLDS", "WAITS"}, peers,
+            limits.peers, peer_row);
   add_table(lines, {"REVOKED", "LIFE", "HOST", "PID", "BY", "WHY", "RECLAIMED"}, report.revocations,
             limits.revocations, revocation_row);
   return lines;

@@ -1,7 +1,8 @@
 #include "cli/viewer.hpp"
 
-#include <fmt/core.h>
+#include <fmt/format.h>
 
+#include <map>
 #include <thread>
 
 #include "cli/report_json.hpp"
@@ -26,14 +27,34 @@ bool any_reachable(const MirrorReports& mirrors) {
   return std::ranges::any_of(mirrors, &MirrorReport::reachable);
 }
 
+// It names those who differ from the most.
+void add_versions(std::vector<std::string>& lines, const Sight& sight) {
+  std::map<std::string, std::vector<std::string>> users;
+  for (const MirrorReport& mirror : sight.mirrors) {
+    if (mirror.reachable()) users[mirror.version].push_back(printable(mirror.address));
+  }
+  if (sight.table) {
+    for (const inspect::PeerReport& peer : sight.table->peers)
+      users[detail::version_text(peer.version)].push_back(fmt::format("seat {}", peer.who.seat));
+  }
+  if (users.empty()) return;
+  const auto usual =
+      users.extract(std::ranges::max_element(users, {}, [](const auto& each) { return each.second.size(); }));
+  std::string& line = lines.emplace_back("version: " + usual.key());
+  for (const auto& [version, names] : users)
+    line += fmt::format("; {} for {}", version, fmt::join(names, ", "));
+}
+
 }  // namespace
 
 std::vector<std::string> Sight::draw(bool all, const RowLimits& limits) const {
   std::vector<std::string> lines = table ? cli::draw(region, *table, all, limits)
                                          : std::vector{printable(region), "! " + printable(trouble)};
-  if (mirrors.empty()) return lines;
-  lines.emplace_back();
-  std::ranges::move(cli::draw(mirrors, limits.peers), std::back_inserter(lines));
+  if (!mirrors.empty()) {
+    lines.emplace_back();
+    std::ranges::move(cli::draw(mirrors, limits.peers), std::back_inserter(lines));
+  }
+  add_versions(lines, *this);
   return lines;
 }
 

@@ -119,6 +119,7 @@ def test_ls_and_metrics_give_kinds_bounds_and_refused_rows(command, region):
 
 def test_status_gives_each_peers_version(command, table):
     assert [peer["version"] for peer in json.loads(command("status", "--json"))["peers"]] == [fablock.version]
+    assert command("status").splitlines()[-1] == f"version: {fablock.version}"
 
 
 def test_a_named_tuple_finds_a_column_that_another_peer_has_added(command, table, other):
