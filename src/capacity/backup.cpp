@@ -174,8 +174,12 @@ class Backup {
   // Nobody waits for the backup until it has the first.
   const DomainEntry* take_locks(LockedDomains& locks, std::span<const DomainEntry* const> wanted) {
     if (wanted.empty()) return nullptr;
-    if (const DomainEntry* busy = locks.take(wanted.first(1), long_hold_)) return busy;
-    const DomainEntry* const busy = locks.take(wanted.subspan(1), lock_patience_);
+    const Time began = platform_.now();
+    const DomainEntry* busy = locks.take(wanted.first(1), long_hold_);
+    // If another is as slow, less patience would only waste rounds.
+    lock_patience_ = std::clamp<Duration>(2 * (platform_.now() - began), lock_patience_, long_hold_);
+    if (busy != nullptr) return busy;
+    busy = locks.take(wanted.subspan(1), lock_patience_);
     if (busy != nullptr) lock_patience_ = std::min(2 * lock_patience_, long_hold_);
     return busy;
   }
