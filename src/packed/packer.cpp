@@ -14,6 +14,9 @@ namespace {
 constexpr std::uint64_t kBlockBytes = 512 << 10;
 // Space comes back a block at a time, so a small dataset has smaller ones.
 constexpr std::uint64_t kFewestBlocks = 16;
+// A batch of over this share of its dataset is measured first, so that retention drops nothing for one that
+// can never fit.
+constexpr std::uint64_t kMeasuredShare = 4;
 // Waiters for the lock have their turns between these. Over a network any amount is one access.
 constexpr std::uint64_t kErasedAtOnce = 512 << 10;
 // A run of large appends moves the log's head only now and then.
@@ -221,16 +224,21 @@ void BlockWriter::add(const Bulk& bulk, const LastStamps& stamps) {
          " even when it is empty: grow it, or send less at once");
   };
   require_size(bulk.bytes / kLineBytes);
+  const std::uint64_t part_bytes = std::min(kBlockBytes, store_.capacity() * kLineBytes / kFewestBlocks);
+  if (bulk.bytes / kLineBytes > store_.capacity() / kMeasuredShare) {
+    std::uint64_t lines = encode_stamps(store_, manifest_.tail, stamps).size() / kLineBytes;
+    bulk.for_each_part(part_bytes,
+                       [&](std::vector<Array>& columns, bool) { require_size(lines += lines_for(columns)); });
+  }
   require_room(bulk.bytes / kLineBytes);
   if (manifest_.next_row + bulk.rows > kMaxPosition)
     fail(Errc::exhausted, "the dataset '", store_.name(), "' has used all its row numbers");
   const Position start = manifest_.tail;
   bool continues = false;
-  bulk.for_each_part(std::min(kBlockBytes, store_.capacity() * kLineBytes / kFewestBlocks),
-                     [&](std::vector<Array>& columns, bool last) {
-                       require_size(manifest_.tail - start + lines_for(columns));
-                       add(columns, manifest_.next_row, std::exchange(continues, true), !last, stamps);
-                     });
+  bulk.for_each_part(part_bytes, [&](std::vector<Array>& columns, bool last) {
+    require_size(manifest_.tail - start + lines_for(columns));
+    add(columns, manifest_.next_row, std::exchange(continues, true), !last, stamps);
+  });
 }
 
 void BlockWriter::add(std::span<const Array> columns, RowNumber first_row, bool continues, bool continued,

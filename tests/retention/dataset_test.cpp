@@ -43,6 +43,14 @@ TEST_F(RetainedDataset, TakesSingleRowsAndBatchesForEver) {
   EXPECT_NEAR(static_cast<double>(kept[0]) / static_cast<double>(kept[1]), 4, 1);
 }
 
+TEST_F(RetainedDataset, DropsNothingForABatchThatIsOnlyJustTooLarge) {
+  dataset.keep({.bytes = kSize}).value();
+  std::size_t rows = 300;
+  for (; append_samples(dataset, next, rows); rows += rows / 100) next += rows;
+  EXPECT_GT(ids_in(theirs).size(), rows * 9 / 10);
+  expect_newest(theirs, next);
+}
+
 TEST_F(RetainedDataset, TakesNullsThatAreShortInItsLogAndTooWideForItsBlocks) {
   const Dataset wide = Dataset::open(writer.table, "wide", {{"id", "int64"}}, kSize).value();
   wide.keep({.bytes = kSize}).value();
