@@ -99,7 +99,7 @@ A model that wrote none of them read each modification and deletion since 74e361
 
 | Weaker, for a reason | Reason |
 |---|---|
-| The load in `Mirrors.*` makes its second table independent | An append that must ask another table's guard gives `unavailable` after 2 s of silence, even with no deadline. Its author saw that fail one run in 20, at 74e361d6 too. **The workload changed and the library did not,** though the manual says that such a call waits. No test now takes a bound second table through real failovers |
+| The load in `Mirrors.*` made its second table independent | An append that had to ask another table's guard gave `unavailable` after 2 s of silence, even with no deadline. That failed one run in 20, at 74e361d6 too. The workload had changed and the library had not, so the change is undone, and [the library is fixed](bugs/bound-append-gives-up.md) |
 | `OfficeSpace.*` allows 3/32 of a stripe's data | The extent now has the annexes too. The offices alone still have their 1/32 |
 | The benchmark with `--retain` | Once a column has dropped rows unread, its digests cannot match. It then checks only the rows' bytes and order, and each writer's last row. It counts none as verified. Runs without the option are judged as before |
 | `test_another_type_is_refused_by_name` | Dictionaries and views of strings are now accepted. It asks for a dictionary of times and a view of lists instead |

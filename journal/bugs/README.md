@@ -784,6 +784,8 @@ The first is only partly fixed.
 - [later-call-passes-abandoned-append](later-call-passes-abandoned-append.md)
 - [mass-start-fails](mass-start-fails.md)
 - [backup-stalls-submitters](backup-stalls-submitters.md)
+- [bound-append-gives-up](bound-append-gives-up.md)
+- [closed-table-refuses-row](closed-table-refuses-row.md)
 - [read-ahead-blocks-full-disks-truncation](read-ahead-blocks-full-disks-truncation.md)
 - [refilled-mirror-outgrows-its-memory](refilled-mirror-outgrows-its-memory.md)
 - [seat-that-nobody-won-stays-shut](seat-that-nobody-won-stays-shut.md)

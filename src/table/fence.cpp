@@ -13,6 +13,15 @@ struct Scopes {
 
 auto& innermost_scope(Platform& platform) { return platform.locals().get<Scopes>().innermost; }
 
+// A call with no deadline waits for a server that is silent to it too. It does not wait for a table that
+// alone is cut off, since it would keep its lock from others meanwhile.
+bool still_has_access(LifeGuards& life, const Member& caller, DomainIndex held) {
+  const Result<bool> answer = attempt([&] { return life.has_access(held); });
+  if (!answer.is(Errc::unavailable) || caller.fabric.deadline() != kNever) return answer.value();
+  ask_for_access(caller, held);
+  return life.has_access(held);
+}
+
 void add_open(ProcessGuards& process, std::vector<EarlierGuards::Open>& open) {
   for (std::shared_ptr<LifeGuards>& life : process.lives_with_guards()) {
     // In this order, so that a guard which is lost meanwhile is either not seen, or seen with its mark.
@@ -136,7 +145,7 @@ void Fence::confirm(const Member& member, DomainIndex held, Answers& answers) co
     if (answer != answers.end() && answer->second) continue;
     if (!bond.binding_domain()) continue;
     if (answer == answers.end())
-      answer = answers.emplace(answer, bond.life.get(), bond.life->has_access(held));
+      answer = answers.emplace(answer, bond.life.get(), still_has_access(*bond.life, member, held));
     if (answer->second) continue;
     // The guard may have been unlocked meanwhile, before its life ended.
     if (const std::optional<std::string> domain = bond.binding_domain()) throw bond.refusal(*domain);

@@ -291,6 +291,25 @@ TEST(SecondTable, IsNotRefusedForAGuardThatWasUnlockedBeforeItsTableClosed) {
   });
 }
 
+TEST(SecondTable, WaitsForASilentServerIfItHasNoDeadline) {
+  at_every_step([](std::uint64_t step) {
+    sim::World world({.servers = {{}}});
+    world.format({.peers = 4, .domains = 8, .size = 4 << 20, .dead_after = 60s});
+    sim::Process& process = world.start_process();
+    const Column plans(process.open()->domain("plans", kPage).value());
+    const Guard leading = process.open()->domain("leader", kPage)->lock().value();
+    bool paused = false;
+    const auto pause = [&] {
+      paused = true;
+      world.servers().server(0).pause_for(7s);
+    };
+    process.at_step(step, pause, "task");
+    const Receipt receipt = process.async([&] { return plans.append(bytes("row")); }).get();
+    EXPECT_TRUE(receipt) << receipt.error->what();
+    return paused;
+  });
+}
+
 TEST(SecondTable, AsksTheFirstThroughAServer) {
   sim::World world({.servers = {{}}});
   world.format({.peers = 4, .domains = 8, .size = 4 << 20, .dead_after = 60s, .stripes = 2});

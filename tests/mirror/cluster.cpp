@@ -107,8 +107,7 @@ Number Cluster::leader() const {
 
 Load::Load(const std::string& url) {
   for (std::uint32_t number = 0; number < peers_.size(); ++number) {
-    // As a process of its own would be. An append that must ask another table's guard gives up after 2 s.
-    const Table table = Table::open(url, {.independent = number != 0}).value();
+    const Table table = Table::open(url).value();
     peers_[number].reset(new Peer{table, table.identity()});  // NOLINT(modernize-make-unique)
     peers_[number]->thread = std::thread([this, number] { append(*peers_[number], number); });
   }
