@@ -147,7 +147,10 @@ Duration beat_interval(Duration lease) { return std::min(lease / 4, Duration(mil
 
 void post_beat(Fabric& fabric, const Layout& layout, Seat seat, const Beat& beat) {
   const Address address = Layout::seat(seat).beat();
-  Line line{std::uint64_t{beat.life ^ this_version() << kVersionAt} << 32 | beat.count};
+  // If a crash tears what a migration writes, the next takes the life from the pulse, as format 1 had it.
+  const bool of_a_peer = !beat.migrator && beat.lease != milliseconds(0);
+  const ProgramVersion version = of_a_peer ? this_version() : 0;
+  Line line{std::uint64_t{beat.life ^ version << kVersionAt} << 32 | beat.count};
   put(line, layout, address, kLife, beat.life);
   put(line, layout, address, kLease, beat.lease.count());
   put(line, layout, address, kGrace, beat.grace.count());
