@@ -54,6 +54,6 @@ Three more changes were made by reasoning, and their gain was not measured. A se
 - A beat still allocates small vectors, and shares short mutexes with callers in the roster and the word client. It starts a thread itself to end a job, to run a fence command or to visit a core. A life also builds its tables between its first two beats.
   A watcher on the same host excuses a wait in the kernel for 350 ms, and one elsewhere does not.
 - The 254 peers came back in two runs, of which the last had the final code: 19, 45 and 69 ms. Of three runs beside builds or other tests, at load averages of 70 to 185, two did not end within the 70 s that we gave them, and in one a row took 13 s with no fault at all.
-- Nothing was run with 1,024 peers on real processes. Nor was the benchmark with 256 peers and 65,536 columns, whose [last failure](faster-harness.md) was a stripe that stopped answering.
+- Runs with 1,024 real peers, and with 256 peers and 65,536 columns, came later. They are in [stewards-on-machines.md](stewards-on-machines.md).
 - No test guards the naps of far waiters, the slower reading of the seats, or those three changes to the server.
 - A dead address now takes an open 30 s to report, where it took 3.
