@@ -2,7 +2,7 @@
 
 All runs are on virtual machines about 2 ms apart: 12 servers of 4 cores, and 27 to 32 hosts of 2. Their traffic goes through tunnels that use
 the machines' own cores, at about 50 µs a packet, and a machine's host steals up to 17% of its time. Each figure in this file is one run of 6 to 10 s,
-with 64 peers, three mirrors on disk and TLS. [Performance](../docs/performance.md) has the present figures.
+with 64 peers, three mirrors on disk and TLS. The last section has the figures that were published, and [stewards-on-machines.md](stewards-on-machines.md) the later ones.
 
 ## The problem
 
@@ -70,3 +70,22 @@ How soon the dead peers' own columns were free was not measured apart.
 | The holder reads the start of every ring along with the heads | It saves a round trip, for 8 KB a pass: about 90 MB/s more from each leader |
 | Polls that skip the leader's round to its mirrors | They would need packets of their own, and the promise that no read is stale would get an exception |
 | A shorter stay, so that cold columns are visited | For blocking `append` in the simulator, stays of 128 / 32 / 16 / 8 round trips held 53,000 / 52,000 / 47,000 / 47,000 a second. Stale routes cost more than visits saved |
+
+## The published figures of format 2
+
+`scripts/machines`, on 32 virtual hosts of 2 cores and 12 servers of 4, about 2 ms apart: three mirrors on disk, TLS, fresh servers, no warm-up and under 2% steal.
+Traffic goes through tunnels that use those cores. Valkey 9.1 has 12 shards with two replicas each, `WAITAOF 1 1`, and XADD with no lock, in runs of 10 s.
+Only the first row has three runs.
+
+| Load | Held | p50 / p99, ms | Valkey | Target | Verdict |
+|---|---|---|---|---|---|
+| `submit`, 4 stripes, 60 s | 399,000/s | 28-36 / 60.4, 61.9, 66.8 | 24 / 57 | p99 60 | **Missed** |
+| The same, uniform | 399,000/s | 40 / 88 | 23 / 51 | p99 60 | **Missed** |
+| 12 stripes, 15 s, 0.6 / 0.8 / 1.2 M/s | All of it | p99 123 / 159 / 208 | p99 76 at 0.6, 153 at 0.7 | 1.2 M/s, p99 100 | **Missed** |
+| `append` from 32 threads a peer, 80,000/s offered | 70,000/s | A backlog | | 80,000/s | **Missed** |
+| A leader's machine is destroyed (11 servers) | 398,000/s | Longest wait 586 | | 1 s, and no life ends | Met. [The audit](../docs/audit.md#results) saw 1,080 after another fault |
+| 4 kills, 4 pauses and a leader's machine destroyed; 3 stripes on 9 servers, 60 s | 396,000/s | 47 / 292; longest 5.8 s | | Right answers, and the rate | Met: 23.9 M rows. But **sweeps took 0.4 s, and up to 2.1** |
+| 32 peers are killed at once, and a leader's machine is destroyed 7 s later; 60 s | 379,000/s | 38 / 921; longest 12 s | | Right answers | 22.8 M rows were right. **Sweeps took up to 7.7 s** |
+| Delete and create 4,096 domains (one stripe) | 2.4-2.8 s | | | 5 s | Met |
+
+A run with 256 peers did not finish in 48 s.

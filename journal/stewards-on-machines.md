@@ -104,3 +104,12 @@ Their first rows also open several connections each, and rows wait about 9 s aft
 ## The last sitting
 
 The fourth had no fix for checkpoints on a small disk, where the short log forced them back to back. Does the large load hold with it?
+
+It did not, on commit 967ff7fc. These machines were worse: two servers lost 30 to 36% of their time to steal, and we did not place the leaders. Each load ran once with relays, and was stopped before its audit ended.
+
+| Load | What happened |
+|---|---|
+| 2 M/s on 8 stripes, 15 s | One host's longest wait grew by a second each second, to 15 s. The disks wrote 30 to 250 MB/s, so they were no longer full. Mirrors took the lead 68 times, counting the start, and most servers spent 0.1 to 0.3 cores on handshakes |
+| 1 M/s on 4 stripes, 18 s | Waits of 5 to 14 s. The machines of two leaders had that steal |
+
+So overload still feeds itself: a leader that falls behind loses its lead, and 256 peers then connect and send everything again. We had no time to run the earlier code on these machines, so we cannot say whether the machines or the newer code made it worse.
