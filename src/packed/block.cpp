@@ -251,7 +251,7 @@ void read_chunks(const Store& store, std::span<const Block> blocks, std::span<co
       starts[column + 1] = starts[column] + chunk_bytes(store.shape, block, column);
     for (std::size_t i = 0; i < columns.size(); ++i) {
       store.request(places.emplace_back(starts[columns[i]]), starts[columns[i] + 1] - starts[columns[i]]);
-      value_bytes[i] += block.chunks[columns[i]].value_bytes;
+      if (columns[i] < block.chunks.size()) value_bytes[i] += block.chunks[columns[i]].value_bytes;
     }
   }
   store.log.fabric.fence();
