@@ -1,13 +1,13 @@
 # The plan
 
-This round has four stages. **Stage 2 has been built, with the misses below, and stage 3 comes next.**
+This round has four stages. **Stage 3 has been built, with many misses, and stage 4 comes next.**
 
 | Stage | What | State |
 |---|---|---|
 | 1 | Right answers, the seams, the benchmark, the office's model, and the lock's collapses | Done, apart from what is listed below |
-| 2 | Stewards: the office and its journal, volatile lines, and a steward beside each leader. On memory: no allocation for each row, stewards, and one fence for a batch on `direct`. No healthy peer revoked, and reclaim that costs what the dead held. Following columns | Stewards are the default through servers. The headline's 20 ms is missed, and stewards on memory are off |
-| 3 | Stewards: bytes and packets, and a run on separate machines. The large load and reads on memory. Failover. Sources, retention and added columns. Shared holds and spare seats | Next |
-| 4 | Whatever target is still missed, the manual, a larger region, and the independent check | |
+| 2 | Stewards: the office and its journal, volatile lines, and a steward beside each leader. On memory: no allocation for each row, stewards, and one fence for a batch on `direct`. No healthy peer revoked, and reclaim that costs what the dead held. Following columns | Done, apart from what is listed below |
+| 3 | Stewards: bytes and packets, and a run on separate machines. The large load and reads on memory. Failover. Sources, retention and added columns. Shared holds and spare seats | The pipeline works. Most targets of speed are missed, and shared holds and spare seats are not begun |
+| 4 | Whatever target is still missed, the manual, a larger region, and the independent check | Next |
 
 ## What stage 1 built
 
@@ -38,17 +38,62 @@ This round has four stages. **Stage 2 has been built, with the misses below, and
 
 CI refused stage 1 for [a seat that nobody won](bugs/seat-that-nobody-won-stays-shut.md), so both stages go in together.
 
+## What stage 3 built
+
+| Work | Entry |
+|---|---|
+| Senders' packets, and the steward's start | [tick.md](tick.md), [row-queue.md](row-queue.md), [relay.md](relay.md) |
+| Servers' bytes and threads | [logged-bytes.md](logged-bytes.md), [carries.md](carries.md), [socket-threads.md](socket-threads.md) |
+| The runs on 44 machines, and crowds | [stewards-on-machines.md](stewards-on-machines.md) |
+| Memory | [stewards-on-memory.md](stewards-on-memory.md), [reading.md](reading.md), [many-domains.md](many-domains.md) |
+| Failures | [failover.md](failover.md), [pledges.md](pledges.md), [large-data.md](large-data.md) |
+| The pipeline | [sources.md](sources.md), [retention.md](retention.md), [annex.md](annex.md), [added-columns.md](added-columns.md) |
+
 ## Left over, in order
 
-1. **The main job is bound by processor time,** about 57 µs a row at the headline load, which follows packets and wake-ups and not rows. Next: fewer thread hops in a sender, then one link for each host. 2 M/s on one disk also needs shared frames.
-2. **Overload collapses.** With 45% steal, 2 M/s offered gave 117,000. The first second's p99 is 300 to 700 ms, while a sender takes the office and is relieved.
-3. No run of 256 peers with 65,536 columns through servers has finished, and nobody has traced why. No run has had 1,024 real peers.
-4. **Stewards on memory** were slower than visits in one run, and are off. So `fablock steward PATH` carries nothing. The queue still takes its mutex for each row.
-5. A follower misses its 1 ms on memory and its 2% of a core. [following.md](following.md) has the next step.
-6. Reclaim misses 250 ms when the dead held about 8,000 domains on one server. A heartbeat still allocates and takes short mutexes, and on `direct` 2 of 192 joiners died at a load average of 124.
-7. `lock` misses 400,000 a second beside busy programs, and `lock` and `append` miss 20 ms under steal. Stage 2 did no work on them.
-8. Rows for several columns, a dataset's `append` with a deadline, and truncations take the column from its steward. Often-locked columns, heavy datasets and blocking appends have not been timed with stewards.
-9. 159 removals have no recorded catcher, up from 83. Seeds 1175 and 5040 of the stewards' search made no progress, apparently because the search's own steward leaves too soon. A `Fabric` wrapper that omits `own_stream()` silently makes volatile writes plain.
+1. **The large load is not held anywhere, and overload feeds itself.** Through servers a leader that falls behind loses its lead, and all peers then connect and send again. On one machine no run with 65,536 columns and default settings has finished in its time. 1,024 peers fill stripe 0 with heartbeats.
+2. **2 M/s on one disk** has a median of 38 to 51 ms and a p99 of seconds. A shorter run of an earlier build, with a warm-up of 3 s, had a p99 of 67 ms. Shared frames are not built. On 7 cores 1.2 M/s is nearly held.
+3. **On 44 machines only one row is met.** The headline's p99 is 35 to 88 ms, which is about NATS's and not half of it. Failovers take two to five times as long as in the simulator, and nobody has traced why.
+4. **On memory the senders are the limit,** at 6 M/s. A job takes about 600 bytes, and rows in rings are the next design. Stewards come too soon there. A peer under a backlog takes 84 MB, which loses that floor; the release took 45 to 65.
+5. **Shared holds and spare seats** are not begun, nor is a larger region.
+6. A follower misses its 1 ms on memory and its 2% of a core. [following.md](following.md) has the next step. Sources cost 10.4% on the shim, and retention once raised the p99 on memory to 2.5 ms. Neither has a command, retention is not in the audit, and `pip` installs no command.
+7. `lock` misses 400,000 a second beside busy programs, and `lock` and `append` miss 20 ms under steal. Reading rows is at about half of its targets.
+8. Reclaim misses 250 ms when the dead held about 8,000 domains on one server. A user who may only read can still hold off the restore of a file of format 3. Through mirrors, `lock()` has waited 278 ms for a backup, and a restore through a URL has not been timed at 5 GB.
+9. Rows for several columns, a dataset's `append` with a deadline, and truncations take the column from its steward. In the simulator, locks and truncations of busy columns have p99s of 76 and 151 ms.
+10. Many removals have no recorded catcher, and the relay has no model, fault search or removals. A `Fabric` wrapper that omits `own_stream()` silently makes volatile writes plain. `handover_lock.cpp` and `word_fabric.cpp` are over 500 lines.
+
+## The main job after stage 3
+
+Stage 2's code and commit b671d8e4 in turn, with seeds 1 to 3 and a warm-up of 1 s, on a 32-core virtual machine that ran nothing else. Its host was short of cores in the first three runs. Times are in ms, and no run had a violation.
+
+| Load | Before | After |
+|---|---|---|
+| Headline through mirrors, 10 s: p50 | 24, 16, 12 | 28, 8.6, 9.1 |
+| Its p99 | 159, 44, 58 | 62, 18, 15 |
+| Its first second's p99; its longest sync; steal, % | 1,225, 591, 328; 21, 23, 65; 15, 11, 0.3 | 376, 175, 187; 23, 15, 14; 24, 0, 0.1 |
+| Its processor time for a row, µs | 50, 52, 57 | 39, 53, 55 |
+| `submit` on memory: p99; with a fault a second | 3.2, 0.25, 0.17; 0.68, 0.29, 0.27 | 0.28, 0.16, 0.17; 1.0, 0.19, 0.35 |
+| `lock` on memory: p99 | 776, 0.10, 0.10 | 0.40, 0.08, 0.11 |
+| `append` on memory: p99 | 1.3, 0.14, 0.14 | **477**, 0.14, 0.17 |
+
+| The new code alone, through mirrors | Committed, thousands a second | p50 | p99 | Longest sync | Steal, % |
+|---|---|---|---|---|---|
+| 1 M/s, 10 s | 996 | 16 | 29 | 11 | 0.7 |
+| 2 M/s, 10 s | 1,063 with timeouts, 1,462, 1,453 | 410, 38, 51 | 9,362, 3,423, 4,110 | 228, 161, 318 | 12, 0.1, 0 |
+| 1.2 M/s from 8 peers, all on 7 cores, 5 s | 969, 1,174, 1,175 | 694, 59, 51 | 1,279, 167, 155 | 14, 7, 9 | 0 |
+| 65,536 columns at 1 M/s, from 64 peers; from 256 | Not done in 60 s; in 90 s | | | | |
+
+Two models that had written none of it tested stage 3 on real processes. One recorded 88 million calls and 3,014 faults, and no kill, pause or cut lost, doubled or reordered a row. Between them they found, all in the new features:
+
+| Harm | Finds, all fixed |
+|---|---|
+| Loss | Older blocks were unreadable once added columns lengthened the header. A pandas index was stored as nulls. A refused transaction or batch made retention drop rows |
+| Wrong answer | A source passed over a hole after some failed calls. A restore reset a dataset's sources. An added field of a named tuple went to another column |
+| Dead end | Wide nulls filled a kept dataset for good. Expiry starved behind a lock's queue |
+
+The README has the minor finds that remain. One report, of a zeroed page that `check` passed, proved to be a whole older copy of that page, which is [a stated limit](../docs/region-format.md#damage). The fixes after their last runs have had no independent check.
+
+The older cases showed that a new column in `status` broke scripts, so versions got a line of their own. The older recorders were not run whole in this stage.
 
 ## The main job after stage 2
 
@@ -114,3 +159,6 @@ Of 304 cases, the six new ones of losses and wrong answers and 261 of the 298 ol
 
 After stage 2, six more do not pass. `new-lifes-row-refused-as-revoked` has threads that hold guards side by side, so by reading, its row was bound to another thread's dead guard. `second-revoke-misses-offered-row` finds no row held up in a paused peer's mailbox.
 `rm-leaves-killed-writers-bytes`, `lost-replies-stall-stripe`, `restores-use-up-seats` and `slow-scan-blocks-restore` could not set their scenes on a crowded machine.
+
+After stage 3, `killed-restore-loses-rows`, `torn-release-stays-corrupt` and `damaged-record-strands-offer` link the server's library without `-llz4`, and pass with it. `crowd-keeps-mirrors-leaderless` takes a steward's line of `status` for a mirror's.
+The cases that need the first release's build were not run.
