@@ -72,7 +72,7 @@ end:
        sent == known && sent < last -> lend();
        if
        :: tail < ROWS && (opening == me || !KEEP(VISITOR_CHECKING_THE_OPENING)) -> commit(known + 1)
-       :: if :: KEEP(CLOSING_AT_A_REFUSAL) -> break :: else fi
+       :: true -> if :: KEEP(CLOSING_AT_A_REFUSAL) -> break :: else fi
        fi;
        known++; judged = known; sent = known; landed = known
      }
