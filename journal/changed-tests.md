@@ -81,6 +81,9 @@ meant for a pair mailbox went to an office, and `offered` counts both. A run of 
 
 `Restore.ShutsOutAPeerThatWasStillConnected` is stricter. It had required a revocation that was too low to end a peer's life, which was the bug.
 
+A further model read those changes, and found them sound. It made two of its own. `StewardsOnMemory.*` has longer loads and pauses, since stewards now come later.
+The test of a copy that format 2 restored expected the very next epoch. It failed once with a skip of 110. By reading, another test had cleared away the mark in memory while the folder was moved, which counts as a new start. It now expects the stored epoch to be unchanged, and the next to be above it by less than a restore's margin.
+
 These are still not checked.
 
 - The search does not ask whether a steward's revocation was needed, as it does for a peer's. Only a real run found healthy stewards being revoked.
@@ -125,6 +128,9 @@ made the simulator kinder. So the excuse now also covers a life that ends itself
 
 It also changed three scenes, and none of their assertions but a count. `ClockFloor.*` restarts the leader along with two mirrors, since the third now won the first failover and led through the second restart.
 The test of the hottest domain has a larger region, since 200 MiB no longer fit beside the annexes in 256. The benchmark replays 13 traces, where it had 8.
+
+A further model read those changes, and found them sound. It made two of its own. `StewardsOnMemory.*` has longer loads and pauses, since stewards now come later.
+The test of a copy that format 2 restored expected the very next epoch. It failed once with a skip of 110. By reading, another test had cleared away the mark in memory while the folder was moved, which counts as a new start. It now expects the stored epoch to be unchanged, and the next to be above it by less than a restore's margin.
 
 These are still not checked.
 

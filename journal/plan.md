@@ -51,16 +51,16 @@ CI refused stage 1 for [a seat that nobody won](bugs/seat-that-nobody-won-stays-
 
 ## Left over, in order
 
-1. **The large load is not held anywhere, and overload feeds itself.** Through servers a leader that falls behind loses its lead, and all peers then connect and send again. On one machine no run with 65,536 columns and default settings has finished in its time. 1,024 peers fill stripe 0 with heartbeats.
-2. **2 M/s on one disk** has a median of 38 to 51 ms and a p99 of seconds. A shorter run of an earlier build, with a warm-up of 3 s, had a p99 of 67 ms. Shared frames are not built. On 7 cores 1.2 M/s is nearly held.
+1. **The large load is not held anywhere, and overload feeds itself.** Through servers a leader that falls behind loses its lead, and all peers then connect and send again. On one machine no run with 65,536 columns at 1 M/s and default settings has finished in its time. 1,024 peers fill stripe 0 with heartbeats.
+2. **2 M/s on one disk** has a median of 38 to 51 ms and a p99 of seconds. A shorter run of an earlier build, with a warm-up of 3 s, had a p99 of 67 ms. The disk is the suspect: on another machine one sync took 3.3 s, and 823,000 rows a second were committed. Shared frames are not built. On 7 cores 1.2 M/s is nearly held.
 3. **On 44 machines only one row is met.** The headline's p99 is 35 to 88 ms, which is about NATS's and not half of it. Failovers take two to five times as long as in the simulator, and nobody has traced why.
-4. **On memory the senders are the limit,** at 6 M/s. A job takes about 600 bytes, and rows in rings are the next design. Stewards come too soon there. A peer under a backlog takes 84 MB, which loses that floor; the release took 45 to 65.
+4. **On memory the senders are the limit,** at 6 M/s. A job takes about 600 bytes, and rows in rings are the next design. A peer under a backlog takes 84 MB, which loses that floor; the release took 45 to 65.
 5. **Shared holds and spare seats** are not begun, nor is a larger region.
 6. A follower misses its 1 ms on memory and its 2% of a core. [following.md](following.md) has the next step. Sources cost 10.4% on the shim, and retention once raised the p99 on memory to 2.5 ms. Neither has a command, retention is not in the audit, and `pip` installs no command.
 7. `lock` misses 400,000 a second beside busy programs, and `lock` and `append` miss 20 ms under steal. Reading rows is at about half of its targets.
 8. Reclaim misses 250 ms when the dead held about 8,000 domains on one server. A user who may only read can still hold off the restore of a file of format 3. Through mirrors, `lock()` has waited 278 ms for a backup, and a restore through a URL has not been timed at 5 GB.
 9. Rows for several columns, a dataset's `append` with a deadline, and truncations take the column from its steward. In the simulator, locks and truncations of busy columns have p99s of 76 and 151 ms.
-10. Many removals have no recorded catcher, and the relay has no model, fault search or removals. A `Fabric` wrapper that omits `own_stream()` silently makes volatile writes plain. `handover_lock.cpp` and `word_fabric.cpp` are over 500 lines.
+10. Many removals have no recorded catcher, and the relay has no model, fault search or removals. A `Fabric` wrapper that omits `own_stream()` silently makes volatile writes plain. `handover_lock.cpp` and `word_fabric.cpp` are over 500 lines. With no compiler cache, CI probably takes over its 30 minutes.
 
 ## The main job after stage 3
 

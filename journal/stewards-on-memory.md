@@ -49,7 +49,7 @@ These four went in together, so their separate gains are not known.
 | Who sends | The threads that call the library | With a task on another core, the task took 1,376 samples where the stewards took 394 (shared, `direct`, in a backlog), nearly all at first touches of jobs |
 | How a steward offers its core | It sleeps for at least 20 µs | With yields, one shared run in three held 70,000 of 250,000 rows a second |
 | How a caller waits | It sleeps, unless 16 waits in a row were short | Beside 32 busy programs the p99 was 13.8 ms if it yielded for every short wait, and 7.4 if it slept (quiet). At 56,000 rows a second for each peer it was 9 against 23 ms (shared) |
-| When stewards come | When most commits have been late for 40 ms, or for 10 in a flood | At the headline load they make the median 0.45 ms, where visits give 0.03. That load started none, idle or beside busy programs (quiet) |
+| When stewards come | When most commits have been late for 320 ms, or for 80 in a flood. [At first](#stewards-came-too-soon) it was 40 and 10 | At the headline load they make the median 0.45 ms, where visits give 0.03. That load started none, idle or beside busy programs (quiet) |
 | When they leave | When the asker's rate halves, unless the office has 100,000 rows a second | That is about a core's worth of visits. A trial of visits under full load would cost a backlog of several hundred ms, so it is made only every 30 s |
 | How they leave | They refuse whole parcels, as on a full disk | Otherwise the peers that only followed would keep them for ever |
 | The queue's table of columns | A vector, and no `call_once` | A quarter of the large load's rows are a peer's first for their column. The look-up went from 397 samples to 73 (shared) |
@@ -92,12 +92,24 @@ These are single quiet runs of 2 or 3 s after a warm-up of 1 s, with at most 1.4
 | One dataset, 128 writers, 4 cores, no warm-up, twice | 0.032 | 17, 950; 38, 1,271 | |
 | The same with 256 writers | It had not finished in 10 s | | |
 
+## Stewards came too soon
+
+In the runs above they came at 1 M/s, which the release held with visits at a p99 under 2 ms. A new load is late for a moment, and once stewards have come they stay for 30 s. These are p99s in ms, of quiet runs of 3 s that took turns.
+
+| A peer asks when its rows wait | 1 M/s | 4 M/s | `direct`, 1.4 M/s |
+|---|---|---|---|
+| Over 1 ms for 40 ms, or for 10 in a flood | 7.0, 7.0, 7.0 | 15 | 4.0 |
+| Over 4 ms, for as long | 7.0, 6.8, 6.7 | 12 | 5.1 |
+| **Over 1 ms for 320 ms, or for 80** | 1.9, 0.7, 1.3 | 8.7 | 18 |
+| Never | 1.6, 1.5, 1.1 | | |
+
+We had guessed that the threshold was too low, but it was the time. The median at 1 M/s fell from 0.8 ms to 0.05. On `direct`, 1.4 M/s is about all that visits can do. That one run had a better median, 0.24 against 0.58, and a worse tail.
+
 ## What is left
 
 - **The large load is bound by its senders.** They had 53 of the profile's 60 processor seconds, and the stewards 4. A quarter of the senders' time was in the kernel, much of it for the backlog's new pages. The rest was led by first touches of a domain, a column's queue and a job.
   A row behind a backlog costs more than one in a short queue, so the backlog of the start never drains. A job takes about 600 bytes in two allocations. Rows in rings, with no job, are the next design.
 - A quarter of that load on a quarter of the cores misled us. There 64 peers held 0.9 M/s on 7 cores at 7.7 µs a row, and we expected that to scale.
 - **256 peers fall behind even at 400,000 rows a second,** as they did with visits, and we do not know why. A suspect is that a sender whose offices are all late still polls each of them for every few new rows.
-- **Stewards may come too soon.** They came at 1 M/s, where an estimate says that visits have a p99 under 2 ms. The first uses of columns may be what made the visits late. We did not measure visits at that rate.
 - The first version's p99 at 1 and 2 M/s was 3.8 and 4.2 ms, with stewards and callers that yielded, and up to 16 parcels on their way. We do not know which of those made the difference. It is in `bench/alternatives/first-stewards-on-memory.patch`.
 - `lock` beside 32 busy programs held 312,000 a second. It held 289,000 with a crowd remembered for 3 s, and 362,000 with rests twice as long as well. That is within the spread of [earlier runs](short-queues.md), so nothing was changed. Steal was not measured.

@@ -39,7 +39,7 @@ class Demand {
   // much. A stall does not count, since it holds back the callers that wait.
   void review(Duration waited, std::uint64_t newest, Time now) {
     last_commit_ = now;
-    if (waited < kBehindFor) {
+    if (waited < kStall) {
       if (now - counted_at_ < kCountEvery) return;
       if (rate_of(newest - counted_, now - counted_at_) < rate_ / 2) until_ = Time::min();
     }
@@ -50,10 +50,11 @@ class Demand {
   bool stands(Time now) const { return now < until_ && now - last_commit_ < kLongestIdle; }
 
  private:
-  static constexpr std::chrono::milliseconds kBehindFor{40}, kCountEvery{250};
+  static constexpr std::chrono::milliseconds kBehindFor{320};  // It outlasts the slow start of a new load.
+  static constexpr std::chrono::milliseconds kStall{40}, kCountEvery{250};
   static constexpr std::chrono::milliseconds kLongestGap{5};  // So one stall counts for little.
   // It asks sooner if the queue is growing fast, since the stewards inherit that.
-  static constexpr std::chrono::milliseconds kSwampedFor{10};
+  static constexpr std::chrono::milliseconds kSwampedFor{80};
   static constexpr std::uint64_t kJobsOfAFlood = 256, kJobsForEachRunInAFlood = 3;
   static constexpr int kWeightOfAPromptRun = 2, kHighestScore = 16;
   static constexpr std::uint32_t kMeetings = 4;

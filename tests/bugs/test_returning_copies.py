@@ -240,7 +240,9 @@ def test_folder_of_a_copy_that_format_2_restored_outranks_its_originals(scene):
     (scene.folder / "original").rename(live)
     assert_refused(scene, live / "region")
     put_back(restored, live)
-    assert scene.grant(live / "region", "a")[0] == highest + 1
+    assert scene.domain(live / "region", "a")["epoch"] == highest
+    # Epochs skip if another program cleared away its mark in memory while no file was at that path.
+    assert highest < scene.grant(live / "region", "a")[0] < highest + 2**32, "a restore would go higher"
 
 
 def test_twin_outcounts_live_file(scene):

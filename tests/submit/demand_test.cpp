@@ -105,7 +105,7 @@ TEST_F(StewardsOnMemory, ComeWhenVisitsFallBehindAndLeaveWithTheLoad) {
   EXPECT_GT(load(kLight, 200ms), 250);
   EXPECT_TRUE(stewards.empty());
 
-  load(kHeavy, 80ms);
+  load(kHeavy, 360ms);
   ASSERT_EQ(stewards.size(), 2);
   EXPECT_NE(stewards[0], stewards[1]);
   EXPECT_EQ(load(kHeavy, 5ms), 0);
@@ -119,7 +119,7 @@ TEST_F(StewardsOnMemory, ComeWhenVisitsFallBehindAndLeaveWithTheLoad) {
 
 TEST_F(StewardsOnMemory, OneThatDiesIsReplaced) {
   join(3);
-  load(kHeavy, 80ms);
+  load(kHeavy, 360ms);
   ASSERT_EQ(stewards.size(), 2);
   stewards[0]->kill();
   const detail::Time killed = world.now();
@@ -168,17 +168,17 @@ TEST_F(StewardsOnMemory, GoOnWithADatasetThatHasBeenPacked) {
 
 TEST_F(StewardsOnMemory, ALoneWriterOnlyVisits) {
   join(1);
-  load(kHeavy, 100ms);
+  load(kHeavy, 400ms);
   EXPECT_TRUE(stewards.empty());
 }
 
 TEST_F(StewardsOnMemory, TheBacklogOfAPauseStartsNone) {
   join(3);
-  load(100us, 400ms, [&] {
+  load(100us, 1300ms, [&] {
     for (const Sender& sender : senders) {
       world.run_for(20ms);
       sender.process.pause();
-      world.run_for(100ms);
+      world.run_for(400ms);
       sender.process.resume();
     }
   });
