@@ -82,7 +82,7 @@ meant for a pair mailbox went to an office, and `offered` counts both. A run of 
 `Restore.ShutsOutAPeerThatWasStillConnected` is stricter. It had required a revocation that was too low to end a peer's life, which was the bug.
 
 A further model read those changes, and found them sound. It made two of its own. `StewardsOnMemory.*` has longer loads and pauses, since stewards now come later.
-The test of a copy that format 2 restored expected the very next epoch. It failed once with a skip of 110. By reading, another test had cleared away the mark in memory while the folder was moved, which counts as a new start. It now expects the stored epoch to be unchanged, and the next to be above it by less than a restore's margin.
+The test of a copy that format 2 restored expected the very next epoch. It failed once with a skip of 110. By reading, another test had cleared away the mark in memory while the folder was moved, which counts as a new start. It now swaps the folders in one step, and its assertion is unchanged. Another reader had found a first version of each change weaker.
 
 These are still not checked.
 

@@ -1,4 +1,5 @@
 """A file that comes back is refused, however the one that took its place was made, moved or upgraded."""
+import ctypes
 import os
 import pathlib
 import shutil
@@ -37,6 +38,12 @@ def go_back_to(scene, backup, region):
     backup.rename(region)
     scene.fablock("restore", "--accept-loss", "--above", 1 << 36, region)
     return aside
+
+
+def swap(first, second):
+    """In one step. While a path has no file, other tests clear away its mark in memory, and epochs skip."""
+    rename_exchange = 2
+    assert ctypes.CDLL(None).renameat2(-1, bytes(first), -1, bytes(second), rename_exchange) == 0
 
 
 def put_back(aside, folder):
@@ -236,13 +243,10 @@ def test_folder_of_a_copy_that_format_2_restored_outranks_its_originals(scene):
     subprocess.run(["tar", "-xf", archive, "--no-same-owner", "-C", scene.folder], check=True)
     (scene.folder / "restored").rename(live)
     highest = scene.grant(live / "region", "a")[0]
-    restored = live.rename(scene.folder / "restored")
-    (scene.folder / "original").rename(live)
+    swap(live, scene.folder / "original")
     assert_refused(scene, live / "region")
-    put_back(restored, live)
-    assert scene.domain(live / "region", "a")["epoch"] == highest
-    # Epochs skip if another program cleared away its mark in memory while no file was at that path.
-    assert highest < scene.grant(live / "region", "a")[0] < highest + 2**32, "a restore would go higher"
+    swap(live, scene.folder / "original")
+    assert scene.grant(live / "region", "a")[0] == highest + 1
 
 
 def test_twin_outcounts_live_file(scene):

@@ -102,7 +102,7 @@ class StewardsOnMemory : public testing::Test {
 
 TEST_F(StewardsOnMemory, ComeWhenVisitsFallBehindAndLeaveWithTheLoad) {
   join(3);
-  EXPECT_GT(load(kLight, 200ms), 250);
+  EXPECT_GT(load(kLight, 1600ms), 2000);
   EXPECT_TRUE(stewards.empty());
 
   load(kHeavy, 360ms);
@@ -112,7 +112,7 @@ TEST_F(StewardsOnMemory, ComeWhenVisitsFallBehindAndLeaveWithTheLoad) {
 
   load(kLight, 4s);
   EXPECT_EQ(resignations, 2);
-  EXPECT_GT(load(kLight, 200ms), 250);
+  EXPECT_GT(load(kLight, 1600ms), 2000);
   EXPECT_EQ(stewards.size(), 2);
   expect_each_row_once_and_in_order();
 }
