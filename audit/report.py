@@ -52,6 +52,8 @@ class Report:
                 outcome = "held, forgery rejected"
             else:
                 outcome = "no forgery rejected"
-                self._failures += [promise] * complete
+                self._failures += [f"{promise}: {outcome}"] * complete
             print(f"{promise:16} {outcome:24} {', '.join(cells)}")
+        for why in self._failures:  # Again, since a log that is cut short keeps only its end.
+            print(f"FAILED {why}")
         return not self._failures

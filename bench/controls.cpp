@@ -1,5 +1,7 @@
 #include "controls.hpp"
 
+#include "column/owner.hpp"
+
 namespace fablock::bench {
 namespace {
 
@@ -81,5 +83,10 @@ class Control final : public Protocol {
 std::unique_ptr<Protocol> make_no_lock() { return std::make_unique<Control<NoLock>>(); }
 
 std::unique_ptr<Protocol> make_broken_lock() { return std::make_unique<Control<BrokenLock>>(); }
+
+void trust_the_record(const Domain& domain) {
+  OpenDomain& open = *Access::open(domain);
+  open.bind(open.peer().tenure(kNever), kNever)->attachment.get<ColumnMemory>().trusts_the_record = true;
+}
 
 }  // namespace fablock::bench

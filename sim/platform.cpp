@@ -94,6 +94,10 @@ class SimulatedPlatform final : public detail::Platform {
   std::unique_ptr<Activity> start_urgent_task(std::function<void()> body) override {
     return start_on(urgent_core_, "fablock-urgent", std::move(body));
   }
+  std::uint64_t thread_number() override { return in_task() ? 0 : core_.scheduler.current().number; }
+  std::function<bool(std::uint64_t)> threads_so_far() override {
+    return [last = core_.scheduler.threads_started()](std::uint64_t number) { return number <= last; };
+  }
   bool in_task() override { return core_.scheduler.current().core != nullptr; }
   detail::Locals& locals() override { return core_.scheduler.current().locals; }
   std::unique_ptr<Activity> watch_exit(const detail::PeerName& peer, std::function<void()> on_exit) override {

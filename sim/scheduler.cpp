@@ -29,6 +29,7 @@ Thread& Scheduler::start(std::string_view name, Time time, std::function<void()>
     return advance().fiber;
   });
   thread.name = name;
+  thread.number = ++threads_started_;
   set_alarm(thread, time);
   return thread;
 }

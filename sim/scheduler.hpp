@@ -30,7 +30,8 @@ struct Thread {
   Thread(detail::Stacks& stacks, std::function<Fiber&()> body) : fiber(stacks, std::move(body)) {}
 
   Fiber fiber;
-  std::uint64_t alarm = 0;  // The number of the one alarm that may wake it. 0 if there is none.
+  std::uint64_t number = 0;  // In order of their starts. The director has 0.
+  std::uint64_t alarm = 0;   // The number of the one alarm that may wake it. 0 if there is none.
   std::uint64_t accesses = 0;
   Time requested_at{};  // When it last asked for a fresh copy of a line.
   Time pool_deadline = kNever;
@@ -55,6 +56,7 @@ class Scheduler {
 
   Time now() const { return now_; }
   Thread& current() const { return *current_; }
+  std::uint64_t threads_started() const { return threads_started_; }
   bool directing() const { return current_ == &director_; }
 
   // The reference lasts as long as the scheduler, or until recycle().
@@ -108,6 +110,7 @@ class Scheduler {
   Time now_ = kStart;
   Time next_due_ = kNever;  // No alarm is earlier.
   std::uint64_t alarms_set_ = 0;
+  std::uint64_t threads_started_ = 0;
   // Thousands of threads sleep for milliseconds while a few take turns. Apart, the few stay cheap.
   Alarms soon_;
   Alarms later_;

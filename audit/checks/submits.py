@@ -60,15 +60,6 @@ class Room:
         return not self._one_machine
 
 
-def passes_from(call: Call, joint: list[Call]) -> int:
-    """It may pass rows that were handed over from this time on.
-
-    That is its start, unless its thread has a guard, which a waiting row for several columns may need.
-    """
-    waiting = [each for each in joint if each["end"] > call["start"]] if "has_guard" in call else []
-    return min(int(each["start"]) for each in [call, *waiting])
-
-
 def rows_keep_their_order(history: History, verdict: Verdict) -> None:
     """A row lies after each that was handed over before it, and none of those is missing without cause."""
     found, room = positions(history), Room(history)
@@ -76,13 +67,12 @@ def rows_keep_their_order(history: History, verdict: Verdict) -> None:
         landed = [call for call in calls if (name, call["row"]) in found]
         times = [handed(call) for call in landed]
         furthest: list[int] = list(accumulate((found[name, call["row"]] for call in landed), max))
-        joint = [call for call in calls if len(call["domains"]) > 1]
         for call in landed:
-            if count := bisect_left(times, passes_from(call, joint)):
+            if count := bisect_left(times, call["start"]):
                 in_order = found[name, call["row"]] > furthest[count - 1]
                 verdict.require(in_order, f"an earlier row of that peer is at {furthest[count - 1]}", call)
-        last = max(landed, key=lambda call: passes_from(call, joint), default=None)
-        decided = passes_from(last, joint) if last else 0
+        last = max(landed, key=lambda call: int(call["start"]), default=None)
+        decided = last["start"] if last else 0
         for call in calls:
             unanswered = call["result"] == "lost" and "holding" not in call
             if unanswered and last and handed(call) < decided and (name, call["row"]) not in found:

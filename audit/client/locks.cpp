@@ -154,7 +154,7 @@ void pass_ledger_on(const Handles& handles) {
   if (!grant) return;
   const std::jthread heir(
       [&handles, passed = std::move(*grant)]() mutable { work_and_leave(handles, passed); });
-  append_to(handles, handles.columns[skewed(kColumns)], {{"has_guard", true}});
+  append_to(handles, handles.columns[skewed(kColumns)]);
 }
 
 void use_ledgers_together(const Handles& handles) {

@@ -2,6 +2,7 @@
 #include <CLI/CLI.hpp>
 #include <atomic>
 #include <csignal>
+#include <latch>
 #include <thread>
 
 #include "c_interface.hpp"
@@ -41,11 +42,19 @@ void act(const std::vector<Action>& actions, int rest_ms) {
 }
 
 // The farewell shows that the handles still work, whatever happened to the peer.
-void run(const Settings& settings, const std::vector<Action>& actions,
-         const std::function<bool()>& lock_once) {
+void run(const Settings& settings, const std::vector<Action>& actions, const std::function<bool()>& lock_once,
+         const std::function<void()>& show_own_work) {
   Call("joined", Json::object()).end("ok");
+  // A thread that has shown no work of its own is refused once another has lost a guard.
+  std::latch all_shown(settings.threads);
   std::vector<std::jthread> threads(settings.threads);
-  for (auto& thread : threads) thread = std::jthread(act, actions, settings.rest_ms);
+  for (auto& thread : threads) {
+    thread = std::jthread([&] {
+      show_own_work();
+      all_shown.arrive_and_wait();
+      act(actions, settings.rest_ms);
+    });
+  }
   threads.clear();
   const Call farewell("farewell", Json::object());
   while (!lock_once()) std::this_thread::sleep_for(std::chrono::milliseconds(10));
@@ -72,7 +81,8 @@ void run_cpp(const Settings& settings) {
         fablock::Column(table.find("column/" + std::to_string(i)).value()).independent());
   }
   const auto with = [&](void (*action)(const Handles&)) { return [&handles, action] { action(handles); }; };
-  run(settings,
+  run(
+      settings,
       {{60, with(use_ledger)},
        {6, with(pass_ledger_on)},
        {10, with(use_ledgers_together)},
@@ -97,13 +107,15 @@ void run_cpp(const Settings& settings) {
        {settings.streams ? 40U : 5U, with(archive_column)},
        {settings.streams ? 150U : 1U, with(submit_burst)},
        {settings.streams ? 30U : 4U, with(submit_under_guard)}},
-      [&] { return scan_dataset(handles) && handles.ledgers.back().lock(kUsualTimeout); });
+      [&] { return scan_dataset(handles) && handles.ledgers.back().lock(kUsualTimeout); },
+      [&] { std::ignore = handles.sprint.try_lock(); });
 }
 
 void run_c(const Settings& settings) {
   const CPeer peer(settings.region, settings.host);
-  run(settings, {{2, [&] { peer.use_ledger(); }}, {1, [&] { peer.append(); }}},
-      [&] { return peer.lock_once(); });
+  run(
+      settings, {{2, [&] { peer.use_ledger(); }}, {1, [&] { peer.append(); }}},
+      [&] { return peer.lock_once(); }, [] {});
 }
 
 int give_up(const std::string& result, const char* message) {

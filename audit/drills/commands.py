@@ -10,7 +10,7 @@ from pathlib import Path
 
 import fablock
 
-from audit.drills.drill import NEVER_DEAD_MS, Drill, eventually, outcome, visit, visit_as_newcomer
+from audit.drills.drill import NEVER_DEAD_MS, Drill, eventually, outcome, stop_run, visit, visit_as_newcomer
 from audit.faults.link import Link
 from audit.faults.server import Server, url
 from audit.workload import PATIENCE, command, run_command, state
@@ -62,15 +62,10 @@ def revoke_job(region: Path, run: int, grace: float) -> None:
     threading.Thread(target=run_command, args=("revoke", "--grace", grace, "--pid", run, region)).start()
 
 
-def kill_both(region: Path, run: int, keeper: int) -> None:
-    """Where `run` could make no cgroup, the lock then waits for an operator."""
-    job = Path(f"/proc/{keeper}/task/{keeper}/children").read_text().split()[0]
-    has_cgroup = "/fablock-job-" in Path(f"/proc/{job}/cgroup").read_text()
+def kill_both(run: int, keeper: int) -> None:
     os.kill(run, signal.SIGSTOP)
     os.kill(keeper, signal.SIGKILL)
     os.kill(run, signal.SIGKILL)
-    if not has_cgroup:
-        revoke_job(region, run, grace=0)
 
 
 def command_ends_with_its_lock(drill: Drill) -> None:
@@ -78,7 +73,7 @@ def command_ends_with_its_lock(drill: Drill) -> None:
     interrupt_job(drill, "killed", region, lambda run, _: os.kill(run, signal.SIGKILL))
     interrupt_job(drill, "group-killed", region, lambda run, _: os.killpg(run, signal.SIGKILL))
     interrupt_job(drill, "keeper-killed", region, lambda _, keeper: os.kill(keeper, signal.SIGKILL))
-    interrupt_job(drill, "both-killed", region, lambda run, keeper: kill_both(region, run, keeper))
+    interrupt_job(drill, "both-killed", region, kill_both)
     status = interrupt_job(drill, "terminated", region, lambda run, _: os.kill(run, signal.SIGTERM))
     drill.expect("terminated: exit status", status, 128 + signal.SIGTERM)
     status = interrupt_job(
@@ -132,9 +127,7 @@ def short_pause_costs_nothing(drill: Drill) -> None:
         words, stdin=subprocess.PIPE, stdout=subprocess.PIPE
     ) as run:
         assert run.stdout
-        holders = [run.pid, int(run.stdout.readline())]
-        for pid in holders:
-            os.kill(pid, signal.SIGSTOP)
+        holders = stop_run(run.pid, int(run.stdout.readline()))
         drill.expect("lock behind a paused holder", outcome(lambda: visit(table, timeout=0.3)), "timeout")
         drill.expect("try_lock behind it", outcome(lambda: table.try_lock("job").epoch), "busy")
         for pid in holders:

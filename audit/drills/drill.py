@@ -1,5 +1,7 @@
 """What every drill starts from."""
 
+import os
+import signal
 import subprocess
 import sys
 import time
@@ -73,3 +75,17 @@ class Drill:
     def expect(self, step: str, result: object, *expected: object) -> None:
         """Records a step, with the results that the manual allows."""
         self.recorder.note("drill", promise=self.promise, step=step, result=result, expected=expected)
+
+
+def stop_run(front: int, keeper: int) -> list[int]:
+    """Stops the processes of a `fablock run`, and gives them from the keeper up. Each would continue its
+    child, and so is stopped before it."""
+    def fields(pid: int) -> list[str]:
+        return Path(f"/proc/{pid}/stat").read_text().rpartition(") ")[2].split()
+
+    processes = [keeper, int(fields(keeper)[1]), front]
+    for pid in reversed(processes):
+        os.kill(pid, signal.SIGSTOP)
+        while fields(pid)[0] not in "TZ":
+            time.sleep(0.001)
+    return processes

@@ -122,6 +122,14 @@ def turn_back(server: Server, backup: Path) -> None:
     server.start()
 
 
+def restore_old_copy(drill: Drill, region: str | Path) -> None:
+    """It lacks the original's later writes, and the operator must agree to that."""
+    refusal = run_command("restore", region)
+    losses = [line.endswith("remembers later state") for line in refusal.stderr.splitlines()[1:-1]]
+    drill.expect("restoring an old copy unasked", [refusal.returncode, losses], [BAD_REGION, [True]])
+    run_command("restore", "--accept-loss", region, check=True)
+
+
 def copy_is_refused(drill: Drill) -> None:
     with server_with_backup(drill, "copied") as (server, backup):
         region = url([server.port])
@@ -130,7 +138,7 @@ def copy_is_refused(drill: Drill) -> None:
         server.start(backup)
         drill.expect("a newcomer to a backup", visit_as_newcomer(region).returncode, REFUSED)
         drill.expect("a reader", run_command("cat", region, "job").returncode, REFUSED)
-        run_command("restore", region, check=True)
+        restore_old_copy(drill, region)
         epoch, dirty = visit_as_newcomer(region).stdout.split()
         drill.expect("once restored", [int(epoch) > highest, dirty], [True, "1"])
 

@@ -7,6 +7,7 @@ from typing import cast
 import fablock
 
 from audit.drills.drill import NEVER_DEAD_MS, Drill, outcome, start_script, visit_as_newcomer
+from audit.drills.servers import restore_old_copy
 from audit.faults.server import Server, copy_disk, format_region, url
 from audit.workload import PATIENCE, command, run_command
 
@@ -72,7 +73,7 @@ def backup_grants_no_epoch_again(drill: Drill) -> None:
             granted = server.start() and visit_as_newcomer(url([server.port])).returncode == 0
             drill.expect(f"{fabric}: a grant from a server on it", granted, False)
         drill.expect(f"{fabric}: reading it", run_command("cat", backup, "job").stdout, "kept")
-        run_command("restore", backup, check=True)
+        restore_old_copy(drill, backup)
         epoch, dirty = visit_as_newcomer(backup).stdout.split()
         drill.expect(f"{fabric}: once restored", [int(epoch) > highest, dirty], [True, "1"])
 
@@ -90,7 +91,7 @@ def copy_of_a_direct_file_kills_nobody(drill: Drill) -> None:
         drill.expect("joining the copy", visit_as_newcomer(copy).returncode, BAD_REGION)
         drill.expect("reading it", run_command("cat", copy, "rows").stdout, "kept")
         run_command("revoke", "--wait", 1, "--pid", script.pid, copy)
-        run_command("restore", copy, check=True)
+        restore_old_copy(drill, copy)
         drill.expect("joining it once restored", visit_as_newcomer(copy).returncode, 0)
         format_region(region.with_suffix(".formatted"), 1000, "--force", "--fabric", "direct")
         script.communicate("\n", PATIENCE)

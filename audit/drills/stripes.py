@@ -3,7 +3,7 @@
 import signal
 import struct
 import time
-from collections.abc import Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from contextlib import closing, contextmanager
 
 import fablock
@@ -101,12 +101,27 @@ def revocation_needs_every_stripe(drill: Drill) -> None:
             drill.expect("the victim's write", outcome(lambda: guard.write(0, b"late")), "revoked")
 
 
+def expect_newcomers_refused(drill: Drill, step: str, region: str, second: Server) -> None:
+    """A join does not wait for a stripe that is slow, so the refusal may come only with that stripe's first
+    use. The second newcomer is sure to join that way."""
+    def use(meanwhile: Callable[[], None]) -> object:
+        with fablock.Table(region) as table:
+            meanwhile()
+            return refusal(table)
+
+    drill.expect(step, outcome(lambda: use(lambda: None)), "refused")
+    second.pause()
+    late = outcome(lambda: use(lambda: second.send(signal.SIGCONT)))
+    second.send(signal.SIGCONT)
+    drill.expect(f"{step}, after a pause", late, "refused")
+
+
 def another_region_is_refused(drill: Drill) -> None:
     with two_servers(drill, "mixed") as (_, second, region), fablock.Table(region) as table:
         visit(table)
         second.stop()
         second.start(drill.region("formatted-anew", NEVER_DEAD_MS, "--stripes", 2))
-        drill.expect("a newcomer", outcome(lambda: fablock.Table(region, join_timeout=1).close()), "refused")
+        expect_newcomers_refused(drill, "a newcomer", region, second)
         drill.expect("a peer", refusal(table), "refused")
         second.stop()
         second.start()
@@ -122,7 +137,7 @@ def lost_stripe_is_restored(drill: Drill) -> None:
         copy_disk(first.disk, substitute := first.disk.with_name("substitute.disk"))
         first.start()
         second.start(substitute)
-        drill.expect("before the restore", outcome(lambda: fablock.Table(region).close()), "refused")
+        expect_newcomers_refused(drill, "before the restore", region, second)
         drill.expect("a restore that may lose nothing", run_command("restore", region).returncode, BAD_REGION)
         run_command("restore", "--accept-loss", region, check=True)
         with fablock.Table(region) as table:

@@ -11,7 +11,7 @@ from concurrent.futures import Future, ThreadPoolExecutor
 import fablock
 
 from audit.clients.peer import status
-from audit.drills.drill import NEVER_DEAD_MS, Drill, eventually, outcome, start_script, visit
+from audit.drills.drill import NEVER_DEAD_MS, Drill, eventually, outcome, start_script, stop_run, visit
 from audit.faults.fleet import await_condition
 from audit.faults.server import Server, url
 from audit.workload import PATIENCE, command, run_command
@@ -165,7 +165,7 @@ def unfenced_host_keeps_its_domains(drill: Drill) -> None:
     words = command("run", "--host", "far", region, "job", "--", "sh", "-c", "echo $PPID; read _")
     with subprocess.Popen(words, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as run:
         assert run.stdout
-        keeper = os.pidfd_open(int(run.stdout.readline()))
+        keeper = int(run.stdout.readline())
 
         def waiter(fence: str, wait: float) -> subprocess.Popen[bytes]:
             options = ["--host", "near", "--fence-command", fence, "--wait", wait]
@@ -174,12 +174,10 @@ def unfenced_host_keeps_its_domains(drill: Drill) -> None:
 
         waiters = {fence: waiter(fence, 4) for fence in ("", "false")}
         time.sleep(0.5)
-        run.send_signal(signal.SIGSTOP)
-        os.waitid(os.P_PID, run.pid, os.WSTOPPED)
-        signal.pidfd_send_signal(keeper, signal.SIGSTOP)
+        handles = [os.pidfd_open(pid) for pid in stop_run(run.pid, keeper)]
         for fence, process in waiters.items():
             drill.expect(f"a grant with the fence command '{fence}'", process.communicate()[0].decode(), "")
-        run.kill()
-        signal.pidfd_send_signal(keeper, signal.SIGKILL)
-        os.close(keeper)
+        for handle in handles:
+            signal.pidfd_send_signal(handle, signal.SIGKILL)
+            os.close(handle)
         drill.expect("a dirty grant once the host is off", int(waiter("true", PATIENCE).communicate()[0]), 1)

@@ -130,7 +130,8 @@ def queued_writes_never_land(drill: Drill) -> None:
 
 
 def greedy_clients_are_shut_out(drill: Drill) -> None:
-    with Server(drill.region("greedy", NEVER_DEAD_MS), "--max-connections", 2) as server:
+    """The server's steward would race these clients for its two connections."""
+    with Server(drill.region("greedy", NEVER_DEAD_MS), "--max-connections", 2, "--no-steward") as server:
         region = url([server.port])
         with closing(Connection(region, Role.PEER, identity=OURS)) as polite:
             with closing(Connection(region, Role.PEER, identity=THEIRS)) as deaf:

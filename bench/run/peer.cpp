@@ -1,5 +1,6 @@
 #include "run/peer.hpp"
 
+#include "controls.hpp"
 #include "run/reader.hpp"
 #include "run/truncator.hpp"
 #include "run/worker.hpp"
@@ -104,6 +105,7 @@ void Peer::open_columns() {
     for (std::size_t done = 0; done < batch.size(); ++done) {
       const std::size_t place = (done + number) % batch.size();  // So that peers do not go in step.
       if (start != kLastStart) host.warm(domains[place]);
+      if (board.settings.lock == "none" || board.settings.lock == "broken") trust_the_record(domains[place]);
       columns[batch[place]].emplace(domains[place]);
       if (!board.settings.sources || start == kLastStart) continue;
       for (std::uint32_t worker = 0; worker < board.settings.workers; ++worker)

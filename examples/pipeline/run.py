@@ -117,7 +117,8 @@ class Pipeline:
         self.parts.restart(victim)
 
     def has_caught_up(self) -> bool:
-        ingested = self.sales.sources() == {each.name: each.stat().st_size for each in self.partitions}
+        offsets = {name.partition("@")[0]: offset for name, offset in self.sales.sources().items()}
+        ingested = offsets == {each.name: each.stat().st_size for each in self.partitions}
         return ingested and self.totals.sources() == {"roll-up": self.sales.bounds()[1]}
 
     def check(self) -> str:

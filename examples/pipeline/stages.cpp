@@ -27,31 +27,71 @@ std::uint64_t rolled_up(const Dataset& totals) {
   return 0;
 }
 
-// Each line is a sale's number, its shop and its cents. The offset is a place in the file.
-void ingest(const fablock::Table& table, const std::filesystem::path& partition) {
-  const Dataset sales = Dataset::find(table, "sales").value(),
-                totals = Dataset::find(table, "totals").value();
+struct Sale {
+  std::int64_t number = 0, shop = 0, cents = 0;
+};
+
+Sale sale_in(const std::string& line) {
+  constexpr std::string_view kByteOrderMark = "\xEF\xBB\xBF";
+  std::istringstream words(line.substr(line.starts_with(kByteOrderMark) ? kByteOrderMark.size() : 0) + ' ');
+  const auto take = [&](std::int64_t& number) { return words >> number && std::isspace(words.peek()) != 0; };
+  Sale sale;
+  if (take(sale.number) && take(sale.shop) && take(sale.cents) && (words >> std::ws).eof()) return sale;
+  throw std::runtime_error("not a sale: " + line);
+}
+
+struct LogLine {
+  std::string text;
+  std::uint64_t end = 0;
+};
+
+// The whole lines from there on that are not blank.
+std::vector<LogLine> lines_of(std::ifstream& log, std::uint64_t offset, std::size_t most) {
+  log.clear();
+  log.seekg(offset);
+  std::vector<LogLine> lines;
+  for (std::string line; lines.size() < most && std::getline(log, line).good();) {
+    offset += line.size() + 1;
+    if (line.find_first_not_of(" \t\r") != std::string::npos) lines.push_back({line, offset});
+  }
+  return lines;
+}
+
+std::optional<std::int64_t> first_sale(std::ifstream& log) {
+  const std::vector<LogLine> lines = lines_of(log, 0, 1);
+  return lines.empty() ? std::nullopt : std::optional(sale_in(lines.front().text).number);
+}
+
+// Returns once the log has been rotated. The offset is a place in the log that starts with the same sale.
+void copy_log(const fablock::Table& table, const std::filesystem::path& partition) {
   std::ifstream log(partition);
   if (!log) throw std::runtime_error("cannot read " + partition.string());
-  const Dataset::Source source = sales.source(partition.filename().string()).value();
+  const std::optional<std::int64_t> first = first_sale(log);
+  if (!first) return;
+  const Dataset sales = Dataset::find(table, "sales").value(),
+                totals = Dataset::find(table, "totals").value();
+  const Dataset::Source source =
+      sales.source(partition.filename().string() + '@' + std::to_string(*first)).value();
   for (std::uint64_t offset = source.offset();;) {
-    log.clear();
-    log.seekg(offset);
-    std::vector<std::string> lines;
-    for (std::string line; lines.size() < kBurst && std::getline(log, line).good();) lines.push_back(line);
+    std::ifstream present(partition);
+    // Its writer may go on with the old file until the new one has a sale.
+    const bool rotated = first_sale(present).value_or(*first) != first;
+    const std::vector<LogLine> lines = lines_of(log, offset, kBurst);
+    if (first_sale(log) != first || (rotated && lines.empty())) return;
     if (lines.empty() || sales.bounds()->end > rolled_up(totals) + kMostLag) {
       std::this_thread::sleep_for(10ms);
       continue;
     }
-    for (const std::string& line : lines) {
-      std::int64_t sale = 0, shop = 0, cents = 0;
-      if (!(std::istringstream(line) >> sale >> shop >> cents))
-        throw std::runtime_error("not a sale: " + line);
-      offset += line.size() + 1;
-      source.submit({sale, shop, cents}, offset).value();
+    for (const LogLine& line : lines) {
+      const Sale sale = sale_in(line.text);
+      source.submit({sale.number, sale.shop, sale.cents}, offset = line.end).value();
     }
     fablock::flush(table).value();
   }
+}
+
+void ingest(const fablock::Table& table, const std::filesystem::path& partition) {
+  for (;; std::this_thread::sleep_for(10ms)) copy_log(table, partition);
 }
 
 struct Sum {

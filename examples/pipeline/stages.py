@@ -6,33 +6,70 @@
 Neither has any state of its own, or any code for recovery. stages.cpp is the same in C++.
 """
 
+import codecs
+import contextlib
 import itertools
+import re
 import sys
 import time
+from collections.abc import Iterator
 from pathlib import Path
+from typing import BinaryIO
 
 import fablock
 
+SALE = re.compile(rb"\s*([-+]?\d+)\s+([-+]?\d+)\s+([-+]?\d+)\s*")  # Its number, its shop and its cents.
 BURST = 2000
 MOST_LAG = 10_000  # Far fewer rows than `sales` keeps, so none is dropped before it has been rolled up.
 
 
-def ingest(table: fablock.Table, partition: str) -> None:
-    """Each line is a sale's number, its shop and its cents. The offset is a place in the file."""
+def sale_in(line: bytes) -> tuple[int, ...]:
+    match = SALE.fullmatch(line.removeprefix(codecs.BOM_UTF8))
+    if not match:
+        sys.exit(f"not a sale: {line!r}")
+    return tuple(map(int, match.groups()))
+
+
+def lines_of(log: BinaryIO, offset: int) -> Iterator[tuple[bytes, int]]:
+    """The whole lines from there on that are not blank, each with the place where it ends."""
+    with open(log.fileno(), "rb", closefd=False) as fresh:  # An older buffer may have another log's bytes.
+        fresh.seek(offset)
+        while (line := fresh.readline()).endswith(b"\n"):
+            offset += len(line)
+            if line.strip():
+                yield line, offset
+
+
+def first_sale(log: BinaryIO) -> int | None:
+    return next((sale_in(line)[0] for line, _ in lines_of(log, 0)), None)
+
+
+def copy_log(table: fablock.Table, partition: Path, log: BinaryIO, first: int) -> None:
+    """Returns once the log has been rotated. The offset is a place in the log that starts with that sale."""
     sales, totals = table.dataset("sales"), table.dataset("totals")
-    source = sales.source(Path(partition).name)
+    source = sales.source(f"{partition.name}@{first}")
     offset = source.offset
-    with open(partition, "rb") as log:
-        while True:
-            log.seek(offset)
-            lines = list(itertools.takewhile(lambda line: line.endswith(b"\n"), itertools.islice(log, BURST)))
-            if not lines or sales.bounds()[1] - totals.sources().get("roll-up", 0) > MOST_LAG:
-                time.sleep(0.01)
-                continue
-            for line in lines:
-                offset += len(line)
-                source.submit(tuple(map(int, line.split())), offset=offset)
-            table.flush()
+    while True:
+        rotated = False  # Its writer may go on with the old file until the new one has a sale.
+        with contextlib.suppress(FileNotFoundError), partition.open("rb") as present:
+            rotated = first_sale(present) not in (first, None)
+        lines = list(itertools.islice(lines_of(log, offset), BURST))
+        if first_sale(log) != first or (rotated and not lines):
+            return
+        if not lines or sales.bounds()[1] - totals.sources().get("roll-up", 0) > MOST_LAG:
+            time.sleep(0.01)
+            continue
+        for line, offset in lines:
+            source.submit(sale_in(line), offset=offset)
+        table.flush()
+
+
+def ingest(table: fablock.Table, partition: Path) -> None:
+    while True:
+        with partition.open("rb") as log:
+            if (first := first_sale(log)) is not None:
+                copy_log(table, partition, log, first)
+        time.sleep(0.01)
 
 
 def roll_up(table: fablock.Table) -> None:
@@ -51,7 +88,7 @@ def roll_up(table: fablock.Table) -> None:
 
 if __name__ == "__main__":
     if len(sys.argv) == 4 and sys.argv[1] == "ingest":
-        ingest(fablock.Table(sys.argv[2]), sys.argv[3])
+        ingest(fablock.Table(sys.argv[2]), Path(sys.argv[3]))
     if len(sys.argv) == 3 and sys.argv[1] == "roll-up":
         roll_up(fablock.Table(sys.argv[2]))
     sys.exit(__doc__)

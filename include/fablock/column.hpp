@@ -142,6 +142,7 @@ struct Retention {
   // With this, a row that finds the column full takes the place of the oldest, even if the column is smaller.
   std::optional<std::uint64_t> bytes{};
   // Rows go once they are this old, and never sooner, as long as any peer of the region runs.
+  // The peers' own clocks measure the age.
   std::optional<std::chrono::nanoseconds> age{};
 
   bool operator==(const Retention&) const = default;
@@ -224,6 +225,8 @@ Result<std::vector<Bounds>> bounds_all(std::span<const Column> columns,
                                        Deadline deadline = Deadline::never());
 // All their rows at one such moment. It starts again if a truncation overtakes it.
 Result<std::vector<Rows>> read_all(std::span<const Column> columns, Deadline deadline = Deadline::never());
+// For truncate_all(): the column's tail once it is locked.
+inline constexpr Position kEveryRow = ~Position{0} - 1;
 // Locks the columns, and drops the rows before its own position from each, or from none, through any crash.
 // With no positions it drops every row.
 Result<> truncate_all(std::span<const Column> columns, std::span<const Position> positions = {},

@@ -132,8 +132,9 @@ class Dataset : public DatasetReader {
   Dataset under(const Guard& guard) const;
   Dataset independent() const;
 
-  // As Column::append. Rows that do not fit fail with Errc::column_full. A row has a value for each column,
-  // but may stop short of added ones.
+  // As Column::append. Rows that do not fit fail with Errc::column_full. A row has a value for each original
+  // column, and may go on with the added ones that this handle named to open() and add_column(), in that
+  // order. A longer row goes by the order of schema(), and one that could well mean either is refused.
   Receipt append(std::span<const Value> row, Deadline deadline = Deadline::never()) const;
   Receipt append(std::initializer_list<Value> row, Deadline deadline = Deadline::never()) const;
   Receipt append(const ArrowSchema& schema, const ArrowArray& batch,

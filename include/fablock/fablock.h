@@ -136,7 +136,7 @@ int fablock_grow(fablock_guard* guard, uint64_t size, int64_t timeout);
 // The callback runs once, on a thread of its own, or at once if the lock is lost already. An unlock from
 // another thread waits for its end, and after that it never starts.
 int fablock_on_loss(fablock_guard* guard, void (*callback)(int error, void* context), void* context);
-// For an event loop: it is readable from then on. Do not read or close it. The unlock closes it.
+// For an event loop: it is readable while that holds. Do not read or close it. The unlock closes it.
 int fablock_loss_descriptor(fablock_guard* guard, int* descriptor);
 
 // ---- Cancelling waits ----
@@ -226,7 +226,7 @@ int fablock_append(const fablock_column* column, const void* row, size_t size, i
 // Appends one row to each column, to all or to none.
 int fablock_append_all(fablock_column* const* columns, const fablock_bytes* rows, size_t count,
                        int64_t timeout, fablock_receipt* receipt);
-// It waits for the lock of one of the append's columns, so hold none of them.
+// It may wait for the lock of one of the append's columns, so hold none of them.
 int fablock_settle(const fablock_table* table, const fablock_token* token, int64_t timeout, bool* committed);
 
 // These take no lock. A read gives ESTALE if `from` has been truncated away. It reads about `max_bytes`, and
@@ -357,8 +357,10 @@ int fablock_submission_wait(const fablock_submission* submission, int64_t timeou
 // It cancels nothing.
 void fablock_submission_close(fablock_submission* submission);
 // Waits for all of the table's earlier submissions. It fails if any since this thread's last flush was not
-// committed.
+// committed, or an earlier one whose own sender has not heard of that.
 int fablock_flush(const fablock_table* table, int64_t timeout);
+// Says that the losses which flushes have reported are dealt with, so that they are not reported again.
+int fablock_forget_losses(const fablock_table* table);
 
 // For work that may run on any thread, as in a pool. Open a mark before the submits. A flush since that mark
 // waits as fablock_flush() does, and fails if any submission has been lost since, whoever else was told.

@@ -46,7 +46,8 @@ struct FormatOptions {
 };
 
 struct OpenOptions {
-  // Peers that give the same host learn of each other's exit at once. Empty means this machine's name.
+  // Peers that give the same host and share a PID namespace learn of each other's exit at once.
+  // Empty means this machine's name.
   std::string host{};
   // The secret shared with a word server. Empty means $FABLOCK_SECRET_FILE, or no secret.
   std::string secret_file{};

@@ -17,8 +17,12 @@ namespace fablock {
 
 class DomainReader;
 
+class Transaction;
+
 namespace detail {
 DomainReader reader_of(std::shared_ptr<SeatlessDomain> domain);
+// Gives the transaction as it was, and leaves it as a commit that has failed does.
+Transaction take_steps(Transaction& transaction);
 }  // namespace detail
 
 // Writes, appends and truncations in domains whose guards the caller holds. After any crash the next owners,
@@ -40,9 +44,12 @@ class Transaction {
   // Keeps the locks, unless it is cut short, and leaves the transaction empty. The receipt's position, epoch
   // and token are those of the first row. With no row there is no token: lock again, and read what is there.
   // Writes past a domain's Domain::write_limit() fail with Errc::out_of_range.
+  // To try again after a failure, add the steps again. With none, that commit gets Errc::invalid_argument.
   Receipt commit();
 
  private:
+  friend Transaction detail::take_steps(Transaction& transaction);
+
   enum class Kind : std::uint8_t { write, append, truncate, under };
   struct Step {
     Guard* guard;
@@ -55,6 +62,7 @@ class Transaction {
 
   std::vector<Step> steps_;
   std::vector<std::byte> bytes_;  // Those of the steps, end to end.
+  bool has_lost_steps_ = false;
 };
 
 // Peeks as Domain does, from a process that has no seat. It cannot take the lock, so it fails with

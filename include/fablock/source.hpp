@@ -28,6 +28,9 @@ class SourceHandle {
   const std::string& name() const noexcept;
   // The last that is known to be committed. It moves as this opening's receipts become ready.
   std::uint64_t offset() const noexcept;
+  // For a binding that may refuse a row before it calls append() or submit(). It counts as a call with that
+  // offset which took nothing, so no higher offset can then skip the row.
+  void expect(std::uint64_t offset) const;
 
  protected:
   explicit SourceHandle(std::shared_ptr<detail::OpenSource> open) : open_(std::move(open)) {}

@@ -1,9 +1,9 @@
 // What Column::submit gives back: the outcome of rows that are on their way. docs/submit.md is the manual.
 //
 // Order. One peer's rows for a column are committed in the order in which its submits and appends were
-// called, even if a submit must wait for room. Only an append that is bound to a Guard of its peer, or whose
-// thread has locked one, passes another thread's submit_all(), and the rows behind that, since it may be
-// waiting for the Guard. If the thread's own rows stay there for 3 s, the append fails with Errc::busy.
+// called, even if a submit must wait for room. A submit_all() may be waiting for a Guard. So an append that
+// is bound to one, or whose thread has locked one, waits behind it for at most 3 s, and fails with
+// Errc::busy.
 //
 // Exactly once. The library carries a submission through revocations, its own peer's and others'. It ends as
 // not committed only for a lasting cause, such as a full or deleted column. Rows that are submitted while the
@@ -99,13 +99,16 @@ Result<Submission> submit_all(std::span<const Column> columns, std::span<const B
                               const SubmitOptions& options = {});
 
 // Waits until every earlier submission of this peer has its receipt. If any since this thread's last flush
-// was not committed, it fails with the first one's error, and says how many there were. So each thread hears
-// of each loss once. One that is new to the table hears also of earlier losses, unless a flush has reported
-// them and their own senders have flushed or their receipts have been read.
+// was not committed, it fails with the first one's error, and says how many there were. A thread may be
+// flushing for another, so an earlier loss counts too, until its own sender has flushed, its receipt has been
+// read, or forget_losses() is called.
 Result<> flush(const Table& table, Deadline deadline = Deadline::never());
 
-// A moment in a table's submissions, for work that may run on any thread. A pool's thread may have heard of a
-// loss in an earlier job, so its plain flush() can succeed though this job's row was lost.
+// Says that the losses which flushes have reported are dealt with, so that they are not reported again.
+Result<> forget_losses(const Table& table);
+
+// A moment in a table's submissions, for work that may run on any thread. If a pool's thread both submits and
+// flushes for several jobs, its plain flush() can tell one job of another's loss, and then succeed.
 class FlushMark {
  public:
   explicit FlushMark(const Table& table);

@@ -3,7 +3,7 @@
 // Threads. Table and Domain are cheap handles that any number of threads may copy and use. A Guard may move
 // between threads, and serves one at a time. Locks are not recursive: a second lock() waits like any other.
 //
-// Revocation. A peer that stays silent for the region's `dead_after` is revoked. Calls in progress, or else
+// Revocation. A peer that stays silent for longer than its own lease is revoked. Calls in progress, or else
 // the next call, fail with Errc::revoked, and its guards fail for ever. The Table rejoins by itself as a new
 // life, and its Domain handles keep working. A life that is revoked while it is still joining goes
 // unreported.
@@ -120,9 +120,9 @@ class Guard {
   // never end, then fail at once with Errc::invalid_argument. A Mutex does this.
   void pin();
 
-  // The next five give up on a word server that has been silent for 2 s, with Errc::unavailable. The guard
-  // stays as it was, and a write or an unlock that was on its way still lands, in order, unless the life
-  // ends.
+  // The next six give up on a word server that has been silent for 2 s, with Errc::unavailable. The guard
+  // stays as it was, except where grow() and write_all() say that they unlock. A write or an unlock that was
+  // on its way still lands, in order, unless the life ends.
 
   // Copies from the domain's extent, never from a stale cache. Bytes that no owner has written are zeros.
   Result<> read(std::uint64_t offset, std::span<std::byte> into);

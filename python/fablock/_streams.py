@@ -22,12 +22,21 @@ def types_each_batch(source: object) -> bool:
     return hasattr(schema, "__arrow_c_schema__")
 
 
-def with_index(source: Any, dataset: Any) -> object:
-    """pandas exports no values for an evenly spaced index, even if it is one of the dataset's columns."""
+def _is_a_copy(column: Any, index: Any) -> bool:
+    return column.ndim == 1 and bool(index.equals(column.to_frame("index").set_index("index").index))
+
+
+def with_index(source: Any) -> object:
+    """pandas exports no values for an evenly spaced index, and no name for one that is named as a column."""
     index = getattr(source, "index", None) if "pandas" in _makers(source) else None
-    if index is None or type(index).__name__ != "RangeIndex":
+    if index is None:
         return source
-    return source.reset_index() if index.name in dataset.schema and index.name not in source else source
+    for name in index.names:
+        if name is not None and name in source and not _is_a_copy(source[name], index.get_level_values(name)):
+            raise InvalidArgument(f"both a column and the index are named '{name}', and their values differ")
+    if type(index).__name__ != "RangeIndex":
+        return source
+    return source.reset_index() if index.name is not None and index.name not in source else source
 
 
 def next_batch(reader: Any) -> object:

@@ -5,17 +5,19 @@ from __future__ import annotations
 import asyncio
 import contextvars
 import functools
+import gc
+import inspect
 import weakref
 from collections.abc import Callable, Iterator
-from contextlib import contextmanager, suppress
+from contextlib import AsyncExitStack, contextmanager, suppress
 from typing import Any, NamedTuple
 
 from fablock import _native
 from fablock._native import Block
 from fablock.errors import InvalidArgument
 
-# By the id of the task that entered them, and whether it could hand each on to another.
-_open: dict[int, dict[Block, bool]] = {}
+# By the id of the task that entered them, each with the exit stack that it was put on, if any.
+_open: dict[int, dict[Block, ExitStackInUse | None]] = {}
 # By the id of a task that is in one of our waits. Only that wait keeps it, so an abandoned task can be freed.
 _waits: weakref.WeakValueDictionary[int, _Wait] = weakref.WeakValueDictionary()
 
@@ -23,16 +25,42 @@ _waits: weakref.WeakValueDictionary[int, _Wait] = weakref.WeakValueDictionary()
 class _Wait:
     def __init__(self) -> None:
         self.task = asyncio.current_task()
-        self.races: set[_Race] = set()  # In which it has found that it waits for the holder.
+        self.ways: set[_Way] = set()  # By which it has found that the holder of its lock awaits it.
+
+
+class ExitStackInUse:
+    """An AsyncExitStack on which the present task is putting a block, just before it waits for the lock."""
+
+    def __init__(self, stack: AsyncExitStack) -> None:
+        self._stack = weakref.ref(stack)
+        self._exits = self._list_of_exits()
+        self._is_in_a_statement = False
+        asyncio.get_running_loop().call_soon(self._find_statement, asyncio.current_task())
+
+    def _find_statement(self, task: asyncio.Task[Any] | None) -> None:
+        """An `async with` keeps its manager's __aexit__ in its frame, which shows while the task waits."""
+        stack, coroutine = self._stack(), task and task.get_coro()
+        while stack is not None and inspect.iscoroutine(coroutine):
+            kept = filter(inspect.ismethod, gc.get_referents(coroutine, coroutine.cr_frame))
+            self._is_in_a_statement |= any(each.__self__ is stack and each.__name__ == "__aexit__"
+                                           for each in kept)
+            coroutine = coroutine.cr_await
+
+    def may_change_hands(self) -> bool:
+        """It stays with a task whose own `async with` will end it, unless pop_all() has emptied it."""
+        return not self._is_in_a_statement or self._list_of_exits() != self._exits
+
+    def _list_of_exits(self) -> int:
+        return id(getattr(self._stack(), "_exit_callbacks", None))
 
 
 @contextmanager
-def inside(block: Block, portable: bool) -> Iterator[None]:
-    """The present task is in that block. A `portable` one may go to any task that it starts."""
+def inside(block: Block, stack: ExitStackInUse | None) -> Iterator[None]:
+    """The present task is in that block, which it may have entered through an exit stack."""
     key = id(asyncio.current_task())
     block.enter()
     blocks = _open.setdefault(key, {})
-    blocks[block] = portable
+    blocks[block] = stack
     try:
         yield
     finally:
@@ -49,17 +77,31 @@ class _Race(NamedTuple):
     size: int
     member: asyncio.Future[Any]
 
-    def is_stuck(self, task: object) -> bool:
-        """That task holds its member up, and waits for the holder. Is it so with all the others?"""
-        if id(task) in _waits:
-            _waits[id(task)].races.add(self)
-        if len(_waits) + 1 < self.size:
-            return False
-        waits = [known() for known in _waits.valuerefs()]  # Other loops' threads may change it.
-        others = [(wait.task, race) for wait in waits if wait for race in tuple(wait.races)
-                  if race.future is self.future and race.member is not self.member]
-        return len(others) + 1 >= self.size and self.size <= 1 + len({
-            race.member for other, race in others if any(path == (race,) for _, path in _awaiting(other))})
+
+_Way = tuple[_Race, ...]  # The races between a task and one that awaits it, from the innermost.
+
+
+def _is_stuck(task: object, way: _Way) -> bool:
+    """The holder of that task's lock awaits it by that way. Do all other runners wait for the holder too?"""
+    if id(task) in _waits:
+        _waits[id(task)].ways.add(way)
+    if any(len(_waits) + 1 < race.size for race in way):
+        return False
+    waits = [known() for known in _waits.valuerefs()]  # Other loops' threads may change it.
+    noted = [(wait.task, other) for wait in waits if wait for other in tuple(wait.ways)
+             if other[-1].future is way[-1].future]
+    if not _holds_up_all({way, *(other for _, other in noted)}):
+        return False
+    still_there = (other for waiter, other in noted if any(each.way == other for each in _awaiting(waiter)))
+    return _holds_up_all({way, *still_there})
+
+
+def _holds_up_all(ways: set[_Way]) -> bool:
+    """Whether waits by those ways, which all end in one race, hold up each of its members."""
+    inner: dict[object, set[_Way]] = {}
+    for way in ways:
+        inner.setdefault(way[-1].member, set()).add(way[:-1])
+    return sum(() in each or _holds_up_all(each) for each in inner.values()) >= next(iter(ways))[-1].size
 
 
 @contextmanager
@@ -102,30 +144,39 @@ def _is_asyncios(function: object) -> bool:
     return getattr(function, "__module__", None) in ("asyncio.tasks", "asyncio.taskgroups")
 
 
-def _awaiting(task: object) -> Iterator[tuple[contextvars.Context, tuple[_Race, ...]]]:
-    """The tasks that wait for that one, however indirectly, and the races between. No call lists them."""
+class _Awaiter(NamedTuple):
+    context: contextvars.Context
+    way: _Way
+    would_cancel: bool  # It cannot stop waiting without cancelling the task, so that has nothing to lose.
+
+
+def _awaiting(task: object) -> Iterator[_Awaiter]:
+    """The tasks that wait for that one, however indirectly. No call lists them."""
     seen = set()
-    paths: list[tuple[object, tuple[_Race, ...]]] = [(task, ())]
+    paths: list[tuple[object, _Way, bool]] = [(task, (), True)]
     while paths:
-        future, races = paths.pop()
-        if not asyncio.isfuture(future) or (future, bool(races)) in seen:
+        future, way, would_cancel = paths.pop()
+        if not asyncio.isfuture(future) or (future, bool(way), would_cancel) in seen:
             continue
-        seen.add((future, bool(races)))
+        seen.add((future, bool(way), would_cancel))
         for callback, context in getattr(future, "_callbacks", None) or ():
             waiter = getattr(callback, "__self__", None)
             if getattr(waiter, "_fut_waiter", None) is future:
-                yield context, races
-                paths.append((waiter, races))
+                yield _Awaiter(context, way, would_cancel)
+                paths.append((waiter, way, would_cancel))
                 continue
             held_up, size = _held_up_by(callback)
             for each in filter(asyncio.isfuture, held_up):
-                paths.append((each, races if size == 1 else (*races, _Race(each, size, future))))
+                is_gathering = hasattr(each, "_children")
+                further = way if size == 1 else (*way, _Race(each, size, future))
+                paths.append((each, further, would_cancel and is_gathering))
 
 
 def _may_be_ended_by_others(task: object) -> Iterator[Block]:
+    has_company = len(asyncio.all_tasks()) > 1 + len({id(each.context) for each in _awaiting(task)})
     for key, blocks in list(_open.items()):
-        for block, portable in list(blocks.items()):
-            if key != id(task) or (portable and len(asyncio.all_tasks()) > 1 + len(list(_awaiting(task)))):
+        for block, stack in list(blocks.items()):
+            if key != id(task) or (has_company and stack is not None and stack.may_change_hands()):
                 yield block
 
 
@@ -140,9 +191,11 @@ def require_free_to_wait(check: Callable[[], object]) -> None:
         if not [block for block in _may_be_ended_by_others(task) if block.unpin()]:
             raise
         check()
-    for context, races in _awaiting(task):
+    stacks = (stack for blocks in list(_open.values()) for stack in list(blocks.values()))
+    are_all_kept = not any(stack is not None and stack.may_change_hands() for stack in stacks)
+    for awaiter in _awaiting(task):
         try:
-            _native.ask_awaiter(context, check)
+            _native.ask_awaiter(awaiter.context, check, awaiter.would_cancel and are_all_kept)
         except InvalidArgument:
-            if not races or (len(races) == 1 and races[0].is_stuck(task)):
+            if not awaiter.way or _is_stuck(task, awaiter.way):
                 raise

@@ -58,6 +58,8 @@ def _exact_float(number: Any, kind: str) -> float:
 
 def _plain(value: Any, kind: str, digits: int) -> int | float | str:
     if isinstance(value, datetime.datetime):
+        if value != value:
+            raise ValueError(f"{value}: give None for a missing time")
         if kind.startswith("timestamp"):
             return _ticks(value, kind, digits)
     elif isinstance(value, datetime.date):

@@ -19,7 +19,7 @@ from fablock._native import (
     Bell, Block, Caller, Column, Dataset, DatasetReader, DatasetSource, Domain, Errand, FlushMark, Follower,
     Guard, Receipt, Receipts, Rows, Snapshot, Source, Submission,
 )
-from fablock._tasks import inside, require_free_to_wait, waiting
+from fablock._tasks import ExitStackInUse, inside, require_free_to_wait, waiting
 from fablock.errors import Error, InvalidArgument, Pending, Timeout
 from fablock.table import Table
 
@@ -137,10 +137,16 @@ def submit(
     return _submit(_placing(column, row, under, offset))
 
 
+def _require_not_held(domains: list[Domain]) -> _Check:
+    """Gives the check, to be repeated during the wait."""
+    check = functools.partial(_native.require_not_held, domains)
+    require_free_to_wait(check)
+    return check
+
+
 async def _append(column: _Target, place: _Place) -> Receipt:
     peer = _native.PeerName(column.domain)
-    check = functools.partial(_native.require_not_held, [column.domain])
-    require_free_to_wait(check)
+    check = _require_not_held([column.domain])
     with listening(peer, peer.receipts) as listener:
         submission = await _submit(place)
         try:
@@ -198,11 +204,10 @@ async def _unlock(caller: Caller, guards: tuple[Guard, ...], dirty: bool) -> Non
 
 @asynccontextmanager
 async def _holding(
-    caller: Caller, block: Block, domains: list[Domain], portable: bool
+    caller: Caller, block: Block, domains: list[Domain], stack: ExitStackInUse | None
 ) -> AsyncIterator[tuple[Guard, ...]]:
-    check = functools.partial(_native.require_not_held, domains)
-    require_free_to_wait(check)
-    with inside(block, portable), listening(Bell, Bell):  # The unlock must not need a new descriptor.
+    check = _require_not_held(domains)
+    with inside(block, stack), listening(Bell, Bell):  # The unlock must not need a new descriptor.
         guards = await _result_of(_native.locking(caller, domains), block, check)
         try:
             yield guards
@@ -229,7 +234,8 @@ class _Locking(AbstractAsyncContextManager[T]):
     async def __aenter__(self) -> T:
         if self._held is not None:
             raise RuntimeError("the result of aio.lock() can be entered only once")
-        self._held = self._hold(sys._getframe(1).f_code is AsyncExitStack.enter_async_context.__code__)
+        is_stacked = sys._getframe(1).f_code is AsyncExitStack.enter_async_context.__code__
+        self._held = self._hold(ExitStackInUse(sys._getframe(1).f_locals["self"]) if is_stacked else None)
         return self._choose(await self._held.__aenter__())
 
     async def __aexit__(self, *exception: Any) -> bool | None:
@@ -272,8 +278,13 @@ async def wait(dataset: Dataset | DatasetReader, row: int) -> None:
     await _result_of(_native.waiting(Caller(), dataset, row))
 
 
+async def _with_lock_of(column: Column | Dataset, errand: Errand) -> None:
+    """Runs an errand that takes that column's lock."""
+    await _result_of(errand, check=_require_not_held([column.domain]))
+
+
 async def _add_column(caller: Caller, dataset: Dataset, name: str, type: str) -> None:
-    await _result_of(_native.adding_column(caller, dataset, name, type))
+    await _with_lock_of(dataset, _native.adding_column(caller, dataset, name, type))
 
 
 def add_column(dataset: Dataset, name: str, type: str) -> Coroutine[Any, Any, None]:
@@ -282,7 +293,7 @@ def add_column(dataset: Dataset, name: str, type: str) -> Coroutine[Any, Any, No
 
 
 async def _drop_before(caller: Caller, dataset: Dataset, row: int) -> None:
-    await _result_of(_native.dropping(caller, dataset, row))
+    await _with_lock_of(dataset, _native.dropping(caller, dataset, row))
 
 
 def drop_before(dataset: Dataset, row: int) -> Coroutine[Any, Any, None]:
@@ -290,8 +301,8 @@ def drop_before(dataset: Dataset, row: int) -> Coroutine[Any, Any, None]:
     return _drop_before(Caller(), dataset, row)
 
 
-async def _value_of(errand: Errand) -> Any:
-    await _result_of(errand)
+async def _value_of(errand: Errand, locks: Column | Dataset | None = None) -> Any:
+    await (_result_of(errand) if locks is None else _with_lock_of(locks, errand))
     return errand.value()
 
 
@@ -303,7 +314,7 @@ def source(column: Dataset, name: str) -> Coroutine[Any, Any, DatasetSource]: ..
 
 def source(column: Column | Dataset, name: str) -> Coroutine[Any, Any, Source | DatasetSource]:
     """Column.source() or Dataset.source(). If it is cancelled, earlier openings may have been shut out."""
-    return _value_of(_native.opening_source(Caller(), column, name))
+    return _value_of(_native.opening_source(Caller(), column, name), locks=column)
 
 
 def sources(column: Column | Dataset) -> Coroutine[Any, Any, dict[str, int]]:
@@ -311,17 +322,13 @@ def sources(column: Column | Dataset) -> Coroutine[Any, Any, dict[str, int]]:
     return _value_of(_native.listing_sources(Caller(), column))
 
 
-async def _finish(errand: Errand) -> None:
-    await _result_of(errand)
-
-
 def remove_source(column: Column | Dataset, name: str) -> Coroutine[Any, Any, None]:
     """Column.remove_source() or Dataset.remove_source(). If it is cancelled, the source may be gone."""
-    return _finish(_native.removing_source(Caller(), column, name))
+    return _with_lock_of(column, _native.removing_source(Caller(), column, name))
 
 
 async def _keep(caller: Caller, column: Column | Dataset, size: int | None, seconds: float | None) -> None:
-    await _result_of(_native.keeping(caller, column, size, seconds))
+    await _with_lock_of(column, _native.keeping(caller, column, size, seconds))
 
 
 def keep(
@@ -336,7 +343,8 @@ def snapshot(
     stop: int | None = None, *, hold: float | None = None,
 ) -> Coroutine[Any, Any, Snapshot]:
     """Dataset.snapshot(), which with `hold` waits for the dataset's lock."""
-    return _value_of(_native.taking_snapshot(Caller(), dataset, columns, start, stop, hold))
+    locks = dataset if hold is not None and isinstance(dataset, Dataset) else None
+    return _value_of(_native.taking_snapshot(Caller(), dataset, columns, start, stop, hold), locks)
 
 
 async def read(follower: Follower) -> dict[str, Rows | Snapshot]:
@@ -348,7 +356,8 @@ async def read(follower: Follower) -> dict[str, Rows | Snapshot]:
     loop.add_reader(descriptor, ready.set)
     try:
         await asyncio.sleep(0)  # Or a busy follower would starve the other tasks.
-        while not (news := follower.read(timeout=0)):
+        # Once a Stop is requested, a read that would wait raises Cancelled at once.
+        while not (news := follower.read(timeout=None if _stopped() else 0)):
             await _until_set(ready, _LOOK_FOR_A_STOP_EVERY if _native.stops.get() else None)
         return news
     finally:

@@ -36,7 +36,7 @@ class Pending(Error, TimeoutError):
 
 
 class Busy(Error):
-    """try_lock() found the domain taken."""
+    """Something was in the way, as when try_lock() finds the domain taken. The message says what."""
 
 
 class Revoked(Error):

@@ -162,7 +162,7 @@ class Table:
         return self._peer.flush_mark()
 
     def forget_losses(self) -> None:
-        """Says that the lost rows which flushes have reported are dealt with, so that no newcomer is told."""
+        """Says that the lost rows which flushes have reported are dealt with, so that none is repeated."""
         self._peer.forget_losses()
 
     def receipts(self) -> Receipts:

@@ -10,6 +10,9 @@ namespace {
 
 using Blocks = std::vector<std::shared_ptr<Block::Locks>>;
 
+// Those that a caller's next lock will free.
+struct EndedBareLocks : Blocks {};
+
 const Variable<Blocks>& blocks() {
   static const Variable<Blocks> variable("fablock.blocks");
   return variable;
@@ -39,7 +42,7 @@ class HiddenPins {
   }
 
  private:
-  const std::uint64_t caller_ = SharedCaller::present().pointer->serial;
+  const std::uint64_t caller_ = present_caller()->serial;
   std::vector<std::shared_ptr<detail::Pin>> pins_;
 };
 
@@ -64,7 +67,12 @@ std::vector<detail::GuardId> Block::lost_guards() {
   return lost;
 }
 
-void Block::ask_awaiter(py::handle context, py::handle check) {
+std::size_t Block::count_open() {
+  return std::ranges::count_if(present_blocks(), [](const auto& block) { return !block->ended; });
+}
+
+void Block::ask_awaiter(py::handle context, py::handle check, bool with_every_block) {
+  if (with_every_block) return run_in(context, [&] { call_python(check); });
   const Blocks own = present_blocks();
   run_in(context, [&] {
     bool is_inside = false;
@@ -94,7 +102,11 @@ void Block::leave() {
   drop_where_entered([&](const Locks& block) { return &block == locks_.get(); });
   entered_in_.clear();
   locks_->ended = true;
+  if (const detail::Caller::Pointer locker = freed_by_.lock())
+    locker->get<EndedBareLocks>().push_back(locks_);
 }
+
+void Block::bind_only_until_next_lock() { freed_by_ = present_caller(); }
 
 void Block::drop_where_entered(const std::function<bool(const Locks&)>& chosen) const {
   const auto drop = [&] {
@@ -112,6 +124,7 @@ void Block::keep(const Guard& guard) {
   const detail::GuardId* const open = detail::Access::open_guard(guard);
   if (open == nullptr) return;
   locks_->guards.push_back(*open);
+  for (const auto& ended : std::exchange(present_caller()->get<EndedBareLocks>(), {})) ended->guards.clear();
   const auto is_won_again = [&](const detail::GuardId& old) {
     return std::ranges::any_of(locks_->guards, [&](const detail::GuardId& own) {
       return own.life->process == old.life->process && own.domain == old.domain;
@@ -127,7 +140,7 @@ void Block::pin(Guard& guard) {
 }
 
 bool Block::unpin() {
-  const std::uint64_t present = SharedCaller::present().pointer->serial;
+  const std::uint64_t present = present_caller()->serial;
   bool any = false;
   for (const auto& pin : locks_->pins) {
     if (pin->caller == present) any |= pin->held.exchange(false);

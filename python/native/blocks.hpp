@@ -28,13 +28,17 @@ class Block {
 
   // Those of the present context's blocks.
   static std::vector<detail::GuardId> lost_guards();
-  // Calls `check` for the task of that context, if the present one was started in a block of that task's. The
-  // blocks that it has entered since pin nothing meanwhile.
-  static void ask_awaiter(py::handle context, py::handle check);
+  static std::size_t count_open();
+  // Calls `check` for the task of that context. Unless `with_every_block`, the present task must have been
+  // started in a block of that task's, and the blocks that it has entered since pin nothing meanwhile.
+  static void ask_awaiter(py::handle context, py::handle check, bool with_every_block);
 
   // Tasks that the present one starts are inside the block, from now until leave().
   void enter();
   void leave();
+  // For a bare lock, where no statement says which tasks work for it. As with threads, they are all freed by
+  // the first lock that the present task gets after leave().
+  void bind_only_until_next_lock();
 
   // For a guard that the block will unlock.
   void keep(const Guard& guard);
@@ -49,6 +53,7 @@ class Block {
 
   const std::shared_ptr<Locks> locks_ = std::make_shared<Locks>();
   std::vector<py::weakref> entered_in_;
+  std::weak_ptr<detail::Caller> freed_by_;
 };
 
 }  // namespace fablock::python

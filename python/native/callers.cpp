@@ -33,6 +33,10 @@ bool loop_is_running() {
   return !result_of(module_name, function_name).is_none();
 }
 
+Caller::Pointer new_caller() {
+  return std::make_shared<Caller>(Caller::current(detail::system_platform())->worker);
+}
+
 // Null where the thread itself is the caller.
 Caller::Pointer present_task() {
   const py::handle context = present_context();
@@ -40,9 +44,15 @@ Caller::Pointer present_task() {
   const Own* const known = own().get();
   if (known != nullptr && known->context().is(context)) return known->caller;
   if (!loop_is_running()) return nullptr;
-  auto made = std::make_shared<Caller>();
+  Caller::Pointer made = new_caller();
   own().set({py::weakref(context), made});
   return made;
+}
+
+// A call that runs in a copy of a task's context, as with to_thread(), works for that task's thread.
+std::shared_ptr<detail::Worker> sending_worker() {
+  const Own* const known = detail::Strays::may_exist() ? own().get() : nullptr;
+  return known != nullptr ? known->caller->worker : nullptr;
 }
 
 struct ThreadsJob {
@@ -60,7 +70,7 @@ Caller::Pointer present_job() {
       (known->is_running.is_none() || call_python(known->is_running).cast<bool>()))
     return known->listener;
   std::ignore = checked(PyContext_CopyCurrent());  // It gives the thread a context if it has none.
-  auto listener = std::make_shared<Caller>();
+  Caller::Pointer listener = new_caller();
   variable.set({py::weakref(present_context()), call_python(watch_present_job), listener});
   return listener;
 }
@@ -77,9 +87,13 @@ Hearing::Hearing()
 
 Hearing::~Hearing() { named_listener() = std::move(before_); }
 
-SharedCaller SharedCaller::present() {
+Caller::Pointer present_caller() {
   const Caller::Pointer task = present_task();
-  return {task ? task : Caller::current(detail::system_platform()),
+  return task ? task : Caller::current(detail::system_platform());
+}
+
+SharedCaller SharedCaller::present() {
+  return {present_caller(),
           {detail::EarlierGuards::open_now(detail::system_platform()), Block::lost_guards()}};
 }
 
@@ -87,8 +101,9 @@ bool is_in_a_loop() { return present_task() != nullptr; }
 
 Acting::Acting() {
   if (Caller::Pointer task = present_task()) scope_.emplace(detail::system_platform(), std::move(task));
-  if (auto lost = Block::lost_guards(); !lost.empty())
-    guards_.emplace(detail::system_platform(), detail::EarlierGuards{{}, std::move(lost)});
+  if (detail::EarlierGuards earlier{{}, Block::lost_guards(), sending_worker()};
+      !earlier.lost.empty() || earlier.worker)
+    guards_.emplace(detail::system_platform(), std::move(earlier));
 }
 
 Acting::Acting(const SharedCaller& caller)

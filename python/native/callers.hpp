@@ -25,6 +25,7 @@ struct SharedCaller {
   detail::EarlierGuards guards;  // What bound it then.
 };
 
+detail::Caller::Pointer present_caller();
 bool is_in_a_loop();
 
 // While it exists, the library's calls on this thread or task are made for that caller.

@@ -1,5 +1,7 @@
 #include "calls.hpp"
 
+#include "blocks.hpp"
+
 #include "platform/fail.hpp"
 #include "table/open_domain.hpp"
 
@@ -138,7 +140,29 @@ Receipt committed(Receipt receipt) {
 }
 
 // Nothing says that the section of a guard that was never unlocked came to its end.
+// A revocation takes all of a table's guards, so a task that has very many needs no block for each.
+SharedGuard SharedGuard::from_bare_lock(Guard guard, bool waited) {
+  constexpr std::size_t kMostBlocks = 16;
+  SharedGuard shared(std::move(guard), waited);
+  if (!is_in_a_loop() || Block::count_open() >= kMostBlocks) return shared;
+  shared.bare_block_ = std::make_shared<Block>();
+  shared.bare_block_->bind_only_until_next_lock();
+  shared.bare_block_->enter();
+  shared.bare_block_->keep(shared.guard_);
+  return shared;
+}
+
+void SharedGuard::end_bare_block() { std::exchange(bare_block_, nullptr)->leave(); }
+
 SharedGuard::~SharedGuard() {
+  if (bare_block_) {
+    const py::error_scope raised;
+    try {
+      end_bare_block();
+    } catch (const std::exception&) {
+      // Its task then stays in the block, which can only refuse too much.
+    }
+  }
   if (!guard_.held()) return;
   guard_.mark_dirty();
   const Unlocked unlocked;

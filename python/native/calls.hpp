@@ -92,6 +92,9 @@ class SharedGuard {
   explicit SharedGuard(Guard guard, bool waited = true) : guard_(std::move(guard)), waited_(waited) {}
   SharedGuard(SharedGuard&&) = default;
   ~SharedGuard();
+  // For a blocking lock call. If a task has made it, the tasks that it starts before the unlock are in a
+  // Block.
+  static SharedGuard from_bare_lock(Guard guard, bool waited = true);
 
   // Raises if another thread is inside use().
   Guard& get();
@@ -117,13 +120,17 @@ class SharedGuard {
   Guard& entangle() { return waited_ = true, get(); }
   // After a long queue, an unlock may sleep to let the queue dissolve.
   Result<> unlock() {
+    if (bare_block_) end_bare_block();
     return waited_ ? use(std::mem_fn(&Guard::unlock)) : use(0, std::mem_fn(&Guard::unlock));
   }
 
   std::shared_ptr<Block> block;  // While a task has it in a `with`.
 
  private:
+  void end_bare_block();
+
   Guard guard_;
+  std::shared_ptr<Block> bare_block_;
   bool waited_;
   bool in_use_ = false;  // Guarded by the interpreter's lock.
 };
@@ -161,7 +168,6 @@ struct SharedReceipts {
 
 struct SharedFollower {
   Follower follower;
-  std::vector<Update> untold{};  // An exception came first. Guarded by the interpreter's lock.
 };
 
 py::dict offsets_by_name(const std::vector<SourceInfo>& sources);

@@ -49,8 +49,14 @@ struct Reading {
     while (all && all->next < end && range.from != all->next) {
       range.from = all->next;
       Result<Rows> more = read(range);
-      if (!more) return more.error();
-      detail::add_rows(*all, *std::move(more), end);
+      if (more) {
+        detail::add_rows(*all, *std::move(more), end);
+      } else if (more.is(Errc::truncated) && !start) {
+        range.from.reset();  // A drop has overtaken the read, so all that it has so far is gone too.
+        all = read(range);
+      } else {
+        return more.error();
+      }
     }
     return all;
   }

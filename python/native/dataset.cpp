@@ -25,7 +25,7 @@ SharedSubmission submit_rows(const Dataset& dataset, py::handle rows, Timeout ti
 SharedSubmission submit_many(const Dataset& dataset, const std::vector<py::object>& rows, Timeout timeout,
                              OptionalReceipts receipts, std::uint64_t tag, Under under) {
   const Dataset target = tied(dataset, under);
-  PreparedRows prepared(target, rows);
+  PreparedRows prepared(target, rows, {timeout});
   return submit_by(dataset.domain(), prepared.input().bytes(), timeout, receipts, tag,
                    [&](const SubmitOptions& options) { return prepared.input().submit(options); });
 }
@@ -104,7 +104,7 @@ void define_reading(HandleClass<Reader>& scope) {
 Receipt append_to(const Dataset& dataset, const detail::SourceStep& step, py::handle rows, Timeout timeout) {
   deadline_for(timeout);  // Refuses a bad one, before a stream is used up.
   const detail::EarlierGuardsScope before_reading(detail::system_platform());
-  PreparedRows prepared(dataset, rows, timeout);
+  PreparedRows prepared(dataset, rows, {timeout}, timeout);
   prepared.input().step = step;
   return append_by(dataset.domain(), prepared.input().bytes(), timeout,
                    [&](Deadline deadline) { return prepared.outcome_of(prepared.input().append(deadline)); });
@@ -114,7 +114,7 @@ SharedSubmission submit_to(const Dataset& dataset, const detail::SourceStep& ste
                            Timeout timeout, OptionalReceipts receipts, std::uint64_t tag) {
   deadline_for(timeout);
   const detail::EarlierGuardsScope before_reading(detail::system_platform());
-  PreparedRows prepared(dataset, rows);
+  PreparedRows prepared(dataset, rows, {timeout});
   prepared.input().step = step;
   SharedSubmission shared = submit_by(
       dataset.domain(), prepared.input().bytes(), timeout, receipts, tag,
@@ -125,7 +125,9 @@ SharedSubmission submit_to(const Dataset& dataset, const detail::SourceStep& ste
 
 SharedSubmission place_in(const Dataset& dataset, const detail::SourceStep& step, const SharedCaller& caller,
                           py::handle rows) {
-  PreparedRows prepared(dataset, rows);
+  // The loop stands still meanwhile, since the rows must be read and take their place before it goes on.
+  constexpr double kSecondsForALook = 3;
+  PreparedRows prepared(dataset, rows, {kSecondsForALook});
   prepared.input().step = step;
   const Acting acting(caller);
   return {prepared.outcome_of(prepared.input().place()).value(), PeerName(dataset.domain()),

@@ -5,6 +5,7 @@
 #include "blocks.hpp"
 #include "calls.hpp"
 #include "platform/beacon.hpp"
+#include "platform/memory.hpp"
 #include "platform/system.hpp"
 #include "retention.hpp"
 #include "submit/flush.hpp"
@@ -63,6 +64,7 @@ class Errand {
   py::tuple take(Block* block) {
     if (!ended_ || !result_) throw std::runtime_error("the errand has no result");
     std::vector<Guard> granted = std::move(*std::exchange(result_, {})).value();
+    drop_value = nullptr;
     py::list guards;
     for (Guard& guard : granted) {
       if (block != nullptr) block->keep(guard), block->pin(guard);
@@ -74,18 +76,26 @@ class Errand {
   void discard() {
     if (!ended_) return;
     const std::optional<Result<std::vector<Guard>>> untaken = std::exchange(result_, {});
+    if (const std::function<void()> drop = std::exchange(drop_value, nullptr)) {
+      const Unlocked unlocked;
+      drop();
+    }
   }
 
   std::function<py::object()> value;  // Of a call that has one, once take() has succeeded.
+  std::function<void()> drop_value;   // For one that nobody takes, since a snapshot may hold rows.
 
  private:
   void run(Deadline deadline) {
     const Acting acting(caller_);
     stops_.around([&] {
       const StopScope scope(stop_.get_token());
-      result_ = body_(deadline);
+      result_ = detail::attempt_in_memory([&] { return body_(deadline).value(); });
     });
-    if (stop_.stop_requested()) result_.reset();
+    if (stop_.stop_requested()) {
+      result_.reset();
+      if (drop_value) drop_value();
+    }
     ended_ = true;
   }
 
@@ -189,6 +199,7 @@ Owned with_value(const SharedCaller& caller, Body body, Convert convert) {
   Owned errand =
       with_no_result(caller, [made, body](Deadline deadline) { return made->emplace(body(deadline)); });
   errand->value = [made, convert] { return convert(made->value().value()); };
+  errand->drop_value = [made] { made->reset(); };
   return errand;
 }
 

@@ -1,4 +1,5 @@
 #include "calls.hpp"
+#include "follow/following.hpp"
 
 namespace fablock::python {
 namespace {
@@ -35,59 +36,53 @@ SharedFollower follow_region(py::handle region, py::handle secret_file, const St
   throw raised;  // NOLINT(misc-throw-by-value-catch-by-reference)
 }
 
-void wait_for_news(SharedFollower& shared, Timeout timeout) {
+// A signal's handler may raise when the news has been taken already.
+std::vector<Update> wait_for_news(detail::Following& following, Timeout timeout) {
   std::vector<Update> came;
-  const auto keep = [&] { std::ranges::move(came, std::back_inserter(shared.untold)); };
   try {
-    wait_in_line(timeout, [&](Deadline deadline) -> Result<> {
-      Result<std::vector<Update>> read = shared.follower.read(deadline);
-      if (!read) return read.error();
-      came = *std::move(read);
-      const Deadline::Clock::time_point now = Deadline::Clock::now();
-      if (came.empty() && now < deadline.from(now)) return Error(Errc::timeout, "the wait was cut short");
-      return {};
+    wait_in_line(timeout, [&](Deadline deadline) {
+      return following.maker.call([&] { came = following.read(deadline, detail::Following::Errors::alone); });
     }).value();
   } catch (const std::exception&) {
-    keep();
+    following.put_back(std::move(came));
     throw;
   }
-  keep();
+  return came;
+}
+
+// If it fails, `came` is as it was.
+py::dict by_name(std::vector<Update>& came) {
+  py::dict all;
+  std::vector<std::pair<Rows*, Rows*>> moves;
+  for (Update& news : came) {
+    const py::object value = news.snapshot ? py::cast(*news.snapshot) : py::cast(Rows());
+    if (!news.snapshot) moves.emplace_back(&news.rows, value.cast<Rows*>());
+    all[py::str(news.name)] = value;
+  }
+  for (const auto& [from, to] : moves) *to = std::move(*from);
+  return all;
 }
 
 py::dict read(SharedFollower& shared, Timeout timeout) {
-  if (shared.untold.empty()) wait_for_news(shared, timeout);
-  const auto failed =
-      std::ranges::find_if(shared.untold, [](const Update& news) { return news.error.has_value(); });
-  if (failed != shared.untold.end()) {
-    const Update news = std::move(*failed);
-    shared.untold.erase(failed);
-    raise_for(news);
+  detail::Following& following = detail::Following::of(shared.follower);
+  std::vector<Update> came = wait_for_news(following, timeout);
+  if (!came.empty() && came.front().error) raise_for(came.front());
+  try {
+    return by_name(came);
+  } catch (const std::exception&) {
+    following.put_back(std::move(came));
+    throw;
   }
-  py::dict all;
-  std::vector<Update> later;  // Two threads may each have brought news of one name.
-  for (Update& news : std::exchange(shared.untold, {})) {
-    const py::str key(news.name);
-    if (all.contains(key)) {
-      later.push_back(std::move(news));
-    } else {
-      all[key] = news.snapshot ? py::cast(*news.snapshot) : py::cast(std::move(news.rows));
-    }
-  }
-  shared.untold.insert(shared.untold.begin(), later.begin(), later.end());
-  return all;
 }
 
 void add(SharedFollower& shared, const Starts& starts, Timeout timeout) {
   wait_in_line(timeout, [&](Deadline deadline) {
     return shared.follower.add(cursors_of(starts), deadline);
   }).value();
-  std::erase_if(shared.untold, [&](const Update& news) { return starts.contains(news.name); });
 }
 
 void remove(SharedFollower& shared, const std::string& name) {
-  const Result<> removed = call([&] { return shared.follower.remove(name); });
-  if (std::erase_if(shared.untold, [&](const Update& news) { return news.name == name; }) == 0)
-    removed.value();
+  call([&] { return shared.follower.remove(name); }).value();
 }
 
 }  // namespace

@@ -4,6 +4,7 @@
 #include "calls.hpp"
 #include "platform/fail.hpp"
 #include "raw/peek.hpp"
+#include "table/open_domain.hpp"
 
 namespace fablock::python {
 namespace {
@@ -60,7 +61,7 @@ class SharedMoment {
 
   // After a failed read the library knows what to do, whatever the steps have made of it.
   static py::object run(const py::function& steps, Moment& moment, std::uint64_t limit) {
-    const py::object object = py::cast(std::make_unique<SharedMoment>(moment, limit));
+    const py::object object = py::cast(SharedMoment(moment, limit));
     const auto close = [](SharedMoment* shared) { shared->moment_ = nullptr; };
     const std::unique_ptr<SharedMoment, decltype(close)> shared(object.cast<SharedMoment*>());
     try {
@@ -97,11 +98,14 @@ class SharedTransaction {
   }
 
   Receipt commit() {
-    SharedTransaction whole = std::exchange(*this, {});
+    Transaction whole = detail::take_steps(transaction_);
+    const std::vector<py::object> guards = std::exchange(guards_, {});
     std::vector<std::unique_ptr<SharedGuard::InUse>> in_use;
-    in_use.reserve(whole.guards_.size());
-    for (const py::object& guard : whole.guards_) in_use.push_back(guard.cast<SharedGuard&>().reserve());
-    return committed(call([&] { return whole.transaction_.commit(); }));
+    in_use.reserve(guards.size());
+    for (const py::object& guard : guards) in_use.push_back(guard.cast<SharedGuard&>().reserve());
+    Receipt receipt = committed(call([&] { return whole.commit(); }));
+    if (guards_.empty()) transaction_ = std::move(whole);  // Unless another thread has begun the next.
+    return receipt;
   }
 
  private:
@@ -135,7 +139,9 @@ py::object peek_in_steps(const Domain& domain, const py::function& steps, Timeou
   const detail::Time until = deadline_for(timeout).from(Deadline::Clock::now());
   py::object answer;
   const Steps run = [&](Moment& moment) { answer = SharedMoment::run(steps, moment, domain.size()); };
-  const auto lock = [&] { return wait_in_line({}, [&](Deadline) { return domain.lock(until); }); };
+  const auto lock = [&] {
+    return wait_in_line({}, [&](Deadline) { return detail::Access::lock_for_call(domain, until); });
+  };
   return detail::peek_seated(domain, run, until, lock).value(), answer;
 }
 

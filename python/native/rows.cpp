@@ -71,66 +71,108 @@ bool is_bytes(PyObject* object) {
   return PyBytes_Check(object) || PyByteArray_Check(object) || PyMemoryView_Check(object);
 }
 
-const detail::Shape& fresh_shape_of(const Dataset& dataset) {
-  return *call([&] {
-            return detail::attempt([&] { return &detail::DatasetInput::fresh_shape_of(dataset); });
-          }).value();
+const detail::Shape& fresh_shape_of(const Dataset& dataset, const SchemaLook& look) {
+  wait_in_line(look.timeout, [&](Deadline deadline) {
+    return detail::attempt([&] { detail::DatasetInput::fresh_shape_of(dataset, deadline); });
+  }).value();
+  return detail::DatasetInput::shape_of(dataset);
+}
+
+// It fails if the dataset cannot take rows of that schema. So no later step needs to ask the region.
+detail::Importer importer_for(const Dataset& dataset, const SchemaLook& look, const ArrowSchema& schema) {
+  const detail::Shape& known = detail::DatasetInput::shape_of(dataset);
+  return {detail::names_a_stranger(known, schema) ? fresh_shape_of(dataset, look) : known, schema};
+}
+
+py::tuple nulls(std::size_t count) {
+  py::tuple values(count);
+  for (std::size_t column = 0; column < count; ++column) values[column] = py::none();
+  return values;
 }
 
 // A column that it leaves out is null.
-py::tuple in_order(const Dataset& dataset, const py::dict& row, bool shape_is_fresh = false) {
+py::tuple in_order(const Dataset& dataset, const SchemaLook& look, const py::dict& row,
+                   bool shape_is_fresh = false) {
   const detail::Shape& shape = detail::DatasetInput::shape_of(dataset);
-  py::tuple values(shape.size());
-  for (std::size_t column = 0; column < shape.size(); ++column) values[column] = py::none();
+  py::tuple values = nulls(shape.size());
   for (const auto& [key, value] : row) {
     if (!py::isinstance<py::str>(key)) throw py::type_error("a row's keys are the names of columns");
     const auto name = key.cast<std::string_view>();
     const std::optional<std::size_t> column = shape.find(name);
-    if (!column && !shape_is_fresh) return fresh_shape_of(dataset), in_order(dataset, row, true);
+    if (!column && !shape_is_fresh) return fresh_shape_of(dataset, look), in_order(dataset, look, row, true);
     if (!column) detail::fail(Errc::invalid_argument, "the dataset has no column named '", name, "'");
     values[*column] = value;
   }
   return values;
 }
 
-// Whether it is a named tuple with a field that names some other column than the one in its place. In the
-// place of an added column, it may name a later one.
-bool contradicts_its_order(const detail::Shape& shape, py::handle row) {
+// Whether it is a named tuple with a field that names some other column than the one in its place, or that
+// does not name the added column in its place.
+//
+// A column that another program has added may have a field's name by chance. Such a name counts only in a
+// tuple that is too long for the handle's own columns, or that is plainly made of the names of columns. If
+// the handle has a schema without that column, the program may mean either, and the row is refused.
+bool goes_by_name(const detail::Shape& shape, const detail::OwnColumns& own_columns, py::handle row) {
   if (PyTuple_CheckExact(row.ptr()) || !PyTuple_Check(row.ptr())) return false;
-  std::size_t place = 0;
-  for (const py::handle field : py::getattr(row, "_fields", py::tuple())) {
-    const std::optional<std::size_t> column = shape.find(py::str(field).cast<std::string>());
-    if (place < shape.original() ? column.value_or(place) != place : place < shape.size() && column != place)
-      return true;
-    ++place;
+  using Named = std::optional<std::size_t>;
+  std::vector<Named> named;
+  for (const py::handle field : py::getattr(row, "_fields", py::tuple()))
+    named.push_back(shape.find(py::str(field).cast<std::string>()));
+  const std::vector<std::size_t> own = own_columns.places(shape);
+  const auto is_own = [&](const Named& column) { return column && std::ranges::count(own, *column) != 0; };
+  const bool is_long = named.size() > own.size();
+  if (!is_long && named.size() > shape.original() && std::ranges::all_of(named, is_own)) return true;
+  const bool every_name_counts =
+      is_long || (std::ranges::all_of(named, &Named::has_value) &&
+                  (!own_columns.was_declared() || std::ranges::any_of(named, is_own)));
+  std::optional<std::size_t> in_doubt;
+  for (std::size_t place = 0; place < std::min(named.size(), shape.size()); ++place) {
+    if (named[place] == (is_long ? place : own[place])) continue;
+    if (place >= shape.original() || is_own(named[place])) return true;
+    if (every_name_counts && named[place]) in_doubt = place;
   }
-  return false;
+  if (!in_doubt || is_long || !own_columns.was_declared()) return in_doubt.has_value();
+  detail::fail(Errc::invalid_argument, "field '", shape.schema[named[*in_doubt].value()].name,
+               "' of the row may be for column '", shape.schema[own[*in_doubt]].name,
+               "', which has that place, or for the column of its name, which another program added: ",
+               "give a dict or a plain tuple, or open the dataset with that column in its schema");
 }
 
 // A named tuple's fields need not be columns. So the region is asked about one that is none only at first
 // sight.
-bool has_a_new_stranger(const detail::Shape& shape, py::handle row) {
+const detail::Shape& shape_for_fields(const Dataset& dataset, const SchemaLook& look, py::handle row) {
   constexpr std::size_t kMostRemembered = 1024;
   static auto* const seen = new std::set<std::pair<const detail::Shape*, py::ssize_t>>;
-  if (PyTuple_CheckExact(row.ptr()) || !PyTuple_Check(row.ptr())) return false;
+  const detail::Shape& known = detail::DatasetInput::shape_of(dataset);
+  if (PyTuple_CheckExact(row.ptr()) || !PyTuple_Check(row.ptr())) return known;
   const py::tuple fields = py::getattr(row, "_fields", py::tuple());
   const auto is_column = [&](py::handle field) {
-    return shape.find(py::str(field).cast<std::string>()).has_value();
+    return known.find(py::str(field).cast<std::string>()).has_value();
   };
-  if (std::all_of(fields.begin(), fields.end(), is_column)) return false;
+  if (std::all_of(fields.begin(), fields.end(), is_column) || seen->contains({&known, py::hash(fields)}))
+    return known;
+  const detail::Shape& fresh = fresh_shape_of(dataset, look);
   if (seen->size() == kMostRemembered) seen->clear();
-  return seen->emplace(&shape, py::hash(fields)).second;
+  seen->emplace(&fresh, py::hash(fields));
+  return fresh;
 }
 
-// Empty unless it is one row of plain values. The handle then knows of each column that it can be for.
-std::optional<py::tuple> as_row(const Dataset& dataset, py::handle row) {
-  if (PyDict_Check(row.ptr())) return in_order(dataset, py::reinterpret_borrow<py::dict>(row));
+// Empty unless it is one row of plain values. The result is in the dataset's order, and the handle knows of
+// each column that it can be for.
+std::optional<py::tuple> as_row(const Dataset& dataset, const SchemaLook& look, py::handle row) {
+  if (PyDict_Check(row.ptr())) return in_order(dataset, look, py::reinterpret_borrow<py::dict>(row));
   if (!PyTuple_Check(row.ptr()) && !PyList_Check(row.ptr())) return {};
   const detail::Shape& known = detail::DatasetInput::shape_of(dataset);
   const detail::Shape& shape =
-      py::len(row) > known.size() || has_a_new_stranger(known, row) ? fresh_shape_of(dataset) : known;
-  if (contradicts_its_order(shape, row)) return in_order(dataset, call_python(row.attr("_asdict")));
-  return py::reinterpret_borrow<py::object>(row);
+      py::len(row) > known.size() ? fresh_shape_of(dataset, look) : shape_for_fields(dataset, look, row);
+  const detail::OwnColumns& own = detail::DatasetInput::own_columns_of(dataset);
+  if (goes_by_name(shape, own, row)) return in_order(dataset, look, call_python(row.attr("_asdict")));
+  const py::tuple given = py::reinterpret_borrow<py::object>(row);
+  const std::vector<std::size_t> places = own.places_of_row(shape, given.size());
+  py::tuple placed = places.empty() ? given : nulls(std::ranges::max(places) + 1);
+  for (std::size_t value = 0; value < places.size(); ++value)
+    placed[places[value]] = py::object(given[value]);
+  return placed;
 }
 
 // Gives `use(values)`.
@@ -168,18 +210,19 @@ void prepare_rows() {
   next_batch = py::object(streams.attr("next_batch")).release();
 }
 
-PreparedRows::PreparedRows(const Dataset& dataset, py::handle rows, Timeout for_each_batch) {
-  if (const std::optional<py::tuple> row = as_row(dataset, rows)) {
-    with_values(detail::DatasetInput::shape_of(dataset), *row,
-                [&](std::span<const Value> values) { input_.emplace(dataset, values); });
+PreparedRows::PreparedRows(const Dataset& dataset, py::handle rows, SchemaLook look, Timeout for_each_batch)
+    : look_(look) {
+  if (const std::optional<py::tuple> row = as_row(dataset, look, rows)) {
+    const detail::Shape& shape = detail::DatasetInput::shape_of(dataset);
+    with_values(shape, *row, [&](std::span<const Value> values) { input_.emplace(dataset, shape, values); });
   } else if (py::hasattr(rows, "__arrow_c_array__")) {
     capsules_ = call_python(rows.attr("__arrow_c_array__"));
     const auto [schema, batch] = schema_and_batch(capsules_);
+    const detail::Importer importer = importer_for(dataset, look, schema);
     const Unlocked unlocked;
-    input_.emplace(dataset, schema, batch);
+    input_.emplace(dataset, importer, batch);
   } else if (py::hasattr(rows, "__arrow_c_stream__")) {
-    read_stream(dataset, call_python(with_index, py::make_tuple(rows, dataset)),
-                deadline_for(for_each_batch));
+    read_stream(dataset, call_python(with_index, py::make_tuple(rows)), deadline_for(for_each_batch));
   } else {
     throw py::type_error(
         detail::text("a dataset takes Arrow data, or one row as a tuple, list or dict, and not ",
@@ -187,17 +230,24 @@ PreparedRows::PreparedRows(const Dataset& dataset, py::handle rows, Timeout for_
   }
 }
 
-PreparedRows::PreparedRows(const Dataset& dataset, const std::vector<py::object>& rows) {
+PreparedRows::PreparedRows(const Dataset& dataset, const std::vector<py::object>& rows, SchemaLook look)
+    : look_(look) {
   std::vector<py::tuple> tuples;
   for (const py::object& each : rows) {
-    std::optional<py::tuple> row = as_row(dataset, each);
+    std::optional<py::tuple> row = as_row(dataset, look, each);
     if (!row)
       throw py::type_error(
           detail::text("a row is a tuple, list or dict, and not ", Py_TYPE(each.ptr())->tp_name));
     tuples.push_back(*std::move(row));
   }
   const detail::Shape& shape = detail::DatasetInput::shape_of(dataset);
-  columns_ = detail::arrays_for(shape.types);
+  std::size_t columns = shape.original();
+  for (const py::tuple& row : tuples) {
+    for (std::size_t column = columns; column < std::min(row.size(), shape.size()); ++column) {
+      if (!row[column].is_none()) columns = column + 1;
+    }
+  }
+  columns_ = detail::arrays_for(std::span(shape.types).first(columns));
   const std::vector<detail::Array*> into = detail::pointers_to(columns_);
   std::size_t bytes = 0;
   for (const py::tuple& row : tuples) {
@@ -225,9 +275,9 @@ void PreparedRows::read_stream(const Dataset& dataset, py::handle rows, Deadline
 void PreparedRows::read_batches(const Dataset& dataset, py::handle reader, Deadline deadline) {
   const py::object capsule = call_python(reader.attr("schema").attr("__arrow_c_schema__"));
   const ArrowSchema& fields = inside<ArrowSchema>(capsule, "arrow_schema");
-  const detail::Shape& known = detail::DatasetInput::shape_of(dataset);
-  const detail::Shape& shape = detail::names_a_stranger(known, fields) ? fresh_shape_of(dataset) : known;
-  const detail::Importer declared(shape, fields);  // So the wrong columns use up nothing.
+  const detail::Importer declared =
+      importer_for(dataset, look_, fields);  // So the wrong columns use up nothing.
+  const detail::Shape& shape = declared.shape();
   call_python(begin_reading, py::make_tuple(reader));
   std::optional<py::error_already_set> interrupt;
   const auto read_all = [&] {
@@ -259,16 +309,14 @@ void PreparedRows::read_capsule(const Dataset& dataset, py::handle rows, Deadlin
   capsules_ = call_python(rows.attr("__arrow_c_stream__"));
   auto& batches = inside<ArrowArrayStream>(capsules_, "arrow_array_stream");
   // The wrong columns use up nothing.
-  call([&] {
-    return detail::attempt([&] {
-      detail::Importer::of(batches, std::bind_front(detail::DatasetInput::shape_for, std::cref(dataset)));
-    });
-  }).value();
+  importer_for(dataset, look_,
+               *call([&] { return detail::attempt([&] { return detail::schema_of(batches); }); }).value());
   call_python(begin_reading, py::make_tuple(rows));
   Patience patience;
   const Result<> read = [&] {
     const SignalWatch watch(patience, /*ends_waits=*/false);
-    return call([&] { return detail::attempt([&] { input_.emplace(dataset, batches, deadline); }); });
+    return call(
+        [&] { return detail::attempt([&] { input_.emplace(dataset, batches, deadline, deadline); }); });
   }();
   // Arrow's interface turns the exception of a Python generator into a message.
   if (!read && patience.has_heard(SIGINT)) {

@@ -9,11 +9,16 @@ namespace fablock::python {
 void prepare_rows();
 
 // Checked rows, with the objects that they borrow from. A stream has been read to its end.
+// How long a call may take to ask the region about a column that its handle does not know.
+struct SchemaLook {
+  Timeout timeout{};
+};
+
 class PreparedRows {
  public:
-  PreparedRows(const Dataset& dataset, py::handle rows, Timeout for_each_batch = {});
+  PreparedRows(const Dataset& dataset, py::handle rows, SchemaLook look, Timeout for_each_batch = {});
   // Rows of plain values.
-  PreparedRows(const Dataset& dataset, const std::vector<py::object>& rows);
+  PreparedRows(const Dataset& dataset, const std::vector<py::object>& rows, SchemaLook look);
   PreparedRows(const PreparedRows&) = delete;
 
   detail::DatasetInput& input() { return *input_; }
@@ -29,6 +34,7 @@ class PreparedRows {
   void read_batches(const Dataset& dataset, py::handle reader, Deadline deadline);
   void read_capsule(const Dataset& dataset, py::handle rows, Deadline deadline);
 
+  const SchemaLook look_;
   bool used_stream_ = false;
   py::object capsules_;
   std::vector<detail::Bulk> copies_;    // Of a reader's batches.

@@ -19,7 +19,7 @@ T as(py::handle argument, const char* name) try {
 }
 
 Receipt append_row(const Column::Source& source, py::handle row, Offset offset, py::handle timeout) {
-  SourceAccess::expect(source, offset);
+  source.expect(offset);
   const Buffer buffer(row);
   return append_by(source.column().domain(), buffer.bytes().size(), as<Timeout>(timeout, "timeout"),
                    [&](Deadline deadline) { return source.append(buffer.bytes(), offset, deadline); });
@@ -27,7 +27,7 @@ Receipt append_row(const Column::Source& source, py::handle row, Offset offset, 
 
 SharedSubmission submit_row(const Column::Source& source, py::handle row, Offset offset, py::handle timeout,
                             py::handle receipts, py::handle tag) {
-  SourceAccess::expect(source, offset);
+  source.expect(offset);
   const Buffer buffer(row);
   return submit_by(
       source.column().domain(), buffer.bytes().size(), as<Timeout>(timeout, "timeout"),
@@ -37,7 +37,7 @@ SharedSubmission submit_row(const Column::Source& source, py::handle row, Offset
 
 SharedSubmission submit_many(const Column::Source& source, py::handle rows, Offset offset, py::handle timeout,
                              py::handle receipts, py::handle tag) {
-  SourceAccess::expect(source, offset);
+  source.expect(offset);
   const Buffers buffers(as<std::vector<py::object>>(rows, "rows"));
   return submit_by(
       source.column().domain(), buffers.size(), as<Timeout>(timeout, "timeout"),
@@ -47,7 +47,7 @@ SharedSubmission submit_many(const Column::Source& source, py::handle rows, Offs
 
 SharedSubmission place_row(const Column::Source& source, const SharedCaller& caller, py::handle row,
                            Offset offset) {
-  SourceAccess::expect(source, offset);
+  source.expect(offset);
   const Buffer buffer(row);
   const std::array rows{buffer.bytes()};
   const Acting acting(caller);
@@ -95,7 +95,7 @@ HandleClass<typename Target::Source> define_sources(py::module_& module, const c
   return HandleClass<Source>(module, name)
       .def_property_readonly("name", [](const Source& source) { return source.name(); })
       .def_property_readonly("offset", [](const Source& source) { return source.offset(); })
-      .def("_expect", [](const Source& source, Offset offset) { SourceAccess::expect(source, offset); });
+      .def("_expect", [](const Source& source, Offset offset) { source.expect(offset); });
 }
 
 }  // namespace

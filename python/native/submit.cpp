@@ -92,7 +92,7 @@ std::vector<std::uint64_t> take_tags(const SharedReceipts& shared) {
   return tags;
 }
 
-// Receipts that were taken just as a signal came stay here for the next call.
+// Receipts that were taken just as a signal came, or as memory ran out, stay here for the next call.
 py::list take(SharedReceipts& shared, Timeout timeout) {
   const auto within = [&](Deadline deadline) -> Result<> {
     std::vector<TaggedReceipt> taken;
@@ -100,6 +100,7 @@ py::list take(SharedReceipts& shared, Timeout timeout) {
     if (!count) return count.error();
     if (*count == 0) return detail::Interruption::explain({Errc::timeout, "no receipt is ready"});
     const std::scoped_lock lock(shared.mutex);
+    if (shared.taken.empty()) shared.taken.swap(taken);
     std::ranges::move(taken, std::back_inserter(shared.taken));
     return {};
   };
@@ -113,11 +114,17 @@ py::list take(SharedReceipts& shared, Timeout timeout) {
     if (!got.is(Errc::timeout)) got.value();
     ready = drain();
   }
-  py::list outcomes;
-  for (auto& [tag, receipt] : ready) {
-    outcomes.append(py::make_tuple(tag, receipt ? py::cast(std::move(receipt)) : exception_for(receipt)));
+  try {
+    py::list outcomes;
+    for (const auto& [tag, receipt] : ready)
+      outcomes.append(py::make_tuple(tag, receipt ? py::cast(Receipt(receipt)) : exception_for(receipt)));
+    return outcomes;
+  } catch (const std::exception&) {
+    const std::scoped_lock lock(shared.mutex);
+    shared.taken.swap(ready);
+    std::ranges::move(ready, std::back_inserter(shared.taken));
+    throw;
   }
-  return outcomes;
 }
 
 }  // namespace

@@ -135,25 +135,40 @@ py::tuple counts(const Table& table) {
   return py::make_tuple(rows, offered, served, grants);
 }
 
-SharedGuard lock(const Domain& domain, Timeout timeout) {
+// When pybind11 runs out of memory it frees the value without destroying it, which would keep the lock for
+// good. So the guard goes into an object that is complete.
+py::object guard_object(Guard guard, bool waited = true) {
+  py::object object = py::cast(SharedGuard(Guard()));
+  auto* const place = object.cast<SharedGuard*>();
+  SharedGuard shared = SharedGuard::from_bare_lock(std::move(guard), waited);
+  std::destroy_at(place);
+  std::construct_at(place, std::move(shared));
+  return object;
+}
+
+py::object lock(const Domain& domain, Timeout timeout) {
   deadline_for(timeout);  // Refuses a bad one.
   if (is_quick(domain)) {
     Result<Guard> guard = [&] {
       const Acting acting;
       return domain.try_lock();
     }();
-    if (!may_be_repeated(guard)) return SharedGuard(*std::move(guard), /*waited=*/false);
+    if (!may_be_repeated(guard)) return guard_object(*std::move(guard), /*waited=*/false);
   }
-  return SharedGuard(wait_in_line(timeout, [&](Deadline deadline) { return domain.lock(deadline); }).value());
+  return guard_object(
+      wait_in_line(timeout, [&](Deadline deadline) { return domain.lock(deadline); }).value());
 }
 
-SharedGuard try_lock(const Domain& domain) {
-  return SharedGuard(wait_in_line({}, [&](Deadline) { return domain.try_lock(); }).value());
+py::object try_lock(const Domain& domain) {
+  return guard_object(wait_in_line({}, [&](Deadline) { return domain.try_lock(); }).value());
 }
 
-std::vector<SharedGuard> lock_all(const std::vector<Domain>& domains, Timeout timeout) {
+std::vector<py::object> lock_all(const std::vector<Domain>& domains, Timeout timeout) {
   auto guards = wait_in_line(timeout, [&](Deadline deadline) { return lock_all(domains, deadline); }).value();
-  return {std::make_move_iterator(guards.begin()), std::make_move_iterator(guards.end())};
+  std::vector<py::object> shared;
+  shared.reserve(guards.size());
+  for (Guard& guard : guards) shared.push_back(guard_object(std::move(guard)));
+  return shared;
 }
 
 }  // namespace
@@ -192,7 +207,7 @@ void bind_table(py::module_& module) {
       .def("flush", flush)
       .def("flush_mark", [](const Table& table) { return FlushMark(table); })
       .def("report_losses", report_losses)
-      .def("forget_losses", [](const Table& table) { detail::forget_losses(table).value(); })
+      .def("forget_losses", [](const Table& table) { forget_losses(table).value(); })
       .def("flush_to_close", flush_to_close)
       .def("receipts", [](const Table& table) { return std::make_unique<SharedReceipts>(table); })
       .def("append_counts", counts)

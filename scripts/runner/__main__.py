@@ -12,7 +12,8 @@
 Or one of these, alone:
 
   quick     the release build, the lint of the files that have changed, and the tests that they can affect
-  soak      the tests that --only names, 50 times each, side by side and beside busy programs
+  soak      the tests that --only names, 50 times each, side by side, with busy cores, a busy disk
+            and servers that stall
 
 A failure stops nothing else. The summary names each one, and repeats its last lines.
 """
@@ -24,10 +25,10 @@ import subprocess
 import sys
 import tempfile
 import time
-from contextlib import ExitStack
 from dataclasses import replace
 
-from runner import CORES, ROOT, graph, quick, times
+from runner import ROOT, graph, quick, skips, times
+from runner.hardship import hardship
 from runner.listing import Test, built_tests, outside_tests, tree_of
 
 OUTSIDE = ("install", "arrow", "hardware", "pip")
@@ -35,6 +36,7 @@ SANITIZERS = ("asan", "tsan")
 WHOLE = ["suite", "install", "arrow", "hardware", "lint", *SANITIZERS]
 SOAK_RUNS = 50
 SUMMARY_LINES = 30
+SUMMARY_COLUMNS = 900
 PYTESTS_OWN_FRAME = re.compile(r'File ".*/(_pytest|pluggy)/')
 
 
@@ -77,6 +79,8 @@ class Run:
 
     def test(self, tests: list[Test], slowdown: int = 1) -> None:
         outcome = graph.run(tests, lambda each: slowdown * times.limit_s(each))
+        if skips.machine_is_equipped():
+            outcome.failed = skips.unlisted(outcome.skipped) | outcome.failed
         self.outcome.passed |= outcome.passed
         self.outcome.failed |= outcome.failed
         self.say(f"{len(outcome.passed)} tests passed and {len(outcome.failed)} failed")
@@ -84,7 +88,7 @@ class Run:
     def summarize(self) -> None:
         for name, output in self.outcome.failed.items():
             lines = [line for line in output.splitlines() if not PYTESTS_OWN_FRAME.search(line)]
-            last_lines = [f"  | {line[:300]}" for line in lines[-SUMMARY_LINES:]]
+            last_lines = [f"  | {line[:SUMMARY_COLUMNS]}" for line in lines[-SUMMARY_LINES:]]
             print(f"{name} FAILED, ending with:", *last_lines, sep="\n")
         self.say("FAILED: " + ", ".join(self.outcome.failed) if self.outcome.failed else "everything passed")
 
@@ -127,15 +131,12 @@ def run_quick(run: Run, since: str) -> None:
         run.finish(lint)
 
 
-def run_soak(run: Run) -> None:
+def run_soak(run: Run, runs: int) -> None:
     if not (run.configure("release") and run.finish(run.build("release"))):
         return
     tests = run.wanted(built_tests("release"))
-    copies = [replace(each, name=f"{each.name}#{number}") for number in range(SOAK_RUNS) for each in tests]
-    with ExitStack() as stack:
-        for _ in range(CORES):
-            busy = stack.enter_context(subprocess.Popen(["sh", "-c", "while :; do :; done"]))
-            stack.callback(busy.kill)
+    copies = [replace(each, name=f"{each.name}#{number}") for number in range(runs) for each in tests]
+    with hardship():
         run.test(copies, slowdown=3)
 
 
@@ -145,6 +146,8 @@ def main() -> int:
     parser.add_argument("stages", nargs="*", default=WHOLE, metavar="STAGE")
     parser.add_argument("--only", default="", metavar="PATTERN", help="only tests whose names match")
     parser.add_argument("--since", default="main", metavar="COMMIT", help="what quick compares with (main)")
+    parser.add_argument("--runs", type=int, default=SOAK_RUNS,
+                        help="how often soak runs each test (%(default)s)")
     parser.add_argument("--record", action="store_true", help="keep the tests' times, which set their limits")
     given = parser.parse_args()
     if given.stages not in (["quick"], ["soak"]) and (unknown := set(given.stages) - {*WHOLE, "pip"}):
@@ -162,7 +165,7 @@ def main() -> int:
     if given.stages == ["quick"]:
         run_quick(run, given.since)
     elif given.stages == ["soak"]:
-        run_soak(run)
+        run_soak(run, given.runs)
     else:
         run_stages(run, given.stages)
     if given.record:

@@ -8,10 +8,11 @@ from functools import partial
 from pathlib import Path
 from xml.etree import ElementTree
 
-from runner import CORES, times
+from runner import CORES, skips, times
 from runner.listing import Test
 from runner.watchdog import NUMBER_VARIABLE, watch
 
+KEPT_OUTPUT_BYTES = 1 << 14  # The end of a passed test's output, which lists what it skipped.
 TIME_FOR_STACKS_S = 300  # CTest ends a test this long after the watchdog should have.
 
 
@@ -19,6 +20,7 @@ TIME_FOR_STACKS_S = 300  # CTest ends a test this long after the watchdog should
 class Outcome:
     passed: dict[str, float] = field(default_factory=dict)  # With their seconds.
     failed: dict[str, str] = field(default_factory=dict)  # With their output.
+    skipped: dict[str, list[str]] = field(default_factory=dict)  # With the reasons, even if only a part was.
 
 
 def quoted(value: object) -> str:
@@ -27,7 +29,8 @@ def quoted(value: object) -> str:
 
 def declare(folder: str, test: Test, number: int, limit_s: int) -> str:
     # Clients remember the servers that they have seen, and two tests may serve one saved file on one port.
-    environment = [f"XDG_STATE_HOME={folder}/state/{number}", f"{NUMBER_VARIABLE}={number}"]
+    environment = [f"XDG_STATE_HOME={folder}/state/{number}", f"{NUMBER_VARIABLE}={number}",
+                   "PYTEST_ADDOPTS=-rsfE"]
     properties = {
         **test.properties,
         "COST": times.usual_s(test),  # The longest start first.
@@ -43,6 +46,8 @@ def read_report(report: Path) -> Outcome:
     outcome = Outcome()
     for case in ElementTree.parse(report).iter("testcase"):
         name = case.attrib["name"]
+        if reasons := skips.reasons_in(case.findtext("system-out") or ""):
+            outcome.skipped[name] = reasons
         if case.attrib["status"] == "run":
             outcome.passed[name] = float(case.attrib["time"])
         elif not any(each.attrib["message"].startswith("SKIP_") for each in case.iter("skipped")):
@@ -60,6 +65,7 @@ def run(tests: Sequence[Test], limit_s: Callable[[Test], int] = times.limit_s) -
         ctest = subprocess.Popen([
             "ctest", "--test-dir", folder, "--parallel", str(CORES), "--no-tests=error",
             "--output-on-failure", "--output-junit", report, "--test-output-truncation", "head",
+            "--test-output-size-passed", str(KEPT_OUTPUT_BYTES),
         ])
         hung = watch(ctest, limits_s)
         outcome = read_report(report) if report.exists() else Outcome()

@@ -146,6 +146,7 @@ class SteppedFabric final : public Fabric {
       require_alive(owner_.process_, Errc::revoked);
       return stream_->reserve(batch, policy);
     }
+    detail::StartName server_term() const override { return stream_->server_term(); }
 
    private:
     SteppedFabric& owner_;

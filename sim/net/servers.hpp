@@ -41,6 +41,8 @@ class Server {
   // Its clients hear nothing, a write that is under way is torn, and what was not synced may be lost.
   void cut_power();
   void pause_for(Duration duration);
+  // The same, but its process spends that time on a core.
+  void overwork_for(Duration duration);
   void stall_disk_for(Duration duration);
   // From clients and mirrors alike, both ways.
   void cut_off_for(Duration duration);
@@ -63,6 +65,7 @@ class Server {
   bool damaged_ = false;  // It may not have noticed yet.
   bool needs_restart_ = false;
   std::uint64_t boot_ = 1;
+  Duration processor_time_{};
   std::shared_ptr<ServerProcess> process_;
   std::unique_ptr<detail::server::Consensus> consensus_;
   std::optional<detail::server::FrontEnd> front_end_;

@@ -115,6 +115,7 @@ std::vector<std::shared_ptr<End>> Wires::ends_of(Machine machine) {
 // Opening takes a round trip more than the bytes behind it would.
 void Wires::transmit(End& from, End::Packet::Kind kind, View bytes) {
   ++packets_[{from.machine_, from.other_->machine_}];
+  bytes_[from.machine_] += bytes.size();
   Time& sent = sending_until_[from.machine_];
   sent = std::max(sent, core_.scheduler.now()) + kPacketTime +
          byte_time_ * static_cast<Duration::rep>(bytes.size());

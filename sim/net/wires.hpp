@@ -81,6 +81,7 @@ class Wires {
   // How many connections the machine has tried to make, and how many packets it has sent to another.
   std::uint64_t calls(Machine machine) { return calls_[machine]; }
   std::uint64_t packets(Machine from, Machine to) { return packets_[{from, to}]; }
+  std::uint64_t bytes_from(Machine machine) { return bytes_[machine]; }
   // Tells the machine's ends to look again.
   void rouse(Machine machine);
 
@@ -113,7 +114,7 @@ class Wires {
   std::map<Machine, Time> sending_until_;
   std::map<Machine, Duration> distances_;
   std::set<std::pair<Machine, Machine>> together_;
-  std::map<Machine, std::uint64_t> calls_;
+  std::map<Machine, std::uint64_t> calls_, bytes_;
   std::map<std::pair<Machine, Machine>, std::uint64_t> packets_;
   std::vector<Cut> cuts_;
   std::vector<std::shared_ptr<End>> held_;

@@ -77,18 +77,8 @@ void RowBook::place(RowId row, ColumnId column, Position position, Epoch epoch) 
   if (first != row) broken(fmt::format("row {} was there before", first));
 }
 
-bool RowBook::may_pass(RowId later, RowId row, ColumnId column) const {
-  const auto is_in_the_way = [&](const Attempt& joint) {
-    return joint.sender == attempts_[row].sender && joint.columns.size() > 1 && joint.known_before > later &&
-           std::ranges::count(joint.columns, column) != 0;
-  };
-  return later < attempts_[row].precedes ||
-         std::any_of(attempts_.begin(), attempts_.begin() + attempts_[row].precedes, is_in_the_way);
-}
-
 void RowBook::audit_order(ColumnId column, const std::map<Position, RowId>& rows) {
   std::map<Sender, RowId> newest;
-  std::map<Sender, std::vector<RowId>> overtakers;
   Epoch epoch = 0;
   std::optional<RowId> before;
   for (const auto& [position, row] : rows) {
@@ -103,15 +93,7 @@ void RowBook::audit_order(ColumnId column, const std::map<Position, RowId>& rows
     if (guarded_.contains({column, epoch})) broken("inside another owner's hold");
     RowId& later = newest[*attempt.sender];
     if (later >= attempt.precedes) broken(fmt::format("after row {}, which its peer gave later", later));
-    for (const RowId bound : overtakers[*attempt.sender]) {
-      if (!may_pass(bound, row, column))
-        broken(fmt::format("after row {}, which had no leave to pass it", bound));
-    }
-    if (attempt.overtakes) {
-      overtakers[*attempt.sender].push_back(row);
-    } else {
-      later = std::max(later, row);
-    }
+    later = std::max(later, row);
     // The next owner finishes a row for several columns.
     const auto last_chance = last_chances_.find({attempt.sender->first, column});
     if (last_chance != last_chances_.end() && position >= last_chance->second && attempt.columns.size() == 1)

@@ -67,7 +67,6 @@ void Client::work_for(Term& term) {
   const bool queues = submits || numbers.size() == 1;
   const RowBook::RowId row = stage_.rows.begin(numbers, queues ? std::optional(term.sender) : std::nullopt);
   stage_.reigns.tie(term.reign, row);
-  if (!term.tied && !submits) stage_.rows.may_overtake(row);
   const std::vector<std::byte> contents = RowBook::contents(row);
 
   Receipt receipt;

@@ -66,8 +66,6 @@ class RowBook {
   RowId begin(std::vector<ColumnId> columns, std::optional<Sender> sender = {}, bool follows = false);
   // Its call has returned, so it must come before every row that its sender begins from now on.
   void handed_over(RowId row) { attempts_[row].precedes = attempts_.size(); }
-  // An append that is bound to a guard, and so may pass the rows at or behind another thread's submit_all().
-  void may_overtake(RowId row) { attempts_[row].overtakes = true; }
   // A caller has a guard of that epoch, so no queued row may be committed in it.
   void held(ColumnId column, Epoch epoch) { guarded_.emplace(column, epoch); }
   // Every life of the process was swept when the column had this tail. Only the first such call counts.
@@ -95,7 +93,6 @@ class RowBook {
     std::vector<ColumnId> columns;
     std::optional<Sender> sender;
     bool follows;
-    bool overtakes = false;
     RowId precedes = ~RowId{0};
     RowId known_before = ~RowId{0};  // The first row that was begun after its outcome was known.
     Outcome outcome = Outcome::unknown;
@@ -106,7 +103,6 @@ class RowBook {
 
   void place(RowId row, ColumnId column, Position position, Epoch epoch);
   void audit_backups();
-  bool may_pass(RowId later, RowId row, ColumnId column) const;
   void audit_order(ColumnId column, const std::map<Position, RowId>& rows);
 
   Checker& checker_;

@@ -100,7 +100,20 @@ Setting draw_base_setting(Chance& chance, const Trial& trial, std::uint32_t peer
   return setting;
 }
 
+// On `direct` an office has no seat, so only senders serve, and they exclude each other by their flags alone.
+Setting draw_direct_setting(Chance& chance, Trial trial, std::uint32_t peers) {
+  trial.scenario = "stewards";
+  Setting setting = draw_base_setting(chance, trial, peers);
+  setting.format.backend = Backend::direct;
+  setting.world.office_seats = false;
+  setting.world.servers.reset();
+  setting.remote = Remote::none;
+  setting.stewards = 0;
+  return setting;
+}
+
 Setting draw_setting(Chance& chance, Trial trial, std::uint32_t peers) {
+  if (trial.scenario == "direct") return draw_direct_setting(chance, trial, peers);
   if (trial.scenario != "sources") return draw_base_setting(chance, trial, peers);
   trial.scenario = base_of_sources(trial.seed);
   Setting setting = draw_base_setting(chance, trial, peers);
@@ -177,7 +190,7 @@ Script draw_acts(Chance& chance, const Setting& setting, unsigned threads, const
     acts.insert(acts.end(), setting.sources, &Client::list_sources);
     return acts;
   }
-  if (mix == "stewards")
+  if (mix == "stewards" || mix == "direct")
     return draw_acts(chance, setting, threads,
                      one_of<std::string>(chance, {"offers", "offers", "leaders", "helpers"}));
   if (mix != "leaders" && mix != "helpers") return draw_acts(chance, setting, threads, is_of_offers(mix));

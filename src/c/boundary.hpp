@@ -3,7 +3,9 @@
 
 #include <algorithm>
 #include <new>
+#include <tuple>
 
+#include "c/untold.hpp"
 #include "fablock/fablock.h"
 #include "fablock/submit.hpp"
 
@@ -15,7 +17,9 @@ struct fablock_guard : fablock::Guard {
 struct fablock_column : fablock::Column {};
 struct fablock_reader : fablock::ColumnReader {};
 struct fablock_submission : fablock::Submission {};
-struct fablock_receipts : fablock::Receipts {};
+struct fablock_receipts : fablock::Receipts {
+  mutable fablock::c::Untold<fablock::TaggedReceipt> untold{};
+};
 
 namespace fablock::c {
 
@@ -74,13 +78,34 @@ std::vector<Value> values(Handle* const* handles, std::size_t count, const char*
   return all;
 }
 
+// The memory for a handle. It is taken before the call, so that no failure can be reported for one that has
+// taken effect.
+template <class Handle>
+class Place {
+ public:
+  template <class Value>
+  Handle* fill(Value&& value) {
+    auto* const handle = new (memory_.get()) Handle{std::forward<Value>(value)};
+    std::ignore = memory_.release();
+    return handle;
+  }
+
+ private:
+  struct Free {
+    void operator()(void* memory) const { operator delete(memory); }
+  };
+
+  std::unique_ptr<void, Free> memory_{operator new(sizeof(Handle))};
+};
+
 // Sets `*handle` to a new handle for the value of the Result that `make` gives, or to NULL.
 template <class Handle, class Make>
 int create(Handle** handle, const char* argument, Make&& make) noexcept {
   return boundary([&] {
     *required(handle, argument) = nullptr;
+    Place<Handle> place;
     auto made = make();
-    if (made) *handle = new Handle{std::move(*made)};
+    if (made) *handle = place.fill(std::move(*made));
     return status(made);
   });
 }
@@ -112,18 +137,17 @@ int append_into(fablock_receipt* into, Append&& append) {
   });
 }
 
-// The handle is made first, so that no failure can be reported for rows that are on their way.
 template <class Submit>
 int submit_by(int64_t timeout, const fablock_receipts* receipts, uint64_t tag,
               fablock_submission** submission, Submit&& submit) {
   return boundary([&] {
-    std::unique_ptr<void, decltype([](void* memory) { operator delete(memory); })> place;
+    std::optional<Place<fablock_submission>> place;
     if (submission != nullptr) {
       *submission = nullptr;
-      place.reset(operator new(sizeof(fablock_submission)));
+      place.emplace();
     }
     const Result<Submission> taken = submit(SubmitOptions{after(timeout), receipts, tag});
-    if (taken && place) *submission = new (place.release()) fablock_submission{*taken};
+    if (taken && place) *submission = place->fill(*taken);
     return status(taken);
   });
 }

@@ -112,15 +112,8 @@ int fablock_truncate_all(fablock_column* const* columns, const uint64_t* positio
                          int64_t timeout) {
   return boundary([&] {
     const std::vector<Column> all = values<Column>(columns, count, "columns");
-    const Deadline until = after(timeout).from(Deadline::Clock::now());
-    std::vector<Position> before(positions, positions + (positions == nullptr ? 0 : count));
-    if (std::ranges::count(before, FABLOCK_TAIL) != 0) {
-      const std::vector<Bounds> at_one_moment = bounds_all(all, until).value();
-      for (std::size_t i = 0; i < count; ++i) {
-        if (before[i] == FABLOCK_TAIL) before[i] = at_one_moment[i].tail;
-      }
-    }
-    return status(truncate_all(all, before, until));
+    static_assert(FABLOCK_TAIL == kEveryRow);
+    return status(truncate_all(all, {positions, positions == nullptr ? 0 : count}, after(timeout)));
   });
 }
 

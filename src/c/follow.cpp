@@ -9,15 +9,21 @@
 using namespace fablock;
 using namespace fablock::c;
 
-struct fablock_follower : Follower {};
+struct fablock_follower : Follower {
+  void forget_untold(const char* name) const {
+    untold.forget([&](const Update& update) { return update.name == name; });
+  }
+
+  mutable Untold<Update> untold{};
+};
 
 namespace {
 
 class OwnedUpdates : public fablock_updates {
  public:
-  explicit OwnedUpdates(std::vector<Update> read)
-      : fablock_updates{nullptr, read.size()}, read_(std::move(read)) {
-    for (Update& one : read_) {
+  // If it throws, `read` is as it was.
+  explicit OwnedUpdates(std::vector<Update>& read) : fablock_updates{nullptr, read.size()} {
+    for (const Update& one : read) {
       fablock_update& entry = entries_.emplace_back();
       entry.cursor = {one.name.c_str(), one.next};
       if (one.error) {
@@ -26,10 +32,11 @@ class OwnedUpdates : public fablock_updates {
       } else if (one.snapshot) {
         one.snapshot->export_to(*(entry.batches = &streams_.emplace_back()));
       } else {
-        entry.rows = &rows_.emplace_back(std::move(one.rows));
+        entry.rows = &rows_.emplace_back(one.rows);
       }
     }
     updates = entries_.data();
+    read_.swap(read);
   }
 
  private:
@@ -43,7 +50,7 @@ class OwnedUpdates : public fablock_updates {
 
   std::vector<Update> read_;
   std::vector<fablock_update> entries_;
-  std::deque<OwnedRows> rows_;
+  std::deque<RowsView> rows_;
   std::deque<Stream> streams_;
 };
 
@@ -77,18 +84,25 @@ void fablock_follower_close(fablock_follower* follower) { delete follower; }
 int fablock_follower_add(const fablock_follower* follower, const fablock_cursor* cursors, size_t count,
                          int64_t timeout) {
   return boundary([&] {
-    return status(required(follower, "follower")->add(cursors_at(cursors, count), after(timeout)));
+    required(follower, "follower")->add(cursors_at(cursors, count), after(timeout)).value();
+    for (const fablock_cursor& cursor : std::span(cursors, count)) follower->forget_untold(cursor.name);
+    return 0;
   });
 }
 
 int fablock_follower_remove(const fablock_follower* follower, const char* name) {
-  return boundary([&] { return status(required(follower, "follower")->remove(required(name, "name"))); });
+  return boundary([&] {
+    required(follower, "follower")->forget_untold(required(name, "name"));
+    return status(follower->remove(name));
+  });
 }
 
 int fablock_follower_read(const fablock_follower* follower, int64_t timeout, fablock_updates** list) {
   return boundary([&] {
     *required(list, "list") = nullptr;
-    *list = new OwnedUpdates(required(follower, "follower")->read(after(timeout)).value());
+    *list = required(follower, "follower")->untold.give<OwnedUpdates>([&] {
+      return follower->read(after(timeout)).value();
+    });
     return 0;
   });
 }

@@ -4,15 +4,14 @@
 
 namespace fablock::c {
 
-// A fablock_rows, with the memory that it points into.
-class OwnedRows : public fablock_rows {
+// A fablock_rows that points into the bytes of a Rows. Those stay where they are if the Rows is moved.
+class RowsView : public fablock_rows {
  public:
-  explicit OwnedRows(Rows read)
+  explicit RowsView(const Rows& read)
       : fablock_rows{nullptr, read.rows.size(), read.next, nullptr, read.skipped.size()} {
-    bytes_ = std::move(read.bytes);
     entries_.reserve(read.rows.size());
     for (const Row& row : read.rows) {
-      entries_.push_back({bytes_.data() + row.offset, row.size, row.position, row.epoch});
+      entries_.push_back({read.bytes.data() + row.offset, row.size, row.position, row.epoch});
     }
     for (const auto& [head, tail] : read.skipped) skipped_.push_back({head, tail});
     rows = entries_.data();
@@ -20,9 +19,17 @@ class OwnedRows : public fablock_rows {
   }
 
  private:
-  std::vector<std::byte> bytes_;
   std::vector<fablock_row> entries_;
   std::vector<fablock_bounds> skipped_;
+};
+
+// The same, with those bytes.
+class OwnedRows : public RowsView {
+ public:
+  explicit OwnedRows(Rows read) : RowsView(read), bytes_(std::move(read.bytes)) {}
+
+ private:
+  std::vector<std::byte> bytes_;
 };
 
 }  // namespace fablock::c

@@ -46,6 +46,28 @@ const typename Target::Source& of(const fablock_source* source) {
                std::is_same_v<Target, Column> ? "column" : "dataset");
 }
 
+// The source hears of the offset before any argument is looked at, so that a refused row cannot be skipped.
+template <class Call>
+int call_at(const fablock_source* source, uint64_t offset, Call&& call) {
+  return boundary([&] {
+    const auto expect = [&](const SourceHandle& handle) { handle.expect(offset); };
+    if (source != nullptr) std::visit(expect, source->handle);
+    return call();
+  });
+}
+
+template <class Append>
+int append_at(const fablock_source* source, uint64_t offset, fablock_receipt* receipt, Append&& append) {
+  return call_at(source, offset, [&] { return append_into(receipt, append); });
+}
+
+template <class Submit>
+int submit_at(const fablock_source* source, uint64_t offset, int64_t timeout,
+              const fablock_receipts* receipts, uint64_t tag, fablock_submission** submission,
+              Submit&& submit) {
+  return call_at(source, offset, [&] { return submit_by(timeout, receipts, tag, submission, submit); });
+}
+
 }  // namespace
 
 int fablock_column_source(const fablock_column* column, const char* name, int64_t timeout,
@@ -92,14 +114,15 @@ int fablock_dataset_remove_source(const fablock_dataset* dataset, const char* na
 
 int fablock_source_append(const fablock_source* source, const void* row, size_t size, uint64_t offset,
                           int64_t timeout, fablock_receipt* receipt) {
-  return append_into(
-      receipt, [&] { return of<Column>(source).append(bytes_at(row, size, "row"), offset, after(timeout)); });
+  return append_at(source, offset, receipt, [&] {
+    return of<Column>(source).append(bytes_at(row, size, "row"), offset, after(timeout));
+  });
 }
 
 int fablock_source_submit(const fablock_source* source, const void* row, size_t size, uint64_t offset,
                           int64_t timeout, const fablock_receipts* receipts, uint64_t tag,
                           fablock_submission** submission) {
-  return submit_by(timeout, receipts, tag, submission, [&](const SubmitOptions& options) {
+  return submit_at(source, offset, timeout, receipts, tag, submission, [&](const SubmitOptions& options) {
     return of<Column>(source).submit(bytes_at(row, size, "row"), offset, options);
   });
 }
@@ -107,21 +130,21 @@ int fablock_source_submit(const fablock_source* source, const void* row, size_t 
 int fablock_source_submit_many(const fablock_source* source, const fablock_bytes* rows, size_t count,
                                uint64_t offset, int64_t timeout, const fablock_receipts* receipts,
                                uint64_t tag, fablock_submission** submission) {
-  return submit_by(timeout, receipts, tag, submission, [&](const SubmitOptions& options) {
+  return submit_at(source, offset, timeout, receipts, tag, submission, [&](const SubmitOptions& options) {
     return of<Column>(source).submit(rows_at(rows, count), offset, options);
   });
 }
 
 int fablock_source_append_row(const fablock_source* source, const fablock_value* values, size_t count,
                               uint64_t offset, int64_t timeout, fablock_receipt* receipt) {
-  return append_into(
-      receipt, [&] { return of<Dataset>(source).append(row_at(values, count), offset, after(timeout)); });
+  return append_at(source, offset, receipt,
+                   [&] { return of<Dataset>(source).append(row_at(values, count), offset, after(timeout)); });
 }
 
 int fablock_source_submit_row(const fablock_source* source, const fablock_value* values, size_t count,
                               uint64_t offset, int64_t timeout, const fablock_receipts* receipts,
                               uint64_t tag, fablock_submission** submission) {
-  return submit_by(timeout, receipts, tag, submission, [&](const SubmitOptions& options) {
+  return submit_at(source, offset, timeout, receipts, tag, submission, [&](const SubmitOptions& options) {
     return of<Dataset>(source).submit(row_at(values, count), offset, options);
   });
 }
@@ -129,7 +152,7 @@ int fablock_source_submit_row(const fablock_source* source, const fablock_value*
 int fablock_source_append_batch(const fablock_source* source, const ArrowSchema* schema,
                                 const ArrowArray* batch, uint64_t offset, int64_t timeout,
                                 fablock_receipt* receipt) {
-  return append_into(receipt, [&] {
+  return append_at(source, offset, receipt, [&] {
     return of<Dataset>(source).append(*required(schema, "schema"), *required(batch, "batch"), offset,
                                       after(timeout));
   });
@@ -139,7 +162,7 @@ int fablock_source_submit_batch(const fablock_source* source, const ArrowSchema*
                                 const ArrowArray* batch, uint64_t offset, int64_t timeout,
                                 const fablock_receipts* receipts, uint64_t tag,
                                 fablock_submission** submission) {
-  return submit_by(timeout, receipts, tag, submission, [&](const SubmitOptions& options) {
+  return submit_at(source, offset, timeout, receipts, tag, submission, [&](const SubmitOptions& options) {
     return of<Dataset>(source).submit(*required(schema, "schema"), *required(batch, "batch"), offset,
                                       options);
   });
@@ -147,7 +170,7 @@ int fablock_source_submit_batch(const fablock_source* source, const ArrowSchema*
 
 int fablock_source_append_stream(const fablock_source* source, ArrowArrayStream* batches, uint64_t offset,
                                  int64_t timeout, fablock_receipt* receipt) {
-  return append_into(receipt, [&] {
+  return append_at(source, offset, receipt, [&] {
     return of<Dataset>(source).append(*required(batches, "batches"), offset, after(timeout));
   });
 }
@@ -155,7 +178,7 @@ int fablock_source_append_stream(const fablock_source* source, ArrowArrayStream*
 int fablock_source_submit_stream(const fablock_source* source, ArrowArrayStream* batches, uint64_t offset,
                                  int64_t timeout, const fablock_receipts* receipts, uint64_t tag,
                                  fablock_submission** submission) {
-  return submit_by(timeout, receipts, tag, submission, [&](const SubmitOptions& options) {
+  return submit_at(source, offset, timeout, receipts, tag, submission, [&](const SubmitOptions& options) {
     return of<Dataset>(source).submit(*required(batches, "batches"), offset, options);
   });
 }

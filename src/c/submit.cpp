@@ -13,7 +13,10 @@ namespace {
 // A fablock_outcomes, with the memory that it points into.
 class OwnedOutcomes : public fablock_outcomes {
  public:
-  explicit OwnedOutcomes(std::vector<TaggedReceipt> taken) : fablock_outcomes{}, taken_(std::move(taken)) {
+  // If it throws, `taken` is as it was.
+  explicit OwnedOutcomes(std::vector<TaggedReceipt>& taken) : fablock_outcomes{} {
+    entries_.reserve(taken.size());
+    taken_.swap(taken);
     for (const auto& [tag, receipt] : taken_) {
       entries_.push_back(
           {tag, errno_for(receipt), receipt.error ? receipt.error->what() : "", convert(receipt)});
@@ -70,6 +73,10 @@ int fablock_flush(const fablock_table* table, int64_t timeout) {
   return boundary([&] { return status(flush(*required(table, "table"), after(timeout))); });
 }
 
+int fablock_forget_losses(const fablock_table* table) {
+  return boundary([&] { return status(forget_losses(*required(table, "table"))); });
+}
+
 int fablock_flush_mark_open(const fablock_table* table, fablock_flush_mark** mark) {
   return create(mark, "mark", [&] { return Result(FlushMark(*required(table, "table"))); });
 }
@@ -97,9 +104,11 @@ int fablock_receipts_descriptor(const fablock_receipts* receipts, int* descripto
 int fablock_receipts_take(const fablock_receipts* receipts, int64_t timeout, fablock_outcomes** outcomes) {
   return boundary([&] {
     *required(outcomes, "outcomes") = nullptr;
-    std::vector<TaggedReceipt> taken;
-    required(receipts, "receipts")->take(taken, after(timeout)).value();
-    *outcomes = new OwnedOutcomes(std::move(taken));
+    *outcomes = required(receipts, "receipts")->untold.give<OwnedOutcomes>([&] {
+      std::vector<TaggedReceipt> taken;
+      receipts->take(taken, after(timeout)).value();
+      return taken;
+    });
     return 0;
   });
 }

@@ -6,6 +6,7 @@
 #include "capacity/locked_domains.hpp"
 #include "capacity/mended_entries.hpp"
 #include "capacity/still.hpp"
+#include "capacity/write_behind.hpp"
 #include "catalogue/lines.hpp"
 #include "catalogue/side_by_side.hpp"
 #include "column/owner.hpp"
@@ -58,23 +59,24 @@ class Backup {
         bytes_in_pause_(bytes_in_pause),
         still_(observe_as_current(platform, pool, in_bulk(pool, pool.observe())), pool.spec()),
         source_(still_, layout),
-        target_(in_bulk(target, target.administer())),
-        copier_(pool, source_, layout, target, *target_) {}
+        target_(platform, target, [this](Duration still) { return gives_up_on_disk(still); }),
+        copier_(pool, source_, layout, target, target_) {}
 
   BackedUp run(const std::function<Obstacle()>& round) {
     const SeenThrough seen_through(platform_, source_, deadline_);
-    for (int rounds = 1;; ++rounds) {
-      rest_patience_ += kLongestRest;
+    for (;; ++rounds_) {
       const Result<Obstacle> obstacle = attempt(round);
+      silence_counts_from_ = deadline_;
       if (obstacle && obstacle->empty()) break;
       const bool may_pass = obstacle || obstacle.is(Errc::timeout);
-      if (!may_pass || rounds == kMostRounds || platform_.expired(deadline_))
+      if (!may_pass || rounds_ == kMostRounds || platform_.expired(deadline_))
         fail(Errc::timeout, "found no moment for a consistent copy: ", obstacle.value());
-      platform_.mark("backup.again", rounds);
-      platform_.sleep_until(std::min(deadline_, platform_.now() + rounds * long_hold_ / 16));
+      platform_.mark("backup.again", rounds_);
+      platform_.sleep_until(std::min(deadline_, platform_.now() + rounds_ * long_hold_ / 16));
     }
     copier_.write_locks();
-    source_.unmend(*target_);
+    source_.unmend(target_);
+    target_.drain();
     BackedUp done{.domains = entries_.size()};
     for (const DomainEntry* entry :
          those([&](const DomainEntry& one) { return long_held_.contains(one.index); }))
@@ -92,6 +94,9 @@ class Backup {
       find_delegated(delegated);
       catch_up(find_long_holds(locks, delegated, *tenure->member));
       find_delegated(delegated);
+      target_.drain();
+      silence_counts_from_ = std::min(deadline_, platform_.now() + kLongestSilence);
+      const SeenThrough in_the_pause(platform_, source_, silence_counts_from_);
       if (const DomainEntry* busy = take_locks(locks, wanted_locks(delegated))) return note_obstacle(*busy);
       Obstacle obstacle;
       with_catalogue(tenure->locks, std::min(deadline_, platform_.now() + long_hold_), [&](Hold& catalogue) {
@@ -131,6 +136,11 @@ class Backup {
 
   static Obstacle held_by_another(const DomainEntry& entry) {
     return text("domain '", entry.name, "' is held by another owner");
+  }
+
+  // A disk that is only slow gets more time in each round.
+  bool gives_up_on_disk(Duration still) const {
+    return still >= rounds_ * kLongestHold && platform_.expired(std::min(silence_counts_from_, kFarOff));
   }
 
   // The next round takes its lock first, even from an office.
@@ -186,22 +196,23 @@ class Backup {
 
   std::map<DomainIndex, Epoch> owners() {
     std::map<DomainIndex, Epoch> epochs;
-    for (const DomainEntry& entry : entries_) {
+    for_each(all(), [&](const DomainEntry& entry) {
       const Result<Record> record = attempt([&] { return read_record(source_, layout_, entry.index); });
       if (!record.is(Errc::corrupt) && record->owned) epochs.emplace(entry.index, record->epoch);
-    }
+    });
     return epochs;
   }
 
   void for_each(const Entries& entries, const std::function<void(const DomainEntry&)>& body,
                 std::size_t most_tasks = kUsualTasks) {
+    Result<> done;
     const auto in_time = [&](std::size_t i) {
+      if (!done) return;  // Or each of the rest would wait for the same silent server.
       if (platform_.expired(deadline_)) fail(Errc::timeout, "the deadline passed before the copy was whole");
-      const SeenThrough seen_through(platform_, source_, deadline_);
-      body(*entries[i]);
+      const SeenThrough seen_through(platform_, source_, silence_counts_from_);
+      if (Result<> one = attempt([&] { body(*entries[i]); }); !one && done) done = std::move(one);
     };
-    const Result<> done =
-        attempt([&] { side_by_side(platform_, pool_, entries.size(), in_time, most_tasks); });
+    side_by_side(platform_, pool_, entries.size(), in_time, most_tasks);
     if (done.is(Errc::timeout)) SilenceLimit::spend(platform_, source_.deadline());  // Its tasks have waited.
     done.value();
   }
@@ -211,15 +222,20 @@ class Backup {
     copier_.track(entries_);
   }
 
-  // Few of the long copies are made at once, so that they take little memory.
-  void copy_each(const Entries& entries, const std::function<Position(const DomainEntry&)>& tail_of_it,
-                 const std::function<void(const DomainEntry&)>& copy) {
+  // Few of the long reads are made at once, so that they take little memory.
+  void for_each_by_size(const Entries& entries, const auto& bytes_of, const auto& body) {
     Entries long_ones;
     for_each(entries, [&](const DomainEntry& entry) {
-      const std::uint64_t bytes = copier_.bytes_behind(entry.index, tail_of_it(entry));
-      bytes >= (entry.dataset ? 1 : kLeastBulkBytes) ? long_ones.push_back(&entry) : copy(entry);
+      bytes_of(entry) >= (entry.dataset ? 1 : kLeastBulkBytes) ? long_ones.push_back(&entry) : body(entry);
     });
-    for_each(long_ones, copy, kBulkReadsAtOnce);
+    for_each(long_ones, body, kBulkReadsAtOnce);
+  }
+
+  void copy_each(const Entries& entries, const auto& tail_of_it, const auto& copy) {
+    const auto behind = [&](const DomainEntry& one) {
+      return copier_.bytes_behind(one.index, tail_of_it(one));
+    };
+    for_each_by_size(entries, behind, copy);
   }
 
   // `grants` has this peer's last in each domain, by index, if it has had one.
@@ -252,7 +268,8 @@ class Backup {
     unlockable_.assign(grants.size(), 0);
     const auto try_lock = [&](const DomainEntry& entry) {
       std::optional<Record>& holder = holders[entry.index];
-      const auto holding = attempt([&] { return locks.take_one(entry, platform_.now() + patience); });
+      const auto holding =
+          attempt([&] { return locks.take_one(entry, {.deadline = platform_.now() + patience}); });
       if (holding.is(Errc::corrupt)) unlockable_[entry.index] = 1;
       if (holding.is(Errc::deleted) || holding.is(Errc::corrupt)) return holder.reset();
       // The lock of a `fablock run` that this process is under is refused, and is a long hold like another.
@@ -329,13 +346,15 @@ class Backup {
     copied.value();
     for (Entries moving;;) {
       if (Obstacle obstacle = find_instant(moving, delegated); !obstacle.empty()) return obstacle;
-      const std::size_t known = moving.size();
-      std::erase_if(resting, [&](const DomainEntry* entry) {
-        if (copier_.change_since_copy(entry->index) == Copier::Change::none) return false;
-        moving.push_back(entry);
-        return true;
-      });
-      if (moving.size() == known) return {};
+      std::set<const DomainEntry*> changed;
+      const auto compare = [&](const DomainEntry& one) {
+        if (copier_.change_since_copy(one.index) != Copier::Change::none) changed.insert(&one);
+      };
+      for_each_by_size(
+          resting, [&](const DomainEntry& one) { return copier_.plain_bytes(one.index); }, compare);
+      if (changed.empty()) return {};
+      moving.insert(moving.end(), changed.begin(), changed.end());
+      std::erase_if(resting, [&](const DomainEntry* one) { return changed.contains(one); });
     }
   }
 
@@ -344,7 +363,7 @@ class Backup {
     bool copied = true;
     const auto copy = [&] { copied = moving.empty() || copy_at_one_instant(moving); };
     const auto instant =
-        delegated != nullptr ? delegated->find_instant(rest_patience_, copy) : (copy(), found);
+        delegated != nullptr ? delegated->find_instant(rounds_ * kLongestRest, copy) : (copy(), found);
     if (instant != found) return instant == let_go ? kColumnLetGo : kRestlessSteward;
     return copied ? Obstacle()
                   : text("domain '", moving.back()->name, "' keeps changing, and its lock cannot be had");
@@ -366,13 +385,14 @@ class Backup {
     return still_.show(layout_.stripe_of(first), copies) && std::ranges::all_of(moving, is_plain);
   }
 
-  // Plain bytes that have changed are copied whole, so those domains go last.
+  // Plain bytes that have changed are copied whole, so those domains go last, and the largest last of all.
   PutOff copy_and_unlock(LockedDomains& locks) {
     PutOff put_off;
     std::uint64_t bytes_left = bytes_in_pause_;
     Entries entries = those([&](const DomainEntry& entry) { return locks.has(entry); });
-    std::stable_partition(entries.begin(), entries.end(),
-                          [&](const DomainEntry* one) { return !copier_.is_plain(one->index); });
+    std::ranges::stable_sort(entries, {}, [&](const DomainEntry* one) {
+      return std::pair(copier_.is_plain(one->index), copier_.plain_bytes(one->index));
+    });
     locks.release(entries, [&](Holding& holding) {
       const Cargo found = holding.hold().grant().cargo;
       const Result<> repaired = attempt([&] { Owner(holding).repair(deadline_); });
@@ -425,13 +445,15 @@ class Backup {
   Pool& pool_;
   const Layout& layout_;
   const Time deadline_;
+  // From then on a silent server or a stalled disk ends the round. While writers wait, that is soon.
+  Time silence_counts_from_ = deadline_;
   const Duration long_hold_;
   Duration lock_patience_;
-  Duration rest_patience_{};
+  int rounds_ = 1;
   std::uint64_t bytes_in_pause_;
   Still still_;
   MendedEntries source_;
-  const std::unique_ptr<Fabric> target_;
+  WriteBehind target_;
   Copier copier_;
   std::vector<DomainEntry> entries_;
   std::set<DomainIndex> long_held_;

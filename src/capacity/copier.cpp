@@ -3,17 +3,20 @@
 #include "capacity/copy.hpp"
 #include "catalogue/erase.hpp"
 #include "catalogue/lines.hpp"
+#include "catalogue/lost_commits.hpp"
 #include "catalogue/offices.hpp"
 #include "catalogue/redo_space.hpp"
 #include "catalogue/truncation.hpp"
 #include "column/annex.hpp"
 #include "column/gaps.hpp"
 #include "column/promise.hpp"
+#include "column/source_table.hpp"
 #include "column/spilled_cuts.hpp"
 #include "fabric/bulk.hpp"
 #include "fabric/lines.hpp"
 #include "lock/protocol.hpp"
 #include "packed/upkeep.hpp"
+#include "restore/lost_phase.hpp"
 
 namespace fablock::detail {
 namespace {
@@ -38,6 +41,17 @@ Position head_in(const Ring& ring, const Copier::Lines& lines) {
                   delivered_head(ring.fabric, ring.layout, ring.entry, lines.deliveries));
 }
 
+// Making or removing a source changes none of the column's lines, but leaves its grant's epoch in the table.
+// A steward may also note there the offsets of rows that it has yet to drop.
+bool has_later_sources(const Ring& ring, const Copier::Lines& then, Position tail) {
+  if (!may_have_annex(then.head)) return false;
+  const auto is_later = [&](const std::optional<SourceRecord>& source) {
+    return source &&
+           (source->since > then.record.holder_epoch() || (source->offset != 0 && source->at >= tail));
+  };
+  return std::ranges::any_of(SourceTable(ring, annex_of(ring).sources).read_records(), is_later);
+}
+
 bool was_overtaken(const Result<>& copied) {
   return copied.is(Errc::corrupt) || copied.is(Errc::deleted) || copied.is(Errc::truncated);
 }
@@ -58,7 +72,7 @@ std::vector<AddressRange> ranges_in(const Ring& ring, Position from, Position to
 
 // The source's offices may lie elsewhere than those of a new table.
 Copier::Copier(Pool& pool, MendedEntries& source, const Layout& layout, Pool& target_pool, Fabric& target)
-    : pool_(pool), source_(source), layout_(layout), target_pool_(target_pool), target_(target) {
+    : pool_(pool), source_(source), layout_(layout), target_(target) {
   erase_offices(target_pool, target, layout);
 }
 
@@ -82,9 +96,11 @@ void Copier::track(std::span<const DomainEntry> entries) {
   }
 }
 
+void Copier::erase_from_copy(AddressRange range) { target_.discard(range.begin, range.end - range.begin); }
+
 void Copier::start_again(Progress& progress) {
-  erase(target_pool_, target_, pages_of(progress.entry));
-  erase(target_pool_, target_, progress.annex);
+  erase_from_copy(pages_of(progress.entry));
+  erase_from_copy(progress.annex);
   target_.complete();
   progress = {.entry = progress.entry};
 }
@@ -124,6 +140,11 @@ void Copier::copy(DomainIndex index, std::optional<Epoch> grant, const Record* a
 
 void Copier::read_outcome(Progress& progress, const Ring& ring) {
   progress.lines = read_lines(ring.entry);
+  const LostCommits lost{source_, layout_, ring.entry, pool_};
+  const Record& record = progress.lines.record;
+  const bool has_had_rows = tail_of(record.cargo) != ring.entry.origin;
+  if (record.cargo.stamp == ring.entry.foreign_stamp() || (has_had_rows && lost.went_back(record)))
+    throw lost.error();
   progress.tail = committed_tail(ring, tail_of(progress.lines.record.cargo));
   progress.redo = committed_redo(ring, progress.lines.record);
 }
@@ -141,9 +162,18 @@ void Copier::copy_damaged(Progress& progress) {
     const Result<bool> committed =
         attempt([&] { return progress.redo && is_committed(ring, *progress.redo); });
     if (committed.is(Errc::corrupt) || !committed.value()) progress.redo.reset();
+    const std::optional<Redo>& redo = progress.redo;
+    progress.last_changed_in =
+        redo && redo->promises.empty() && is_last_change(ring, *redo) ? redo->epoch : 0;
   } else {
     outcome.value();
   }
+  // Only the lines at its tail could say whether a row for several columns was committed.
+  const Cargo& cargo = progress.lines.record.cargo;
+  if (source_.has_lost_origin(ring.entry.index) &&
+      (phase_of(cargo) != Phase::none || (cargo.value & Cargo::kCutShort) != 0))
+    fail(Errc::corrupt, "catalogue entry ", ring.entry.index,
+         " is damaged, and its last writer did not finish");
   progress.plain_bytes = LineRange(0, ring.entry.extent.size).end;
   copy_plain(pool_, ring, {target_, layout_, ring.entry}, progress.plain_bytes);
   const Extent area = redo_area(source_, layout_, ring.entry.index);
@@ -212,7 +242,8 @@ bool Copier::copy_as_it_was(DomainIndex index, const Lines& then) {
   bool exact = false;
   const Result<> copied = attempt([&] {
     copy_intact(progress, std::nullopt, &then.record);
-    exact = has_only_gained_rows(read_lines(progress.entry));
+    exact = has_only_gained_rows(read_lines(progress.entry)) &&
+            !has_later_sources({source_, layout_, progress.entry}, then, progress.tail);
   });
   if (!was_overtaken(copied)) copied.value();
   if (!exact) start_again(progress);
@@ -265,7 +296,7 @@ void Copier::catch_up(CopiedRing& ring, const Bounds& now, std::uint64_t capacit
 void Copier::erase_dropped(Progress& progress) {
   for (CopiedRing* ring : {&progress.rows, &progress.blocks}) {
     if (!std::exchange(ring->has_dropped, false)) continue;
-    for (const AddressRange range : ring->rest) erase(target_pool_, target_, range);
+    for (const AddressRange range : ring->rest) erase_from_copy(range);
     target_.complete();
   }
 }
@@ -274,7 +305,7 @@ void Copier::copy_plain_bytes(Progress& progress, const Ring& ring, std::optiona
   const std::optional<Epoch> last = std::exchange(progress.plain_in, grant);
   if (last && grant == *last + 1) return;
   const Extent& extent = ring.entry.extent;
-  erase(target_pool_, target_, {extent.address, extent.address + progress.plain_bytes});
+  erase_from_copy({extent.address, extent.address + progress.plain_bytes});
   target_.complete();
   progress.plain_bytes = decode_blank_start(layout_, ring.entry, progress.lines.deliveries)
                              .value_or(LineRange(0, extent.size).end);
@@ -292,6 +323,7 @@ Copier::Change Copier::change_since_copy(DomainIndex index) {
   if (now.head != then.head || now.deliveries != then.deliveries || now.dataset_heads != then.dataset_heads)
     return Change::other;
   if (progress.raw_record) return Change::none;
+  if (!progress.damaged && has_later_sources(ring, then, kNoLimit)) return Change::other;
   if (!is_same_redo(committed_redo(ring, now.record), progress.redo)) return Change::other;
   const Position tail = committed_tail(ring, tail_of(now.record.cargo));
   if (tail != progress.tail) return Change::appended;
@@ -347,7 +379,7 @@ void Copier::write_locks() {
     post_line(target_, delivery_line(layout_, index), progress.lines.deliveries);
     if (progress.redo) post_committed_redo(progress);
     if (progress.raw_record) {
-      post_lines_of_free_lock(target_, layout_, index, {});
+      post_lines_of_free_lock(target_, layout_, index, {.epoch = progress.last_changed_in});
       post_line(target_, layout_.domain(index).record(), *progress.raw_record);
       continue;
     }

@@ -46,6 +46,7 @@ class Copier {
   // Of all rows and blocks so far.
   std::uint64_t bytes_copied() const { return bytes_copied_; }
   const Record& record(DomainIndex index) const { return progress_.at(index).lines.record; }
+  std::uint64_t plain_bytes(DomainIndex index) const { return progress_.at(index).plain_bytes; }
   bool is_plain(DomainIndex index) const {
     return progress_.at(index).tail <= progress_.at(index).entry.origin;
   }
@@ -85,6 +86,7 @@ class Copier {
     std::optional<Redo> redo{};
     bool damaged = false;
     std::optional<Line> raw_record{};  // If damage hides what it stands for.
+    Epoch last_changed_in = 0;         // The epoch of its redo then, if that is known to be its last change.
   };
 
   void copy_intact(Progress& progress, std::optional<Epoch> grant, const Record* as_of = nullptr);
@@ -100,12 +102,12 @@ class Copier {
   void catch_up(CopiedRing& ring, const Bounds& now, std::uint64_t capacity, Ranges&& ranges);
   void erase_dropped(Progress& progress);
   void post_committed_redo(Progress& progress);
+  void erase_from_copy(AddressRange range);
   void start_again(Progress& progress);
 
   Pool& pool_;
   MendedEntries& source_;
   const Layout& layout_;
-  Pool& target_pool_;
   Fabric& target_;
   std::map<DomainIndex, Progress> progress_;
   DomainIndex highest_ = 0;

@@ -7,6 +7,7 @@
 #include "fabric/lines.hpp"
 #include "packed/upkeep.hpp"
 #include "table/doubt.hpp"
+#include "table/guards_change.hpp"
 
 namespace fablock {
 
@@ -74,7 +75,8 @@ Growth plan_for_plain_data(Holding& holding, const Ring& ring, std::uint64_t siz
   return {.size = size, .may_stay = true, .copy = copy};
 }
 
-void grow_held(Holding& holding, Owner& owner, std::uint64_t size, Time deadline, CallDoubt& doubt) {
+void grow_held(Holding& holding, Owner& owner, std::uint64_t size, Time deadline, CallDoubt& doubt,
+               InAnOutage outage) {
   const DomainEntry& entry = holding.entry();
 
   if (size <= entry.extent.size) return owner.ring.fabric.complete();
@@ -94,14 +96,19 @@ void grow_held(Holding& holding, Owner& owner, std::uint64_t size, Time deadline
   // A write to a stripe that is out would hold back the catalogue's release until that stripe was back.
   if (member.pool.costs().network) read_line(member.fabric, member.layout.domain(entry.index).record());
   Result<> grown;
+  bool had_catalogue = false;
   const auto grow = [&](Hold& catalogue) {
-    grown = attempt([&] { grow_domain(member, catalogue, DomainEntry(entry), growth); });
+    had_catalogue = true;
+    grown = attempt_in_memory([&] { grow_domain(member, catalogue, DomainEntry(entry), growth); });
     // A life that cannot tell where its domain is must not go on holding it. After a timeout its caller
     // unlocks.
     member.or_end([&] { holding.find_extent(); }, {Errc::timeout});
     if (grown.is(Errc::no_space)) std::ignore = attempt([&] { make_catalogue_whole(member, catalogue); });
   };
-  const Result<> ended = attempt([&] { with_catalogue(holding.tenure().locks, deadline, grow); });
+  const Result<> ended = attempt([&] { with_catalogue(holding.tenure().locks, deadline, grow, outage); });
+  // The domain's next owner does not depend on an entry that has only been staged.
+  if (had_catalogue && !doubt.begun())
+    member.fabric.follow(only_stripe(member.layout.stripe_of(entry.index)));
   // A server's refusal ends the life, but a caller that heard only that would try again.
   if (!grown.is(Errc::no_space)) ended.value();
   grown.value();
@@ -113,7 +120,8 @@ constexpr std::chrono::milliseconds kPause{2};
 
 Result<> Guard::grow(std::uint64_t size, Deadline deadline) {
   if (!holding_) return Error(Errc::not_held, "the guard holds no lock");
-  if (Result<> allowed = attempt([&] { confirm_process_fence(*this); }); !allowed) return allowed;
+  Result<GuardsChange> change = GuardsChange::of(*this);
+  if (!change) return change.error();
   Platform& platform = holding_->peer().platform();
   const Time until = deadline.from(platform.now());
   // The guard's own wait for a backup knows no deadline.
@@ -127,23 +135,29 @@ Result<> Guard::grow(std::uint64_t size, Deadline deadline) {
   CallDoubt doubt;
   const std::shared_ptr<Holding> holding = holding_;
   const SeenThrough seen_through = holding->see_through(until);
-  const Result<> done = as_owner(
-      *this, [&](Owner& owner) { grow_held(*holding_, owner, size, until, doubt); }, until);
+  const Result<> done = doubt.in_memory([&] {
+    return as_owner(
+        *this, [&](Owner& owner) { grow_held(*holding_, owner, size, until, doubt, InAnOutage::waits); },
+        until);
+  });
+  change->end();
   // It may have moved, and then this guard must not write to the old extent.
-  if (doubt.ran_out(done) || (doubt.begun() && done.is(Errc::corrupt)))
+  if (doubt.ran_out(done) || (doubt.begun() && (done.is(Errc::corrupt) || done.is(Errc::unavailable))))
     Access::release_under_caller(std::array{this});
   return doubt.judge(done);
 }
 
 Result<> Domain::grow(std::uint64_t size, Deadline deadline) const {
   CallDoubt doubt;
-  return doubt.judge(
-      with_all_locked(std::array{Column(*this)}, deadline, [&](std::span<Guard> guards, Time until) {
-        Holding& holding = holding_of(guards.front());
-        Owner owner(holding);
-        owner.repair(until);
-        grow_held(holding, owner, size, until, doubt);
-      }));
+  return doubt.run([&] {
+    return with_all_locked_for_catalogue(
+        std::array{Column(*this)}, deadline, doubt, [&](std::span<Guard> guards, Time until) {
+          Holding& holding = holding_of(guards.front());
+          Owner owner(holding);
+          owner.repair(until);
+          grow_held(holding, owner, size, until, doubt, InAnOutage::gives_up);
+        });
+  });
 }
 
 }  // namespace fablock

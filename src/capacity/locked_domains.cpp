@@ -1,11 +1,16 @@
 #include "capacity/locked_domains.hpp"
 
 #include "catalogue/side_by_side.hpp"
+#include "catalogue/unsettled.hpp"
+#include "platform/interruption.hpp"
+#include "platform/side_by_side.hpp"
 
 namespace fablock::detail {
 namespace {
 
 constexpr std::size_t kTasksInAPause = 1024;
+// On memory the locks are asked for one by one, unless holds are as long as this.
+constexpr std::chrono::milliseconds kSlowHold{20};
 
 }  // namespace
 
@@ -14,52 +19,75 @@ LockedDomains::~LockedDomains() {
   for (auto& [index, holding] : held_) {
     if (holding) left.push_back(&holding);
   }
-  const auto give_back_one = [&](std::size_t i) { give_back(*left[i]); };
-  std::ignore = attempt([&] { side_by_side(*tenure_->member, left.size(), give_back_one); });
+  std::ignore = attempt([&] { give_back(left); });
 }
 
-void LockedDomains::give_back(std::shared_ptr<Holding>& holding) const {
-  if (!holding) return;
-  std::ignore = attempt(
-      [&] { holding->give_back(std::min(deadline_, peer_.platform().now() + Holding::kChoresPatience)); });
-  holding.reset();
+// They share one patience, so a silent stripe's locks do not hold up the others'.
+void LockedDomains::give_back(const std::vector<std::shared_ptr<Holding>*>& places) const {
+  const Time until = std::min(deadline_, peer_.platform().now() + Holding::kChoresPatience);
+  side_by_side(*tenure_->member, places.size(), [&](std::size_t i) {
+    std::ignore = attempt([&] { std::exchange(*places[i], nullptr)->give_back(until); });
+  });
 }
 
-std::shared_ptr<Holding> LockedDomains::take_one(const DomainEntry& entry, Time deadline) {
-  const SeenThrough seen_through(peer_.platform(), tenure_->member->fabric, deadline_);
+void LockedDomains::give_back(std::span<const DomainEntry* const> entries) {
+  std::vector<std::shared_ptr<Holding>*> places;
+  for (const DomainEntry* entry : entries) {
+    if (std::shared_ptr<Holding>& place = held_[entry->index]) places.push_back(&place);
+  }
+  give_back(places);
+}
+
+std::shared_ptr<Holding> LockedDomains::take_one(const DomainEntry& entry, const Call& call) {
+  const SeenThrough seen_through(peer_.platform(), tenure_->member->fabric,
+                                 end_of_a_failover(*tenure_->member));
   std::shared_ptr<Holding> holding = peer_.open(entry)->bind(tenure_, kNever);
-  if (!holding->acquire(deadline)) return nullptr;
+  if (!holding->visit(call).grant) return nullptr;
   holding->hold().kept_for(kEveryStripe);
   return holding;
 }
 
-// Over a network, a window of locks is asked for at once, so that their holders all give way together. To
-// wait for one while holding later ones could close a circle, so that wait is short, and then those are given
-// back. By the time that the windows are long, most writers are waiting, and hold nothing.
+// False if one holder outlasts the patience. At most N grants pass a waiter, so the wait ends.
+bool LockedDomains::take_within(const DomainEntry& entry, Duration patience) {
+  Platform& platform = peer_.platform();
+  const Time began = platform.now();
+  int holders = 0;
+  Duration hold{};
+  const auto renew = [&] {
+    // One holder is no queue, and the last that it sees may be this peer.
+    if (++holders > 2) hold = (platform.now() - began) / (holders - 1);
+    return std::min(deadline_, platform.now() + patience);
+  };
+  const Call call{.deadline = std::min(deadline_, began + patience), .renewed_deadline = std::cref(renew)};
+  const auto holding = attempt([&] { return take_one(entry, call); });
+  usual_hold_ = std::max(usual_hold_, hold);
+  return holding.is(Errc::deleted) || (held_.at(entry.index) = *holding) != nullptr;
+}
+
+// Gives the number that it has before the first that was refused. It gives back those after that one.
+std::size_t LockedDomains::take_together(std::span<const DomainEntry* const> window, Duration patience) {
+  std::size_t refused = window.size();
+  const auto ask = [&](std::size_t i) {
+    if (i < refused && !take_within(*window[i], patience)) refused = std::min(refused, i);
+  };
+  side_by_side(peer_.platform(), window.size(), kFarOff, ask, kTasksInAPause);
+  give_back(window.subspan(refused));
+  return refused;
+}
+
+// A window of locks is asked for at once, so that their holders all give way together. To wait for one while
+// holding later ones could close a circle, so that wait is short, and then those are given back. By the time
+// that the windows are long, most writers are waiting, and hold nothing.
 const DomainEntry* LockedDomains::take(std::span<const DomainEntry* const> entries, Duration patience) {
   constexpr std::size_t kFirstWindow = 256, kWindowGrowth = 4;
-  Platform& platform = peer_.platform();
-  const Pool& pool = tenure_->member->pool;
-  for (const DomainEntry* entry : entries) give_back(held_[entry->index]);
-  // False if the time passes.
-  const auto take_within = [&](const DomainEntry& entry, Duration time) {
-    const auto holding = attempt([&] { return take_one(entry, std::min(deadline_, platform.now() + time)); });
-    return holding.is(Errc::deleted) || (held_.at(entry.index) = *holding) != nullptr;
-  };
+  give_back(entries);
   for (std::size_t width = kFirstWindow; !entries.empty();) {
-    if (pool.costs().network && entries.size() > 1) {
+    if ((tenure_->member->pool.costs().network || usual_hold_ >= kSlowHold) && entries.size() > 1) {
       const auto window = entries.first(std::min(entries.size(), width));
-      std::size_t refused = window.size();  // The first that was.
-      const auto ask = [&](std::size_t i) {
-        if (i < refused && !take_within(*window[i], patience / 3)) refused = std::min(refused, i);
-      };
-      side_by_side(platform, pool, window.size(), ask, kTasksInAPause);
-      const auto later = window.subspan(refused);
-      side_by_side(*tenure_->member, later.size(),
-                   [&](std::size_t i) { give_back(held_.at(later[i]->index)); });
-      entries = entries.subspan(refused);
-      width = later.empty() ? width * kWindowGrowth : kFirstWindow;
-      if (later.empty()) continue;
+      const std::size_t taken = take_together(window, std::clamp(4 * usual_hold_, patience / 3, patience));
+      entries = entries.subspan(taken);
+      width = taken == window.size() ? width * kWindowGrowth : kFirstWindow;
+      if (taken == window.size()) continue;
     }
     if (!take_within(*entries.front(), patience)) return entries.front();
     entries = entries.subspan(1);
@@ -75,14 +103,20 @@ bool LockedDomains::has(const DomainEntry& entry) const {
 // The unlock proves that this life still held the domain when it was read.
 void LockedDomains::release(std::span<const DomainEntry* const> entries,
                             const std::function<void(Holding&)>& last_use) {
+  bool failed = false;  // The rest are then left to the destructor, which is quicker.
   const auto release_one = [&](std::size_t i) {
     std::shared_ptr<Holding>& held = held_.at(entries[i]->index);
-    const SeenThrough seen_through = held->see_through(deadline_);
+    const SeenThrough seen_through = held->see_through(end_of_a_failover(*tenure_->member));
     last_use(*held);
     const std::shared_ptr<Holding> holding = std::move(held);
     holding->release(holding->hold().grant());
   };
-  side_by_side(peer_.platform(), tenure_->member->pool, entries.size(), release_one, kTasksInAPause);
+  const auto unless_failed = [&](std::size_t i) {
+    const Result<> released = failed ? Result<>() : attempt([&] { release_one(i); });
+    failed |= !released;
+    released.value();
+  };
+  side_by_side(peer_.platform(), tenure_->member->pool, entries.size(), unless_failed, kTasksInAPause);
 }
 
 }  // namespace fablock::detail

@@ -1,4 +1,6 @@
 // Many domains' locks at once, as one life holds them for a backup. It leaves each as it found it.
+// Whatever the deadline is, a server that is silent for longer than a failover fails these with
+// Errc::timeout.
 #pragma once
 
 #include "table/open_domain.hpp"
@@ -13,11 +15,11 @@ class LockedDomains {
   LockedDomains(const LockedDomains&) = delete;
   ~LockedDomains();
 
-  // Null if the deadline passes. Fails with Errc::deleted if the domain is gone.
-  std::shared_ptr<Holding> take_one(const DomainEntry& entry, Time deadline);
+  // Null if the call's deadline passes. Fails with Errc::deleted if the domain is gone.
+  std::shared_ptr<Holding> take_one(const DomainEntry& entry, const Call& call);
 
   // Takes them in that order, passing over any that has been deleted. Gives the first that it has waited
-  // for in vain. `patience` is for each.
+  // for in vain. `patience` is for each holder, so it keeps its place in a queue that moves.
   const DomainEntry* take(std::span<const DomainEntry* const> entries, Duration patience);
   bool has(const DomainEntry& entry) const;
 
@@ -25,11 +27,15 @@ class LockedDomains {
   void release(std::span<const DomainEntry* const> entries, const std::function<void(Holding&)>& last_use);
 
  private:
-  void give_back(std::shared_ptr<Holding>& holding) const;
+  bool take_within(const DomainEntry& entry, Duration patience);
+  std::size_t take_together(std::span<const DomainEntry* const> window, Duration patience);
+  void give_back(const std::vector<std::shared_ptr<Holding>*>& places) const;
+  void give_back(std::span<const DomainEntry* const> entries);
 
   Peer& peer_;
   std::shared_ptr<Tenure> tenure_;
   const Time deadline_;
+  Duration usual_hold_{};  // In the slowest queue that it has stood in.
   std::map<DomainIndex, std::shared_ptr<Holding>> held_;
 };
 

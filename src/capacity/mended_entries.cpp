@@ -3,6 +3,7 @@
 #include <cstring>
 
 #include "catalogue/change.hpp"
+#include "catalogue/column_lines.hpp"
 #include "fabric/lines.hpp"
 #include "restore/mend.hpp"
 
@@ -15,6 +16,7 @@ constexpr std::size_t kWordBytes = sizeof(std::uint64_t);
 
 std::vector<DomainEntry> MendedEntries::list() {
   mends_.clear();
+  lost_origins_.clear();
   Result<std::vector<DomainEntry>> intact = attempt([&] { return list_domains(live_, layout_); });
   if (!intact.is(Errc::corrupt)) return std::move(intact).value();
   const DomainIndex highest = highest_index(live_, layout_);
@@ -26,14 +28,16 @@ std::vector<DomainEntry> MendedEntries::list() {
     if (is_intact([&] { decode_entry(layout_, index, state, name); }) ||
         is_intact([&] { domain_at(live_, layout_, index); }))
       continue;
-    mend(index, state, name);
+    bool mended = false;
+    if (!is_intact([&] { mended = mend_one_bit(index, state, name); }) || !mended)
+      stand_in(index, state, name);
     domain_at(*this, layout_, index);
   }
   return list_domains(*this, layout_);
 }
 
 // Worse damage can pass for one bit, so the domain's record must agree.
-void MendedEntries::mend(DomainIndex index, const Line& state, const Line& name) {
+bool MendedEntries::mend_one_bit(DomainIndex index, const Line& state, const Line& name) {
   const Cargo cargo = read_record(live_, layout_, index).cargo;
   const auto agrees = [&](const Line& first, const Line& second) {
     if (const auto entry = decode_entry(layout_, index, first, second)) return entry->owns(cargo);
@@ -43,14 +47,47 @@ void MendedEntries::mend(DomainIndex index, const Line& state, const Line& name)
   const auto mend_line = [&](Address address, const Line& found, auto&& passes) {
     const std::optional<Line> mended = decode_mended(
         found, [&](const Line& line) { return passes(line) ? std::optional(line) : std::nullopt; });
-    for (std::size_t word = 0; mended && word < found.size(); ++word) {
-      if ((*mended)[word] != found[word])
-        mends_[address + word * kWordBytes] = {found[word], (*mended)[word]};
-    }
+    if (mended) show(address, found, *mended);
     return mended.has_value();
   };
-  if (!mend_line(state_line(layout_, index), state, [&](const Line& line) { return agrees(line, name); }))
-    mend_line(name_line(layout_, index), name, [&](const Line& line) { return agrees(state, line); });
+  return mend_line(state_line(layout_, index), state, [&](const Line& line) { return agrees(line, name); }) ||
+         mend_line(name_line(layout_, index), name, [&](const Line& line) { return agrees(state, line); });
+}
+
+// The domain's own stripe has a copy of its extent, whose checksum also proves its generation. A backup needs
+// only those, since it copies such a domain whole. So any name will do, and any origin.
+void MendedEntries::stand_in(DomainIndex index, const Line& state, const Line& name) {
+  const Line deliveries = read_line(live_, delivery_line(layout_, index));
+  std::optional<DomainEntry> entry;
+  const auto try_generation = [&](std::uint64_t generation) {
+    if (!entry) entry = decode_extent_copy(layout_, index, generation, deliveries);
+  };
+  if (!is_intact([&] { try_generation(decode_state(layout_, index, state).generation); })) {
+    constexpr std::uint64_t kMostGenerations = 1 << 16;
+    for (std::uint64_t generation = 1; generation <= kMostGenerations; ++generation)
+      try_generation(generation);
+    const Cargo cargo = read_record(live_, layout_, index).cargo;
+    if (!entry || (!entry->owns(cargo) && cargo.stamp != entry->vacant_stamp())) return;
+    Line line = state;
+    put_state(layout_, index, {.live = entry->owns(cargo), .generation = entry->generation}, line);
+    show(state_line(layout_, index), state, line);
+  }
+  if (!entry) return;
+  if (!decode_origin(layout_, *entry, state)) {
+    Line line = state;
+    entry->origin = 0;
+    put_origin(layout_, *entry, line);
+    show(state_line(layout_, index), state, line);
+    lost_origins_.insert(index);
+  }
+  entry->name = text("recovered-", index, '-', entry->generation);
+  show(name_line(layout_, index), name, encode_name(layout_, *entry));
+}
+
+void MendedEntries::show(Address address, const Line& found, const Line& mended) {
+  for (std::size_t word = 0; word < found.size(); ++word) {
+    if (mended[word] != found[word]) mends_[address + word * kWordBytes] = {found[word], mended[word]};
+  }
 }
 
 bool MendedEntries::is_mended(DomainIndex index) const {

@@ -1,8 +1,9 @@
-// Shows a catalogue's entries as a restore would mend them, where one bit of each is wrong. A backup needs
-// every entry, since any domain may be deciding another's commit.
+// Shows a catalogue's damaged entries as if they had been mended. A backup needs every entry, since any
+// domain may be deciding another's commit.
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "catalogue/catalogue.hpp"
 
@@ -16,6 +17,8 @@ class MendedEntries final : public Fabric {
   // The domains. Fails with Errc::corrupt if an entry is past mending. No other call may be under way.
   std::vector<DomainEntry> list();
   bool is_mended(DomainIndex index) const;
+  // Whether its origin is a mere stand-in, so that none of its rows can be found.
+  bool has_lost_origin(DomainIndex index) const { return lost_origins_.contains(index); }
   // Puts the damage back into a copy of the catalogue, so that its restore weighs the same evidence.
   void unmend(Fabric& copy) const;
 
@@ -36,11 +39,14 @@ class MendedEntries final : public Fabric {
     std::uint64_t mended;
   };
 
-  void mend(DomainIndex index, const Line& state, const Line& name);
+  bool mend_one_bit(DomainIndex index, const Line& state, const Line& name);
+  void stand_in(DomainIndex index, const Line& state, const Line& name);
+  void show(Address address, const Line& found, const Line& mended);
 
   Fabric& live_;
   const Layout& layout_;
   std::map<Address, Mend> mends_;  // Each is of a word, and holds only while that is as it was found.
+  std::set<DomainIndex> lost_origins_;
 };
 
 }  // namespace fablock::detail

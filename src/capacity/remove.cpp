@@ -10,6 +10,7 @@
 #include "column/promise.hpp"
 #include "packed/upkeep.hpp"
 #include "table/doubt.hpp"
+#include "table/silent_stripes.hpp"
 
 namespace fablock {
 
@@ -89,8 +90,14 @@ class Doomed {
     if (holding_) std::ignore = attempt([&] { holding_->give_back(deadline_); });
   }
 
-  Tenure& tenure() const { return holding_->tenure(); }
+  const std::shared_ptr<Tenure>& tenure() const { return holding_->shared_tenure(); }
   DomainIndex index() const { return holding_->entry().index; }
+
+  // It waits for no silent server, which would keep the call's other domains locked.
+  void give_back_now() {
+    const std::shared_ptr<Holding> holding = std::move(holding_);
+    std::ignore = attempt([&] { holding->give_back(holding->peer().platform().now()); });
+  }
 
   Deletion prepare() const {
     Owner owner(*holding_);
@@ -106,6 +113,8 @@ class Doomed {
             .has_redo = phase_of(owner.grant().cargo) == Phase::redo,
             .has_annex = unless_damaged([&] { return owner.ring.read_head_line().has_annex; }, true)};
   }
+
+  Epoch epoch() const { return holding_->hold().grant().epoch; }
 
   void release(const Deletion& deletion, bool certain) {
     if (!deletion.begun) return;
@@ -126,15 +135,29 @@ class Doomed {
   Time deadline_;
 };
 
-// They must all be held by one life.
-void delete_held(Peer& peer, std::span<Doomed> doomed, const Fence& fence, Time deadline) {
-  Tenure& tenure = doomed.front().tenure();
-  fence.confirm(*tenure.member, doomed.front().index());
-  peer.during(tenure, [&] {
+// They must all be held by one life. False if it has given them back, to wait for the catalogue's server.
+bool delete_held(Peer& peer, std::vector<Doomed> doomed, const Fence& fence, Time deadline) {
+  const std::shared_ptr<Tenure> life = doomed.front().tenure();
+  Tenure& tenure = *life;
+  Stripes locked = 0;
+  for (const Doomed& one : doomed) locked |= only_stripe(peer.layout().stripe_of(one.index()));
+  const auto give_back = [&] { std::ranges::for_each(doomed, &Doomed::give_back_now); };
+  const bool kept = peer.during(
+      tenure, [&] { return keep_in_reach_of_catalogue(*tenure.member, locked, deadline, give_back); });
+  if (!kept) return false;
+  const Leftovers::Sending sending = fence.begin_long_change(*tenure.member, doomed.front().index());
+  return peer.during(tenure, [&] {
     std::vector<Deletion> deletions(doomed.size());
     side_by_side(*tenure.member, doomed.size(), [&](std::size_t i) { deletions[i] = doomed[i].prepare(); });
-    const Result<> done = attempt([&] { tenure.catalogue.remove(deletions, deadline); });
-    const Result<> released = attempt([&] {
+    const Result<> done = attempt_in_memory([&] { tenure.catalogue.remove(deletions, deadline); });
+    if (gave_up_early(peer.platform(), done, deadline) && std::ranges::none_of(deletions, &Deletion::begun)) {
+      give_back();
+      return false;
+    }
+    for (std::size_t i = 0; i < doomed.size() && !done; ++i) {
+      if (deletions[i].begun) fence.note_in_doubt(doomed[i].index(), doomed[i].epoch());
+    }
+    const Result<> released = attempt_in_memory([&] {
       side_by_side(*tenure.member, doomed.size(),
                    [&](std::size_t i) { doomed[i].release(deletions[i], bool(done)); });
     });
@@ -143,6 +166,7 @@ void delete_held(Peer& peer, std::span<Doomed> doomed, const Fence& fence, Time 
     for (const Deletion& deletion : deletions) {
       if (deletion.refusal) throw Error(*deletion.refusal);
     }
+    return true;
   });
 }
 
@@ -154,8 +178,9 @@ void remove_one(const Table& table, std::string_view name, const Fence& fence, T
     const auto holding = attempt([&] { return open.acquire(deadline); });
     if (holding.is(Errc::deleted)) continue;  // Somebody else was first, and the name may have a new domain.
     if (!*holding) fail(Errc::timeout, open.not_granted());
-    Doomed doomed(*holding, deadline);
-    return delete_held(Access::peer(table), {&doomed, 1}, fence, deadline);
+    std::vector<Doomed> doomed;
+    doomed.push_back(Doomed(*holding, deadline));
+    if (delete_held(Access::peer(table), std::move(doomed), fence, deadline)) return;
   }
 }
 
@@ -179,13 +204,14 @@ std::vector<std::string_view> remove_free(const Table& table, std::span<const st
   std::vector<Doomed> doomed;
   std::vector<std::string_view> rest;
   for (std::size_t i = 0; i < names.size(); ++i) {
-    if (locked[i] && &locked[i]->tenure() == tenure.get()) {
+    if (locked[i] && locked[i]->tenure() == tenure) {
       doomed.push_back(*std::move(locked[i]));
     } else if (missing[i] == 0) {
       rest.push_back(names[i]);
     }
   }
-  if (!doomed.empty()) delete_held(peer, doomed, fence, deadline);
+  if (!doomed.empty() && !delete_held(peer, std::move(doomed), fence, deadline))
+    rest.assign(names.begin(), names.end());
   return rest;
 }
 

@@ -8,7 +8,7 @@ namespace fablock::detail {
 
 inline constexpr unsigned kPositionBits = 52;  // In a word of its own.
 // A cargo's value is a tail, a Phase and Cargo::kCutShort.
-inline constexpr unsigned kTailBits = Cargo::kValueBits - 3;
+inline constexpr unsigned kTailBits = Cargo::kTailBits;
 
 // What the record's writer was in the middle of.
 enum class Phase : std::uint8_t {
@@ -49,6 +49,8 @@ struct DomainEntry {
   std::uint32_t vacant_stamp() const { return stamp() ^ 1U << (Cargo::kStampBits - 1); }
   // What it carries from before a growth until the next release, to make its owners look at the catalogue.
   std::uint32_t growing_stamp() const { return stamp() ^ 1U << (Cargo::kStampBits - 2); }
+  // What an owner gives a record that it has found to be wrong.
+  std::uint32_t foreign_stamp() const { return stamp() ^ 3U << (Cargo::kStampBits - 2); }
   bool owns(const Cargo& cargo) const { return cargo.stamp == stamp() || cargo.stamp == growing_stamp(); }
 };
 

@@ -70,6 +70,14 @@ Change::Words Change::unseal(Address address) {
   return words;
 }
 
+void Change::write_to_other_stripes() {
+  for (const Address address : edited_) {
+    if (address >= layout_.stripe_bytes() && lines_->at[address].edited) post(address);
+  }
+  fabric_.fence();
+  fabric_.catch_up(kRootLine);
+}
+
 void Change::post(Address address, Fabric& through) {
   post_ahead(address, std::exchange(lines_->at[address].edited, {}).value(), through);
 }

@@ -46,6 +46,8 @@ class Change {
     put(address, value);
   }
 
+  // Writes the edited lines that are not on stripe 0, and waits until the thread may go on there.
+  void write_to_other_stripes();
   // Starts the write of one edited line, before the rest.
   void post(Address address) { post(address, fabric_); }
   void post(Address address, Fabric& through);

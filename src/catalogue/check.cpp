@@ -69,7 +69,7 @@ std::vector<std::string> check_catalogue(Fabric& fabric, const Layout& layout) {
     const std::vector<DomainEntry> domains = list_domains(fabric, layout, &faults);
     Change view(fabric, layout);
     check_words(view, highest_index(fabric, layout), faults);
-    if (!faults.empty() || before->changing()) return;
+    if (!faults.empty() || before->changing() || before->unsettled.stripes != 0) return;
     Faults structural;
     check_structure(view, domains, structural);
     if (read_root(fabric, layout).version == before->version) faults = std::move(structural);

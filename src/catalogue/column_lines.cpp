@@ -45,6 +45,8 @@ enum DeliveryWord : std::size_t {
 constexpr std::uint64_t kNeverPromised = std::uint64_t{1} << kTailBits;
 // In the second cut's.
 constexpr std::uint64_t kHasAnnex = std::uint64_t{1} << kTailBits;
+// In the third cut's.
+constexpr std::uint64_t kPhaseShowsPromises = std::uint64_t{1} << kTailBits;
 
 constexpr unsigned kBlankBits = 40;
 constexpr std::uint64_t kUnknownBlank = low_bits(kBlankBits);
@@ -75,6 +77,7 @@ Line encode_head_line(const Layout& layout, const DomainEntry& entry, const Head
   std::array cuts = contents.cuts;
   cuts.front().tail |= contents.never_promised ? kNeverPromised : 0;
   cuts[1].tail |= contents.has_annex ? kHasAnnex : 0;
+  cuts[2].tail |= contents.phase_shows_promises ? kPhaseShowsPromises : 0;
   for (const Cut& cut : cuts) {
     words.at(word++, kEpochBits).put(line, cut.epoch);
     words.at(word++, kPositionBits).put(line, cut.tail);
@@ -86,8 +89,13 @@ Line encode_head_line(const Layout& layout, const DomainEntry& entry, const Head
 std::uint64_t encode_rewrites(const Layout& layout, const DomainEntry& entry, Epoch epoch,
                               std::uint64_t count) {
   HeadLine line;
-  line.cuts.back().tail = (hash(std::span(&epoch, 1)) + count) & low_bits(kPositionBits);
+  line.cuts.back().tail = (hash(std::span(&epoch, 1)) + count) & low_bits(kTailBits);
   return encode_head_line(layout, entry, line).back();
+}
+
+bool shows_rewrites(const HeadLine& line, Epoch epoch) {
+  constexpr std::uint64_t kMostRewrites = std::uint64_t{1} << 36;
+  return ((line.cuts.back().tail - hash(std::span(&epoch, 1))) & low_bits(kTailBits)) < kMostRewrites;
 }
 
 HeadLine decode_head_line(const Layout& layout, const DomainEntry& entry, const Line& line) {
@@ -104,6 +112,8 @@ HeadLine decode_head_line(const Layout& layout, const DomainEntry& entry, const 
   contents.cuts.front().tail &= ~kNeverPromised;
   contents.has_annex = (contents.cuts[1].tail & kHasAnnex) != 0;
   contents.cuts[1].tail &= ~kHasAnnex;
+  contents.phase_shows_promises = (contents.cuts[2].tail & kPhaseShowsPromises) != 0;
+  contents.cuts[2].tail &= ~kPhaseShowsPromises;
   return contents;
 }
 
@@ -170,7 +180,8 @@ std::optional<DomainEntry> decode_extent_copy(const Layout& layout, DomainIndex 
 
 void post_empty_column(Fabric& fabric, const Layout& layout, const DomainEntry& entry) {
   post_line(fabric, head_line(layout, entry.index),
-            encode_head_line(layout, entry, {.head = entry.origin, .never_promised = true}));
+            encode_head_line(layout, entry,
+                             {.head = entry.origin, .never_promised = true, .phase_shows_promises = true}));
   Line line{};
   put_deliveries(layout, entry, {}, line);
   put_blank_start(layout, entry, 0, line);

@@ -23,8 +23,9 @@ struct HeadLine {
   bool erasing = false;    // Dropped rows may still be in the ring.
   Epoch horizon = 0;       // Every hold from this epoch on that was cut short is among the cuts.
   std::array<Cut, 3> cuts{};
-  bool never_promised = false;  // No row of it has ever named a decider. Older formats do not say.
-  bool has_annex = false;       // See column/annex.hpp. It is never cleared.
+  bool never_promised = false;        // No row of it has ever named a decider. Older formats do not say.
+  bool has_annex = false;             // See column/annex.hpp. It is never cleared.
+  bool phase_shows_promises = false;  // No row is promised to it unless its record has a Phase.
 };
 
 Line encode_head_line(const Layout& layout, const DomainEntry& entry, const HeadLine& contents);
@@ -40,6 +41,8 @@ std::uint64_t decode_head(const Layout& layout, const DomainEntry& entry, const 
 inline constexpr std::size_t kRewritesOffset = kLineBytes - sizeof(std::uint64_t);
 std::uint64_t encode_rewrites(const Layout& layout, const DomainEntry& entry, Epoch epoch,
                               std::uint64_t count);
+// Whether the hold of that epoch was the last to count one.
+bool shows_rewrites(const HeadLine& line, Epoch epoch);
 
 // The catalogue's owner writes this line, if the domain is a column or has a redo in doubt, and so can do it
 // without that lock.

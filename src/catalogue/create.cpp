@@ -1,12 +1,12 @@
-#include <set>
-
 #include "catalogue/column_lines.hpp"
 #include "catalogue/gathering_fabric.hpp"
 #include "catalogue/offer_space.hpp"
 #include "catalogue/offices.hpp"
 #include "catalogue/plan.hpp"
 #include "catalogue/side_by_side.hpp"
+#include "catalogue/unsettled.hpp"
 #include "catalogue/writer.hpp"
+#include "fabric/order.hpp"
 #include "fabric/silence_limit.hpp"
 
 namespace fablock::detail {
@@ -28,8 +28,8 @@ std::optional<Error> place(const Member& member, Plan& plan, DomainEntry& entry,
   for (std::uint32_t tried = 1; tried <= geometry.stripes; ++tried) {
     const std::uint32_t stripe = (plan.root.creations + tried) % geometry.stripes;
     // A few of a stripe's links lie in the stripe itself. See hear_from_stripes().
-    std::optional<OwnDeadline> unless_silent;
-    if (stripe != 0) unless_silent.emplace(member.fabric, member.platform.now());
+    std::optional<UnlessSilent> briefly;
+    if (stripe != 0 && can_lose_one_stripe(member)) briefly.emplace(member.platform, member.fabric);
     ExtentAllocator allocator(plan.change, stripe, avoided);
     plan.change.prefetch(allocator.lines());
     entry.index = allocator.next_index();
@@ -51,52 +51,78 @@ std::optional<Error> place(const Member& member, Plan& plan, DomainEntry& entry,
 
 class Creator {
  public:
-  Creator(LockTable& locks, Hold& catalogue, std::span<Creation* const> creations)
+  Creator(LockTable& locks, Hold& catalogue, std::span<Creation* const> creations, Time deadline)
       : locks_(locks),
         member_(locks.member()),
         layout_(member_.layout),
         catalogue_(catalogue),
         highest_(tail_of(catalogue.grant().cargo)),
-        creations_(creations) {}
+        creations_(creations),
+        deadline_(deadline) {}
 
-  void run(Time deadline) {
+  void run() {
     std::vector<std::string_view> names;
     for (const Creation* creation : creations_) names.push_back(creation->entry.name);
-    Plan plan = plan_with_renewed_indices(names, deadline);
-    if (!added_.empty()) {
-      open_new_indices(plan);
-      for (std::size_t i = 0; i < creations_.size(); ++i) creations_[i]->begun = answers_[i].begun = true;
-      while_changing(member_.fabric, layout_, plan.root, [&] { write(plan.change); });
-    }
+    Plan plan = plan_with_renewed_indices(names);
+    if (!added_.empty()) carry_out(plan);
     for (std::size_t i = 0; i < creations_.size(); ++i) *creations_[i] = std::move(answers_[i]);
   }
 
  private:
-  Plan plan_with_renewed_indices(std::span<const std::string_view> names, Time deadline) {
+  // Once the other stripes have their lines, the rest needs stripe 0 alone.
+  void carry_out(Plan& plan) {
+    const DomainIndex highest = std::max(highest_, std::ranges::max(added_, {}, &DomainEntry::index).index);
+    reserve_lines(highest);
+    Result<> prepared;
+    while_changing(member_.fabric, layout_, plan.root, [&] {
+      prepared =
+          prepare_or_leave_unsettled(member_, plan.root, stripes_to_write(), [&] { prepare(plan, highest); });
+      if (!prepared) return;
+      open_new_indices(plan.change, highest);
+      for (std::size_t i = 0; i < creations_.size(); ++i) creations_[i]->begun = answers_[i].begun = true;
+      write(plan.change);
+    });
+    prepared.value();
+  }
+
+  void prepare(Plan& plan, DomainIndex highest) {
+    post_locks_and_columns(highest, plan.root.epoch_floor);
+    plan.change.write_to_other_stripes();
+  }
+
+  Stripes stripes_to_write() const {
+    const DomainIndex last = added_.empty() ? 0 : std::ranges::max(added_, {}, &DomainEntry::index).index;
+    Stripes stripes = 0;
+    for (const DomainEntry& entry : added_) stripes |= only_stripe(layout_.stripe_of(entry.index));
+    for (DomainIndex index = highest_ + 1; index <= last; ++index)
+      stripes |= only_stripe(layout_.stripe_of(index));
+    return stripes;
+  }
+
+  Plan plan_with_renewed_indices(std::span<const std::string_view> names) {
     for (;;) {
-      Plan plan = make_plan(member_, catalogue_, names, [&](Plan& attempt) { fill(attempt); });
+      Plan plan = make_plan(member_, catalogue_, names, kEveryStripe, [&](Plan& attempt) { fill(attempt); });
       hear_from_stripes();
       const std::size_t known = busy_.size();
       side_by_side(member_, added_.size(), [&](std::size_t i) {
-        if (added_[i].index <= highest_) renew_unless_busy(added_[i], plan.root.epoch_floor, deadline);
+        if (added_[i].index <= highest_) renew_unless_busy(added_[i], plan.root.epoch_floor);
       });
       if (busy_.size() == known) return plan;
     }
   }
 
-  // A write to a stripe that is out would hold back the catalogue's release until that stripe was back. So
-  // would a wait for it, which is left to the caller.
+  // A stripe that is out already need not be left unsettled. The wait for it is left to the caller.
   void hear_from_stripes() {
     if (!member_.pool.costs().network) return;
-    const DomainIndex last = added_.empty() ? 0 : std::ranges::max(added_, {}, &DomainEntry::index).index;
-    std::set<std::uint32_t> stripes;
-    for (const DomainEntry& entry : added_) stripes.insert(layout_.stripe_of(entry.index));
-    for (DomainIndex index = highest_ + 1; index <= last; ++index) stripes.insert(layout_.stripe_of(index));
-    stripes.erase(0);
-    const OwnDeadline unless_silent(member_.fabric, member_.platform.now());
-    for (const std::uint32_t stripe : stripes) request_line(member_.fabric, stripe * layout_.stripe_bytes());
+    const Stripes stripes = stripes_to_write();
+    std::vector<Address> lines;
+    for (std::uint32_t stripe = 1; stripe < layout_.geometry().stripes; ++stripe) {
+      if ((stripes & only_stripe(stripe)) != 0) lines.push_back(stripe * layout_.stripe_bytes());
+    }
+    const UnlessSilent briefly(member_.platform, member_.fabric);
+    for (const Address line : lines) request_line(member_.fabric, line);
     member_.fabric.fence();
-    for (const std::uint32_t stripe : stripes) load_line(member_.fabric, stripe * layout_.stripe_bytes());
+    for (const Address line : lines) load_line(member_.fabric, line);
   }
 
   void fill(Plan& plan) {
@@ -138,10 +164,9 @@ class Creator {
   }
 
   // One that is known to be busy was chosen for want of any other, and is waited for.
-  void renew_unless_busy(const DomainEntry& entry, Epoch floor, Time deadline) {
-    const SeenThrough seen_through(member_.platform, member_.fabric, deadline);
-    if (std::ranges::count(busy_, entry.index) != 0) return renew(entry, floor, deadline);
-    const Time soon = std::min(deadline, member_.platform.now() + kPatienceForAnIndex);
+  void renew_unless_busy(const DomainEntry& entry, Epoch floor) {
+    if (std::ranges::count(busy_, entry.index) != 0) return renew(entry, floor, deadline_);
+    const Time soon = std::min(deadline_, member_.platform.now() + kPatienceForAnIndex);
     const Result<> renewed = attempt([&] { renew(entry, floor, soon); });
     renewed.is(Errc::timeout) ? busy_.push_back(entry.index) : renewed.value();
   }
@@ -149,10 +174,15 @@ class Creator {
   // Stale handles may still be using an old index's lock, so its record changes only through a grant.
   void renew(const DomainEntry& entry, Epoch floor, Time deadline) {
     member_.platform.mark("catalogue.index_reused", entry.index);
-    for (int write = 0; write < kWritesToOutlastDamage; ++write) {
-      Hold hold = acquire_for_catalogue(locks_, entry.index, deadline);
-      hold.release({.epoch = std::max(hold.grant().epoch, floor), .cargo = {entry.origin, entry.stamp()}});
-    }
+    const bool is_far = layout_.stripe_of(entry.index) != 0;
+    unordered_if_it_fails(member_.fabric, [&] {
+      const SeenThrough seen_through(member_.platform, member_.fabric,
+                                     is_far ? end_of_a_failover(member_) : deadline_);
+      for (int write = 0; write < kWritesToOutlastDamage; ++write) {
+        Hold hold = acquire_for_catalogue(locks_, entry.index, deadline);
+        hold.release({.epoch = std::max(hold.grant().epoch, floor), .cargo = {entry.origin, entry.stamp()}});
+      }
+    });
   }
 
   // A file then gets its pages many at a time.
@@ -164,27 +194,36 @@ class Creator {
     }
   }
 
-  // Makes garbage into locks and entries. Nobody looks at them until the catalogue's cargo covers them.
-  void open_new_indices(Plan& plan) {
-    const DomainIndex highest = std::ranges::max(added_, {}, &DomainEntry::index).index;
-    if (highest <= highest_) return;
+  // Makes garbage into locks and columns. Nobody looks at a new index until the catalogue's cargo covers it.
+  void post_locks_and_columns(DomainIndex highest, Epoch floor) {
     std::vector<Cargo> cargoes(highest - highest_,
                                {.stamp = DomainEntry{.name = {}, .generation = 1}.vacant_stamp()});
     for (const DomainEntry& entry : added_) {
       if (entry.index > highest_) cargoes[entry.index - highest_ - 1] = {entry.origin, entry.stamp()};
     }
-    reserve_lines(highest);
     GatheringFabric writes(member_.fabric);
     for (DomainIndex index = highest_ + 1; index <= highest; ++index) {
       member_.fabric.catch_up(layout_.domain(index).record());
       post_new_office_slot(writes, locks_.office_spaces(), index);
-      locks_.protocol().post_new_domain(
-          writes, layout_, index, {.epoch = plan.root.epoch_floor, .cargo = cargoes[index - highest_ - 1]});
-      plan.change.put_line(state_line(layout_, index), unused_state_line(layout_, index));
-      plan.change.post(state_line(layout_, index), writes);
+      locks_.protocol().post_new_domain(writes, layout_, index,
+                                        {.epoch = floor, .cargo = cargoes[index - highest_ - 1]});
     }
     writes.fence();
-    member_.fabric.catch_up(kRootLine);
+    for (const DomainEntry& entry : added_) {
+      member_.fabric.catch_up(layout_.domain(entry.index).record());
+      post_empty_column(writes, layout_, entry);
+    }
+    writes.fence();
+  }
+
+  void open_new_indices(Change& change, DomainIndex highest) {
+    if (highest == highest_) return;
+    GatheringFabric writes(member_.fabric);
+    for (DomainIndex index = highest_ + 1; index <= highest; ++index) {
+      change.put_line(state_line(layout_, index), unused_state_line(layout_, index));
+      change.post(state_line(layout_, index), writes);
+    }
+    writes.fence();
     for (int write = 0; write < kWritesToOutlastDamage; ++write) {
       catalogue_.commit({.value = highest, .stamp = catalogue_.grant().cargo.stamp});
     }
@@ -193,8 +232,6 @@ class Creator {
   void write(Change& change) {
     GatheringFabric writes(member_.fabric);
     for (const DomainEntry& entry : added_) {
-      member_.fabric.catch_up(layout_.domain(entry.index).record());
-      post_empty_column(writes, layout_, entry);
       change.put_line(name_line(layout_, entry.index), encode_name(layout_, entry));
       change.post(name_line(layout_, entry.index), writes);
       // A reader of the index's last domain may follow this link, so it leads only to entries that exist.
@@ -215,11 +252,12 @@ class Creator {
   }
 
   LockTable& locks_;
-  const Member& member_;
+  Member& member_;
   const Layout& layout_;
   Hold& catalogue_;
   const DomainIndex highest_;
   std::span<Creation* const> creations_;
+  const Time deadline_;
   std::uint64_t default_bytes_ = 0;
   std::vector<Creation> answers_;
   std::vector<DomainEntry> added_;
@@ -229,7 +267,7 @@ class Creator {
 }  // namespace
 
 void create_domains(LockTable& locks, Hold& catalogue, std::span<Creation* const> creations, Time deadline) {
-  Creator(locks, catalogue, creations).run(deadline);
+  Creator(locks, catalogue, creations, deadline).run();
 }
 
 }  // namespace fablock::detail

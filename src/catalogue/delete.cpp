@@ -53,10 +53,14 @@ void write(const Member& member, Change& change, std::span<Deletion* const> dele
 }  // namespace
 
 void delete_domains(LockTable& locks, Hold& catalogue, std::span<Deletion* const> deletions) {
-  const Member& member = locks.member();
+  Member& member = locks.member();
   std::vector<std::string_view> names;
-  for (const Deletion* deletion : deletions) names.push_back(deletion->entry.name);
-  Plan plan = make_plan(member, catalogue, names, [&](Plan& attempt) {
+  Stripes stripes = 0;
+  for (const Deletion* deletion : deletions) {
+    names.push_back(deletion->entry.name);
+    stripes |= only_stripe(member.layout.stripe_of(deletion->entry.index));
+  }
+  Plan plan = make_plan(member, catalogue, names, stripes, [&](Plan& attempt) {
     for (Deletion* deletion : deletions) plan_deletion(attempt, *deletion);
   });
   std::vector<Deletion*> planned;
@@ -64,6 +68,7 @@ void delete_domains(LockTable& locks, Hold& catalogue, std::span<Deletion* const
                        [](const Deletion* one) { return !one->refusal; });
   while_changing(member.fabric, member.layout, plan.root, [&] { write(member, plan.change, planned); });
 
+  if (plan.root.unsettled.stripes != 0) return;
   // A migrated region may now have room. Damage there is for a check to report, since the domains are gone.
   const Result<> reserved = attempt([&] { reserve_offer_space(member.fabric, member.layout); });
   if (!reserved.is(Errc::corrupt)) reserved.value();

@@ -28,7 +28,7 @@ struct Deletion {
 };
 
 // Recovers the catalogue, if a change was cut short.
-void make_catalogue_whole(const Member& member, const Hold& catalogue);
+void make_catalogue_whole(Member& member, const Hold& catalogue);
 void create_domains(LockTable& locks, Hold& catalogue, std::span<Creation* const> creations, Time deadline);
 void delete_domains(LockTable& locks, Hold& catalogue, std::span<Deletion* const> deletions);
 

@@ -3,6 +3,7 @@
 #include "catalogue/column_lines.hpp"
 #include "catalogue/erase.hpp"
 #include "catalogue/plan.hpp"
+#include "catalogue/unsettled.hpp"
 
 namespace fablock::detail {
 namespace {
@@ -23,6 +24,14 @@ void write_state(Change& change, const DomainEntry& entry, bool moved, bool eras
 
 void stage(Change& change, const DomainEntry& entry) {
   write_state_line(change, entry.index, [&](Line& line) { stage_extent(change.layout(), entry, line); });
+}
+
+// Damage that showed only after the commit would leave the caller in doubt.
+void require_sound_entry(Change& change, DomainIndex index) {
+  const Layout& layout = change.layout();
+  const std::array lines{state_line(layout, index), name_line(layout, index)};
+  change.prefetch(lines);
+  decode_entry(layout, index, change.stored_line(lines[0]), change.stored_line(lines[1]));
 }
 
 // Whoever finishes another's growth does not own the domain, and so must leave this line alone.
@@ -48,12 +57,12 @@ void persist_table(Pool& pool, Fabric& fabric, const Layout& layout, DomainIndex
 
 }  // namespace
 
-void grow_domain(const Member& member, const Hold& catalogue, const DomainEntry& entry,
-                 const Growth& growth) {
+void grow_domain(Member& member, const Hold& catalogue, const DomainEntry& entry, const Growth& growth) {
   std::optional<Address> address;
-  Plan plan = make_plan(member, catalogue, {}, [&](Plan& attempt) {
-    address = ExtentAllocator(attempt.change, member.layout.stripe_of(entry.index))
-                  .enlarge(entry, pages_for(growth.size), growth.may_stay);
+  const std::uint32_t stripe = member.layout.stripe_of(entry.index);
+  Plan plan = make_plan(member, catalogue, {}, only_stripe(stripe), [&](Plan& attempt) {
+    require_sound_entry(attempt.change, entry.index);
+    address = ExtentAllocator(attempt.change, stripe).enlarge(entry, pages_for(growth.size), growth.may_stay);
   });
   if (!address) {
     fail(Errc::pool_full, "cannot grow '", entry.name,
@@ -62,10 +71,12 @@ void grow_domain(const Member& member, const Hold& catalogue, const DomainEntry&
   }
   DomainEntry grown = entry;
   grown.extent = {*address, growth.size};
+  Result<> copied;
   while_changing(member.fabric, member.layout, plan.root, [&] {
     stage(plan.change, grown);
     write_state(plan.change, entry, /*moved=*/false, /*erasing=*/true);
-    growth.copy(grown);
+    copied = prepare_or_leave_unsettled(member, plan.root, only_stripe(stripe), [&] { growth.copy(grown); });
+    if (!copied) return;
     write_delivery_line(member, entry.index, clear_extent_copy);
     member.fabric.complete();
     for (const Extent& extent : {entry.extent, grown.extent})
@@ -78,6 +89,7 @@ void grow_domain(const Member& member, const Hold& catalogue, const DomainEntry&
     finish_growth(member.pool, plan.change, entry.index);
     plan.change.write();
   });
+  if (!copied) throw StripeNotReady();
 }
 
 void finish_growth(Pool& pool, Change& change, DomainIndex index) {

@@ -26,7 +26,7 @@ struct Growth {
 };
 
 // Fails with Errc::pool_full, having changed nothing. After any other failure the domain may have grown.
-void grow_domain(const Member& member, const Hold& catalogue, const DomainEntry& entry, const Growth& growth);
+void grow_domain(Member& member, const Hold& catalogue, const DomainEntry& entry, const Growth& growth);
 
 // Takes a live entry from any row of the table above to the last.
 void finish_growth(Pool& pool, Change& change, DomainIndex index);

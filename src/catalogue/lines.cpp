@@ -33,9 +33,12 @@ constexpr std::array kRootFields{&Root::epoch_floor, &Root::position_floor, &Roo
 constexpr std::size_t kBucketsPerLine = std::tuple_size_v<Line>;
 
 CheckedWord root_word(const Layout& layout, std::size_t word) {
-  const bool is_position = kRootFields.at(word) == &Root::position_floor;
+  const bool is_position = word < kRootFields.size() && kRootFields.at(word) == &Root::position_floor;
   return {kRootLine, word, is_position ? kPositionBits : kEpochBits, layout.salt()};
 }
+
+// Each of these is all zeros if its value is 0, as in the formats that did not have them.
+enum UnsettledWord : std::size_t { kLowStripes = kRootFields.size(), kHighStripes, kCreator };
 
 // The first word of the line is left to a migration, which reads format 1's state there.
 CheckedWord state_word(const Layout& layout, DomainIndex index) {
@@ -94,16 +97,26 @@ Line encode_root(const Layout& layout, const Root& root) {
   Line line{};
   for (std::size_t word = 0; word < kRootFields.size(); ++word)
     root_word(layout, word).put(line, root.*kRootFields[word]);
+  const auto put_unless_zero = [&](std::size_t word, std::uint64_t value) {
+    if (value != 0) root_word(layout, word).put(line, value);
+  };
+  put_unless_zero(kLowStripes, root.unsettled.stripes & low_bits(32));
+  put_unless_zero(kHighStripes, root.unsettled.stripes >> 32);
+  put_unless_zero(kCreator, std::uint64_t{root.unsettled.seat} << 32 | root.unsettled.life);
   return line;
 }
 
 Root decode_root(const Layout& layout, const Line& line) {
-  Root root;
-  for (std::size_t word = 0; word < kRootFields.size(); ++word) {
+  const auto get = [&](std::size_t word) -> std::uint64_t {
+    if (word >= kRootFields.size() && line[word] == 0) return 0;
     const auto value = root_word(layout, word).get(line);
     if (!value) fail(Errc::corrupt, "the catalogue's root is damaged");
-    root.*kRootFields[word] = *value;
-  }
+    return *value;
+  };
+  Root root;
+  for (std::size_t word = 0; word < kRootFields.size(); ++word) root.*kRootFields[word] = get(word);
+  root.unsettled = {get(kHighStripes) << 32 | get(kLowStripes), static_cast<Seat>(get(kCreator) >> 32),
+                    static_cast<Life>(get(kCreator))};
   return root;
 }
 

@@ -30,6 +30,13 @@ inline Address neighbours_line(const Layout& layout, DomainIndex index) {
 
 [[noreturn]] void fail_damaged_line(Address address);
 
+// A change that was given up, and whose writes may still be on their way. See catalogue/unsettled.hpp.
+struct Unsettled {
+  Stripes stripes = 0;
+  Seat seat = 0;
+  Life life = 0;
+};
+
 struct Root {
   // No deleted domain had a higher epoch or position. New ones start here, so both rise for every name.
   Epoch epoch_floor = 0;
@@ -37,6 +44,7 @@ struct Root {
   std::uint64_t creations = 0;   // Deals domains to the stripes in turn.
   std::uint64_t version = 0;     // Odd from the first write of a change until the last.
   std::uint64_t truncation = 0;  // That version, while it is a truncation that has been decided.
+  Unsettled unsettled{};
 
   bool changing() const { return version % 2 != 0; }
 };

@@ -16,9 +16,28 @@ constexpr std::uint64_t kLargestShareOfGap = 4;
 constexpr std::uint64_t kLargestShareOfDomain = 8;
 
 struct Room {
-  Extent gap;  // The largest.
+  std::vector<Extent> gaps;  // The largest is the first. There is always one, which may be empty.
   std::uint64_t free_indices = 0;
 };
+
+std::uint64_t domains_that_fit(std::span<const Extent> gaps, std::uint64_t pages_of_each) {
+  std::uint64_t count = 0;
+  for (const Extent& gap : gaps) count += pages_for(gap.size) / pages_of_each;
+  return count;
+}
+
+// The most pages, from `least` to `most`, that every free index can have.
+std::uint64_t largest_share(const Room& room, std::uint64_t least, std::uint64_t most) {
+  while (least < most) {
+    const std::uint64_t middle = most - (most - least) / 2;
+    if (domains_that_fit(room.gaps, middle) >= room.free_indices) {
+      least = middle;
+    } else {
+      most = middle - 1;
+    }
+  }
+  return most;
+}
 
 // It goes by the entries, since the lists of free space may be those of a change that was cut short. The
 // pages that such a change has yet to erase are not free.
@@ -44,8 +63,9 @@ std::vector<Room> find_room(Fabric& fabric, const Layout& layout, DomainIndex hi
     }
   }
   for (std::uint32_t stripe = 0; stripe < geometry.stripes; ++stripe) {
-    const std::vector<Extent> gaps = pages_outside(layout, stripe, std::move(taken[stripe]));
-    if (!gaps.empty()) rooms[stripe].gap = std::ranges::max(gaps, {}, &Extent::size);
+    std::vector<Extent>& gaps = rooms[stripe].gaps = pages_outside(layout, stripe, std::move(taken[stripe]));
+    if (gaps.empty()) gaps.emplace_back();
+    std::ranges::stable_sort(gaps, std::greater(), &Extent::size);
   }
   return rooms;
 }
@@ -137,20 +157,23 @@ void post_office_space(Fabric& fabric, const Layout& layout, std::uint32_t strip
 void place_offices(Fabric& fabric, const Layout& layout, DomainIndex highest) {
   if (!has_reserved_space(fabric, layout)) return;
   std::uint64_t share = pages_for(default_domain_bytes(fabric, layout));
-  const std::uint64_t least_share = share - share / kLargestShareOfDomain;
+  const std::uint64_t least_share = std::max<std::uint64_t>(share - share / kLargestShareOfDomain, 1);
   std::map<std::uint32_t, OfficeSpace> placed;
-  const std::vector<Room> rooms = find_room(fabric, layout, highest);
+  std::vector<Room> rooms = find_room(fabric, layout, highest);
   for (std::uint32_t stripe = 0; stripe < rooms.size(); ++stripe) {
-    auto [gap, free_indices] = rooms[stripe];
-    const std::uint64_t needed = free_indices * least_share * Layout::kPageBytes;
-    const bool all_fit = needed != 0 && needed <= gap.size;
+    Room& room = rooms[stripe];
+    Extent& gap = room.gaps.front();
+    const std::uint64_t elsewhere = domains_that_fit(std::span(room.gaps).subspan(1), least_share);
+    const std::uint64_t needed =
+        (room.free_indices - std::min(elsewhere, room.free_indices)) * least_share * Layout::kPageBytes;
+    const bool all_fit = needed <= gap.size;
     const OfficeSpace space = offices_and_annexes(
         layout, gap, std::min(gap.size / kLargestShareOfGap, gap.size - (all_fit ? needed : 0)));
     if (space && !read_office_space(fabric, layout, stripe)) {
       placed[stripe] = space;
       gap.size = space.start - gap.address;
     }
-    if (all_fit) share = std::min(share, pages_for(gap.size) / free_indices);
+    if (all_fit) share = largest_share(room, least_share, share);
   }
 
   if (!placed.empty()) {

@@ -1,6 +1,35 @@
 #include "catalogue/plan.hpp"
 
+#include "catalogue/unsettled.hpp"
+#include "fabric/silence_limit.hpp"
+
 namespace fablock::detail {
+namespace {
+
+// After a crash it may write live columns' lines, so only a recovery from something else can be given up.
+void recover(Member& member, const Root& found, DomainIndex highest) {
+  if (found.changing() || member.layout.geometry().stripes == 1) {
+    recover_catalogue(member.pool, member.fabric, member.layout, highest);
+    return;
+  }
+  const auto unless_silent = [&](Root& root, const std::function<void()>& work) {
+    return bool(prepare_or_leave_unsettled(member, root, kEveryStripe, work));
+  };
+  const SeenThrough through_a_failover(member.platform, member.fabric, end_of_a_failover(member));
+  const Result<bool> done = attempt(
+      [&] { return recover_catalogue(member.pool, member.fabric, member.layout, highest, unless_silent); });
+  if (done.is(Errc::timeout) || !*done) throw StripeNotReady();
+}
+
+Plan begin_plan(const Member& member, DomainIndex highest, std::span<const std::string_view> names) {
+  if (!can_lose_one_stripe(member)) return {member, highest, names};
+  const SeenThrough through_a_failover(member.platform, member.fabric, end_of_a_failover(member));
+  Result<Plan> plan = attempt([&] { return Plan(member, highest, names); });
+  if (plan.is(Errc::timeout)) throw StripeNotReady();
+  return std::move(plan).value();
+}
+
+}  // namespace
 
 Plan::Plan(const Member& member, DomainIndex highest, std::span<const std::string_view> names)
     : change(member.fabric, member.layout) {
@@ -20,20 +49,28 @@ Plan::Plan(const Member& member, DomainIndex highest, std::span<const std::strin
   Chain::prefetch(change, names);
 }
 
-Plan make_plan(const Member& member, const Hold& catalogue, std::span<const std::string_view> names,
-               const std::function<void(Plan&)>& fill) {
+Plan make_plan(Member& member, const Hold& catalogue, std::span<const std::string_view> names,
+               Stripes stripes, const std::function<void(Plan&)>& fill) {
   const DomainIndex highest = tail_of(catalogue.grant().cargo);
-  Plan plan(member, highest, names);
+  Plan plan = begin_plan(member, highest, names);
+  const bool is_striped = member.layout.geometry().stripes > 1;
+  const bool whole = !plan.root.changing() && (plan.root.unsettled.stripes & stripes) == 0;
   const Result<> filled = attempt([&] {
-    if (!plan.root.changing()) fill(plan);
+    // A few of a stripe's links lie in the stripe itself.
+    std::optional<SeenThrough> through_a_failover;
+    if (is_striped) through_a_failover.emplace(member.platform, member.fabric, end_of_a_failover(member));
+    if (whole) fill(plan);
   });
+  // If every server answers again already, there is nothing to wait for, and the caller tries again at once.
+  if (is_striped && filled.is(Errc::timeout) && !member.fabric.trouble().empty()) throw StripeNotReady();
   if (!filled.is(Errc::corrupt)) filled.value();
-  const bool usable = filled && !plan.root.changing();
+  const bool usable = filled && whole;
   if (usable && !plan.met_damage) return plan;
 
+  require_every_stripe(member);
+  require_settled(member, plan.root);
   member.platform.mark("catalogue.recover", kCatalogueIndex);
-  const Result<> recovered =
-      attempt([&] { recover_catalogue(member.pool, member.fabric, member.layout, highest); });
+  const Result<> recovered = attempt([&] { recover(member, plan.root, highest); });
   // A damaged entry is past recovery, but refuses only the names that it touches.
   if (usable && recovered.is(Errc::corrupt)) return plan;
   recovered.value();
@@ -42,8 +79,8 @@ Plan make_plan(const Member& member, const Hold& catalogue, std::span<const std:
   return second;
 }
 
-void make_catalogue_whole(const Member& member, const Hold& catalogue) {
-  make_plan(member, catalogue, {}, [](Plan&) {});
+void make_catalogue_whole(Member& member, const Hold& catalogue) {
+  make_plan(member, catalogue, {}, /*stripes=*/0, [](Plan&) {});
 }
 
 }  // namespace fablock::detail

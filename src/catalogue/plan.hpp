@@ -16,9 +16,10 @@ struct Plan {
   bool met_damage = false;
 };
 
-// Has `fill` work out a change to these names on a catalogue that is whole. If a change was cut short, or
-// `fill` meets damage, it recovers the catalogue first.
-Plan make_plan(const Member& member, const Hold& catalogue, std::span<const std::string_view> names,
-               const std::function<void(Plan&)>& fill);
+// Has `fill` work out a change to these names, and to the space of those stripes, on a catalogue that is
+// whole. If a change was cut short, or `fill` meets damage, it recovers the catalogue first. It may throw
+// StripeNotReady.
+Plan make_plan(Member& member, const Hold& catalogue, std::span<const std::string_view> names,
+               Stripes stripes, const std::function<void(Plan&)>& fill);
 
 }  // namespace fablock::detail

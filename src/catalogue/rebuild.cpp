@@ -2,6 +2,7 @@
 
 #include "catalogue/erase.hpp"
 #include "catalogue/extent_allocator.hpp"
+#include "catalogue/foreign_jumps.hpp"
 #include "catalogue/growth.hpp"
 #include "catalogue/offer_space.hpp"
 #include "catalogue/offices.hpp"
@@ -78,6 +79,7 @@ void finish_erasing(Pool& pool, Change& change, DomainIndex index) {
 
 void format_catalogue(Fabric& fabric, const Layout& layout, const Floors& floors) {
   post_no_offer_space(fabric, layout);
+  post_no_foreign_jumps(fabric, layout);
   for (std::uint32_t stripe = 0; stripe < layout.geometry().stripes; ++stripe)
     post_office_space(fabric, layout, stripe, {});
   write_root(fabric, layout, {.epoch_floor = floors.epoch, .position_floor = floors.position});
@@ -101,15 +103,27 @@ void rebuild_free_lists(Fabric& fabric, const Layout& layout, DomainIndex highes
   while_changing(fabric, layout, root, [&] { change.write(); });
 }
 
-void recover_catalogue(Pool& pool, Fabric& fabric, const Layout& layout, DomainIndex highest) {
+bool recover_catalogue(Pool& pool, Fabric& fabric, const Layout& layout, DomainIndex highest,
+                       const TryStripes& try_stripes) {
   Root root = read_root(fabric, layout);
   Change change(fabric, layout);
   const std::vector<DomainEntry> entries = plan_rebuilding(change, highest);
-  while_changing(fabric, layout, root, [&] {
+  const auto work_on_stripes = [&] {
     finish_truncation(fabric, layout, root, entries);
     for (DomainIndex index = 1; index <= highest; ++index) finish_erasing(pool, change, index);
-    change.write();
+    change.write_to_other_stripes();
+  };
+  bool done = true;
+  while_changing(fabric, layout, root, [&] {
+    root.unsettled = {};
+    if (try_stripes) {
+      done = try_stripes(root, work_on_stripes);
+    } else {
+      work_on_stripes();
+    }
+    if (done) change.write();
   });
+  return done;
 }
 
 }  // namespace fablock::detail

@@ -1,17 +1,27 @@
 #include "catalogue/writer.hpp"
 
+#include "catalogue/unsettled.hpp"
 #include "fabric/silence_limit.hpp"
 #include "platform/interruption.hpp"
+#include "platform/memory.hpp"
 
 namespace fablock::detail {
 namespace {
 
 [[noreturn]] void fail_late() { fail(Errc::timeout, "the deadline passed while waiting for the catalogue"); }
 
+// Inlined, it draws a false warning from GCC 12.
+[[gnu::noinline]] Result<> gave_up() {
+  return Error(Errc::system, "the thread that was changing the catalogue gave up");
+}
+
 bool may_be_repeated(std::span<const Creation> /*creations*/) { return true; }
 bool may_be_repeated(std::span<const Deletion> deletions) {
   return std::ranges::none_of(deletions, &Deletion::begun);
 }
+
+InAnOutage way_of(std::span<const Creation> /*creations*/) { return InAnOutage::waits; }
+InAnOutage way_of(std::span<const Deletion> /*deletions*/) { return InAnOutage::gives_up; }
 
 // Runs a function however its scope is left.
 template <class Function>
@@ -25,40 +35,96 @@ class Finally {
   Function function_;
 };
 
-// The lives whose catalogue's lock this thread holds or waits for. Python runs signal handlers meanwhile.
-struct Entered : std::vector<const LockTable*> {};
+// The tables, by salt, whose catalogue's lock this thread holds or waits for through any peer. Python runs
+// signal handlers meanwhile.
+struct Entered : std::vector<std::uint64_t> {};
 
 Entered& entered_by_thread(const LockTable& locks) { return locks.member().platform.locals().get<Entered>(); }
 
 void require_no_wait_for_self(const LockTable& locks, Time deadline) {
-  if (std::ranges::count(entered_by_thread(locks), &locks) == 0 || locks.member().platform.expired(deadline))
+  if (std::ranges::count(entered_by_thread(locks), locks.member().layout.salt()) == 0 ||
+      locks.member().platform.expired(deadline))
     return;
   fail(Errc::invalid_argument,
        "this thread has interrupted a call that needs the catalogue, so it would wait for itself: make this "
        "call outside the signal handler");
 }
 
+void require_answer_of_catalogue(const Member& member) {
+  const UnlessSilent briefly(member.platform, member.fabric);
+  read_line(member.fabric, kRootLine);
+}
+
+// It leaves the queue only for a moment, after each span that would have outlasted a failover.
+Hold acquire_unless_silent(LockTable& locks, Time deadline) {
+  const Member& member = locks.member();
+  for (;;) {
+    std::optional<Hold> hold;
+    const Time until = std::min(deadline, member.platform.now() + kLongestSilence);
+    const Result<> asked =
+        attempt([&] { hold.emplace(acquire_for_catalogue(locks, kCatalogueIndex, until)); });
+    if (hold) return *std::move(hold);
+    if (!gave_up_early(member.platform, asked, deadline)) asked.value();
+    require_answer_of_catalogue(member);
+  }
+}
+
+// False if `body` must run again. The root says whether a change was cut short, so the dirty notice is not
+// needed.
+bool run_in_one_hold(LockTable& locks, Time deadline, const std::function<void(Hold&)>& body, bool gives_up) {
+  Hold hold = gives_up ? acquire_unless_silent(locks, deadline)
+                       : acquire_for_catalogue(locks, kCatalogueIndex, deadline);
+  hold.kept_for(kEveryStripe);
+  const SeenThrough seen_through(locks.member().platform, locks.member().fabric, deadline);
+  const Result<bool> done = attempt([&] {
+    try {
+      body(hold);
+      return true;
+    } catch (const StripeNotReady&) {
+      return false;
+    }
+  });
+  std::optional<SeenThrough> through_a_failover;  // After that the sweeper finishes the release.
+  if (gives_up && done && !*done)
+    through_a_failover.emplace(locks.member().platform, locks.member().fabric,
+                               end_of_a_failover(locks.member()));
+  hold.release({.epoch = hold.grant().epoch, .cargo = hold.grant().cargo});
+  return done.value();
+}
+
 }  // namespace
 
 Hold acquire_for_catalogue(LockTable& locks, DomainIndex index, Time deadline) {
   const ScopedDeadline bounded(locks.member().fabric, deadline);
-  std::optional<Hold> hold = locks.acquire(locks.open(index), std::min(deadline, kFarOff));
-  if (!hold) fail_late();
-  return std::move(*hold);
+  const Stripes followed = locks.member().fabric.followed();
+  auto hold = attempt([&] { return locks.acquire(locks.open(index), std::min(deadline, kFarOff)); });
+  // Nothing rests on a claim that was given up, so the caller's own locks need not wait for it.
+  if (!hold || !*hold) locks.member().fabric.follow(followed);
+  if (!*hold) fail_late();
+  return std::move(**hold);
 }
 
-// The root says whether a change was cut short, so the dirty notice is not needed.
-void with_catalogue(LockTable& locks, Time deadline, const std::function<void(Hold&)>& body) {
+bool gave_up_early(Platform& platform, const Result<>& ending, Time deadline) {
+  return ending.is(Errc::timeout) && !platform.expired(std::min(deadline, kFarOff));
+}
+
+void with_catalogue(LockTable& locks, Time deadline, const std::function<void(Hold&)>& body,
+                    InAnOutage outage) {
   require_no_wait_for_self(locks, deadline);
   Entered& entered = entered_by_thread(locks);
-  entered.push_back(&locks);
+  entered.push_back(locks.member().layout.salt());
   const Finally leave([&] { entered.pop_back(); });
-  Hold hold = acquire_for_catalogue(locks, kCatalogueIndex, deadline);
-  hold.kept_for(kEveryStripe);
-  const SeenThrough seen_through(locks.member().platform, locks.member().fabric, deadline);
-  const Result<> done = attempt([&] { body(hold); });
-  hold.release({.epoch = hold.grant().epoch, .cargo = hold.grant().cargo});
-  done.value();
+  constexpr std::chrono::milliseconds kBetweenTries{50};
+  Platform& platform = locks.member().platform;
+  const bool gives_up = outage == InAnOutage::gives_up && can_lose_one_stripe(locks.member());
+  while (!run_in_one_hold(locks, deadline, body, gives_up)) {
+    if (gives_up) require_answer_of_catalogue(locks.member());
+    platform.sleep_until(std::min(deadline, platform.now() + kBetweenTries));
+    if (!platform.expired(std::min(deadline, kFarOff))) continue;
+    const std::string trouble = locks.member().fabric.trouble();
+    fail(Errc::timeout, "the change of the catalogue waits for a stripe: ",
+         trouble.empty() ? "another peer has writes on their way there" : trouble);
+  }
 }
 
 void CatalogueWriter::create(std::span<Creation> creations, Time deadline) {
@@ -106,8 +172,9 @@ void CatalogueWriter::share_grant(Queue<Item>& queue, std::span<Item> items, Tim
 template <class Item, class Apply>
 void CatalogueWriter::lead(Queue<Item>& queue, const std::shared_ptr<Caller<Item>>& leader, Time deadline,
                            Apply&& apply) {
-  std::vector<std::shared_ptr<Caller<Item>>> batch{leader};
-  Result<> outcome = Error(Errc::system, "the thread that was changing the catalogue gave up");
+  // Nothing may allocate until `answer` exists, since only that gives up the lead.
+  std::vector<std::shared_ptr<Caller<Item>>> batch;
+  Result<> outcome;
   const Finally answer([&] {
     {
       const std::lock_guard lock(mutex_);
@@ -120,8 +187,11 @@ void CatalogueWriter::lead(Queue<Item>& queue, const std::shared_ptr<Caller<Item
     }
     changed_.raise();
   });
+  outcome = gave_up();
+  batch.push_back(leader);
+  std::vector<Item*> items;
   const auto take_items = [&] {
-    std::vector<Item*> items;
+    if (!items.empty()) return items;  // It is a later try.
     for (Item& item : leader->items) items.push_back(&item);
     const std::lock_guard lock(mutex_);
     for (const auto& caller : queue.callers) {
@@ -133,8 +203,10 @@ void CatalogueWriter::lead(Queue<Item>& queue, const std::shared_ptr<Caller<Item
     }
     return items;
   };
-  outcome =
-      attempt([&] { with_catalogue(locks_, deadline, [&](Hold& hold) { apply(hold, take_items()); }); });
+  outcome = attempt_in_memory([&] {
+    with_catalogue(
+        locks_, deadline, [&](Hold& hold) { apply(hold, take_items()); }, way_of(leader->items));
+  });
 }
 
 }  // namespace fablock::detail

@@ -12,9 +12,20 @@ namespace fablock::detail {
 
 // The catalogue's own lock, or that of an index with no domain. Fails with Errc::timeout.
 Hold acquire_for_catalogue(LockTable& locks, DomainIndex index, Time deadline);
+
+// What a change does if the catalogue's server falls silent before anything has been committed.
+enum class InAnOutage {
+  waits,
+  // It fails with Errc::timeout before its deadline. Its caller gives its own locks back, and starts again.
+  gives_up,
+};
+
 // Runs `body` under the catalogue's lock, while no domain is being made or deleted. It is SeenThrough, and if
 // it is cut short the next owner finishes it, as after a crash.
-void with_catalogue(LockTable& locks, Time deadline, const std::function<void(Hold&)>& body);
+void with_catalogue(LockTable& locks, Time deadline, const std::function<void(Hold&)>& body,
+                    InAnOutage outage = InAnOutage::waits);
+// Whether the call that ended so has given up in an outage, and still has time.
+bool gave_up_early(Platform& platform, const Result<>& ending, Time deadline);
 
 class CatalogueWriter {
  public:
@@ -26,6 +37,7 @@ class CatalogueWriter {
   // Each item gets its answer or its refusal. What these throw concerns them all, and each says if it had
   // begun.
   void create(std::span<Creation> creations, Time deadline);
+  // It gives up in an outage.
   void remove(std::span<Deletion> deletions, Time deadline);
 
  private:

@@ -88,9 +88,11 @@ Receipt append_once(const Table& table, const Column& column, Bytes row, Deadlin
              "the row may or may not be in the column (`fablock settle` tells, given the token ",
              receipt.token.to_string(), "): ", settled.error().what());
       }
-      if (const std::optional<Position> position = *settled) {
-        receipt.position = *position;
-        if (!detail::sent_in(receipt.token)) receipt.token = detail::token_at(receipt.token, *position);
+      if (const std::optional<detail::Located>& located = *settled) {
+        if (detail::sent_in(receipt.token)) receipt.dirty = located->dirty;
+        receipt.token = located->row;
+        receipt.position = located->row.position;
+        receipt.epoch = located->row.epoch;
         return receipt;
       }
     }

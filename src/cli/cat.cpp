@@ -34,7 +34,9 @@ void print_as_json(const Rows& batch) {
                         row.epoch, row.size);
     for (std::size_t done = 0; done < row.size; done += kPieceBytes) {
       text += base64(batch[index].subspan(done, std::min(kPieceBytes, row.size - done)));
-      if (text.size() >= kPieceBytes) print(std::exchange(text, {}));
+      if (text.size() < kPieceBytes) continue;
+      print(text);
+      text.clear();
     }
     text += "\"}\n";
   }
@@ -54,6 +56,12 @@ template <class Show>
   }
 }
 
+std::vector<std::string> names_in(const Schema& schema) {
+  std::vector<std::string> names;
+  for (const Field& field : schema) names.push_back(field.name);
+  return names;
+}
+
 int cat_dataset(const CatArguments& arguments) {
   const auto dataset =
       DatasetReader::open(arguments.region.path, arguments.name, arguments.region.options).value();
@@ -65,12 +73,22 @@ int cat_dataset(const CatArguments& arguments) {
   const auto print_selection = [&](bool with_header) {
     const Snapshot snapshot = dataset.snapshot(selection).value();
     arguments.json ? print_json_lines(snapshot) : print_csv(snapshot, with_header);
+    if (!arguments.json && !selection.columns) selection.columns = names_in(snapshot.schema());
     return selection.from.emplace(snapshot.range().end);
   };
   const RowNumber end = print_selection(/*with_header=*/true);
   if (!arguments.follow) return EX_OK;
   // The follower's own snapshots have every column.
-  follow(arguments, end, [&](const Update& /*news*/) { return print_selection(/*with_header=*/false); });
+  std::size_t told =
+      arguments.json || !arguments.columns.empty() ? SIZE_MAX : selection.columns.value().size();
+  follow(arguments, end, [&](const Update& news) {
+    for (; news.snapshot && told < news.snapshot->schema().size(); ++told) {
+      complain(fmt::format(
+          "the new column '{}' is left out, since the header lacks it: start again, or use --json",
+          news.snapshot->schema()[told].name));
+    }
+    return print_selection(/*with_header=*/false);
+  });
 }
 
 int cat(const CatArguments& arguments) {

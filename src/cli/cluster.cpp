@@ -32,6 +32,7 @@ using namespace std::chrono_literals;
 namespace mirror = detail::server::mirror;
 
 constexpr unsigned kDemoColumns = 8;
+constexpr std::chrono::seconds kPeersGrace{10};
 
 struct ClusterArguments {
   std::string region;
@@ -49,6 +50,14 @@ int await_signal(std::initializer_list<int> signals, std::chrono::seconds limit)
   const sigset_t set = signal_set(signals);
   const timespec timeout{limit.count(), 0};
   return std::max(0, sigtimedwait(&set, nullptr, &timeout));
+}
+
+// A stop signal ends the wait too.
+void await_end(detail::Time deadline, const std::function<bool()>& has_ended) {
+  while (!has_ended() && std::chrono::steady_clock::now() < deadline) {
+    const int signal = await_signal({SIGINT, SIGTERM, SIGCHLD}, 1s);
+    if (signal == SIGINT || signal == SIGTERM) return;
+  }
 }
 
 // Children that are stopped together. They inherit blocked stop signals, so each ends in its own time.
@@ -76,16 +85,35 @@ class Processes {
   }
 
   void stop() {
+    ask_to_stop();
+    reap_all();
+  }
+
+  // Kills those that outlast the time, or a further stop signal.
+  void stop_within(std::chrono::seconds grace) {
+    ask_to_stop();
+    await_end(std::chrono::steady_clock::now() + grace, [this] { return !any_running(); });
     for (const pid_t child : running_) {
-      for (const int signal : {SIGTERM, SIGCONT}) kill(child, signal);
+      complain(fmt::format("process {} has not stopped, and is killed", child));
+      kill(child, SIGKILL);
     }
-    for (const pid_t child : std::exchange(running_, {})) reap(child, 0);
+    reap_all();
   }
 
   // Killing one is an experiment, not a failure.
   bool any_failed() const { return failed_; }
 
  private:
+  void ask_to_stop() {
+    for (const pid_t child : running_) {
+      for (const int signal : {SIGTERM, SIGCONT}) kill(child, signal);
+    }
+  }
+
+  void reap_all() {
+    for (const pid_t child : std::exchange(running_, {})) reap(child, 0);
+  }
+
   bool reap(pid_t child, int options) {
     int status = 0;
     if (waitpid(child, &status, options) == 0) return false;
@@ -177,11 +205,19 @@ void start_mirrors(Processes& servers, const ClusterArguments& arguments, const 
   }
 }
 
-// That of the first mirror that has a file. If none has, it formats one.
+// That of the first mirror that has a sound file. If none has any file, it formats one.
 detail::Label find_region(const ClusterArguments& arguments) {
+  std::vector<std::string> files;
   for (mirror::Number number = 0; number < mirror::kMirrors; ++number) {
     const std::string file = mirror::local_file(arguments.region, number);
-    if (std::filesystem::exists(file)) return detail::read_ready_label(detail::Medium(file));
+    if (std::filesystem::exists(file)) files.push_back(file);
+  }
+  if (!files.empty()) {
+    const auto sound = std::ranges::find_if_not(files, mirror::needs_filling);
+    detail::Label label =
+        detail::read_ready_label(detail::Medium(sound != files.end() ? *sound : files.front()));
+    label.mirrored |= files.back() != arguments.region;
+    return label;
   }
   // Processes that outnumber the cores can stand still for longer than the default.
   const FormatOptions options{.peers = std::max(FormatOptions{}.peers, arguments.peers),
@@ -220,18 +256,8 @@ void run_command(std::span<char* const> command, const std::string& url, std::ui
   fail_errno(command[0]);
 }
 
-void await_end(Processes& peers, const ClusterArguments& arguments) {
-  const auto until = std::chrono::steady_clock::now() + std::chrono::seconds(arguments.seconds);
-  while (arguments.peers == 0 || peers.any_running()) {
-    if (arguments.seconds != 0 && std::chrono::steady_clock::now() >= until) return;
-    const int signal = await_signal({SIGINT, SIGTERM, SIGCHLD}, 1s);
-    if (signal == SIGINT || signal == SIGTERM) return;
-  }
-}
-
 int run_cluster(const ClusterArguments& arguments) {
   detail::Label label = find_region(arguments);
-  label.mirrored |= std::filesystem::exists(mirror::local_file(arguments.region, 1));
   const sigset_t held = signal_set({SIGINT, SIGTERM, SIGCHLD});
   sigprocmask(SIG_BLOCK, &held, nullptr);
 
@@ -259,8 +285,10 @@ int run_cluster(const ClusterArguments& arguments) {
     fmt::print("peer {} is process {}\n", number, process);
   }
   std::fflush(stdout);
-  await_end(peers, arguments);
-  peers.stop();
+  const detail::Time deadline = std::chrono::steady_clock::now() + std::chrono::seconds(arguments.seconds);
+  await_end(arguments.seconds == 0 ? detail::kNever : deadline,
+            [&] { return arguments.peers != 0 && !peers.any_running(); });
+  peers.stop_within(kPeersGrace);
   return peers.any_failed() ? EX_SOFTWARE : EX_OK;
 }
 

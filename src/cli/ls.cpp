@@ -15,12 +15,13 @@ struct LsArguments {
   bool json = false;
 };
 
-void print_long(std::span<const detail::DomainEntry> entries,
-                std::span<const inspect::DomainContents> contents, bool as_json) {
+void print_long(std::span<const detail::DomainEntry> entries, const inspect::Contents& contents,
+                bool as_json) {
   Json json = Json::array();
   std::vector<Cells> rows{{"KIND", "STRIPE", "SIZE", "FIRST", "NEXT", "REFUSED", "NAME"}};
   for (std::size_t i = 0; i < entries.size(); ++i) {
-    const auto& [kind, stripe, bounds, refused] = contents[i];
+    if (!contents[i]) continue;
+    const auto& [kind, stripe, bounds, refused] = *contents[i];
     const Json first = bounds ? Json(bounds->head) : Json(), next = bounds ? Json(bounds->tail) : Json();
     if (as_json) {
       json.push_back({{"name", entries[i].name},

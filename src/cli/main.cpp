@@ -2,6 +2,7 @@
 
 #include "cli/command.hpp"
 #include "cli/output.hpp"
+#include "cli/run/reaper.hpp"
 #include "cli/run/witness.hpp"
 #include "fablock/error.hpp"
 #include "fabric/file/medium.hpp"
@@ -123,9 +124,11 @@ int dispatch(int count, char** arguments) {
 }  // namespace fablock::cli
 
 int main(int count, char** arguments) {
-  fablock::cli::act_if_witness({arguments, static_cast<std::size_t>(count)});
+  const std::span<char* const> all(arguments, count);
+  fablock::cli::act_if_witness(all);
   fablock::detail::reserve_standard_streams();  // From sockets and pipes too.
   try {
+    if (const std::optional<int> status = fablock::cli::act_if_reaper(all)) return *status;
     return fablock::cli::dispatch(count, arguments);
   } catch (const fablock::Error& error) {
     fablock::cli::complain(error.what());

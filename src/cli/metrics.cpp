@@ -57,7 +57,7 @@ void add_totals(Metrics& metrics, const Report& report) {
   metrics.gauge("domains_max", "The most domains that the table can have.").add({}, report.geometry.domains);
   metrics.gauge("domains", "Domains.").add({}, totals.domains);
   metrics.gauge("domains_held", "Domains with a holder, live or revoked.").add({}, totals.held);
-  metrics.gauge("domains_dirty", "Domains whose next owner will be told dirty.").add({}, totals.dirty);
+  metrics.gauge("domains_dirty", "Dirty domains that no live peer holds.").add({}, totals.dirty);
   metrics.gauge("domains_damaged", "Domains with a damaged record or catalogue entry.")
       .add({}, totals.damaged);
   metrics.gauge("waiters", "Peers waiting, counted once for each domain.").add({}, totals.waiters);
@@ -186,9 +186,10 @@ void add_contents(Metrics& metrics, const Sight& sight) {
   Family& next =
       metrics.gauge("domain_next", "The same for the next row. It stands still if ingest has stopped.");
   Family& refused = metrics.counter("domain_refused_rows_total", "Rows for it that were not committed.");
-  for (auto domain = sight.table->domains.begin(); const DomainContents& contents : sight.contents) {
+  for (auto domain = sight.table->domains.begin(); const auto& found : sight.contents) {
     const DomainEntry& entry = domain++->entry;
-    if (entry.index == kCatalogueIndex) continue;
+    if (!found) continue;
+    const DomainContents& contents = *found;
     Labels labels{{"domain", printable(entry.name)}};
     const bool has_had_rows = contents.kind != "plain";
     if (has_had_rows && contents.bounds) {

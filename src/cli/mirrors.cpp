@@ -1,8 +1,11 @@
 #include "cli/mirrors.hpp"
 
-#include <fmt/core.h>
+#include <fmt/format.h>
+#include <fmt/ranges.h>
 
+#include <deque>
 #include <future>
+#include <map>
 
 #include "server/mirror/status.hpp"
 #include "wire/url.hpp"
@@ -16,6 +19,10 @@ using Answer = Result<mirror::Status>;
 
 // The first silence lasts for two round trips.
 constexpr std::chrono::seconds kPatience{1};
+
+Answer ask(const std::string& address, const word::Secret& secret) {
+  return detail::attempt([&] { return mirror::Status::ask(address, secret, kPatience); });
+}
 
 MirrorReport describe(MirrorReport report, const Answer& answer) {
   if (!answer) {
@@ -38,18 +45,102 @@ bool takes_part(const Answer& answer) {
   return answer && answer->numbers.report.standing != mirror::Standing::stopped;
 }
 
+// The region of a server, and by how much its stripe's number exceeds its place in the URL, which may name
+// only some of the stripes.
+using Origin = std::pair<std::uint64_t, std::uint32_t>;
+
+Origin origin_of(const mirror::Status& status, std::uint32_t stripe) {
+  return {status.label.id, status.numbers.report.stripe - stripe};
+}
+
+// What the addresses of one stripe have answered.
+struct Asked {
+  std::uint32_t stripe;
+  std::vector<std::string> addresses;
+  std::vector<Answer> answers{};
+};
+
+std::vector<Asked> ask_all(const std::string& url, const word::Secret& secret) {
+  std::vector<Asked> stripes;
+  std::deque<std::future<Answer>> awaited;
+  for (const std::vector<std::string>& addresses : word::parse_url(url)) {
+    stripes.push_back({static_cast<std::uint32_t>(stripes.size()), addresses});
+    for (const std::string& address : addresses)
+      awaited.push_back(std::async(std::launch::async, ask, address, secret));
+  }
+  for (Asked& asked : stripes) {
+    for (; asked.answers.size() < asked.addresses.size(); awaited.pop_front())
+      asked.answers.push_back(awaited.front().get());
+  }
+  return stripes;
+}
+
+// An old address may have gone to another region. The URL means the one that most of its addresses answer
+// for, and in a tie, the one whose servers know more of them.
+Origin meant_by(const std::vector<Asked>& stripes) {
+  std::map<Origin, std::pair<int, int>> support;
+  Origin best;
+  for (const auto& [stripe, addresses, answers] : stripes) {
+    for (const Answer& answer : answers) {
+      if (!answer) continue;
+      const Origin origin = origin_of(*answer, stripe);
+      auto& [servers, known] = support[origin];
+      ++servers;
+      for (const std::string& address : answer->addresses)
+        known += std::ranges::count(addresses, address) != 0 ? 1 : 0;
+      if (support[origin] > support[best]) best = origin;
+    }
+  }
+  return best;
+}
+
+Error wrong_server(const mirror::Status& status, const Origin& meant) {
+  const mirror::Report& report = status.numbers.report;
+  return {Errc::refused,
+          detail::text("the server there is mirror ", report.mirror, " of stripe ", report.stripe,
+                       status.label.id != meant.first ? " of another region" : "")};
+}
+
+Answer unless_foreign(Answer answer, std::uint32_t stripe, const Origin& meant) {
+  if (answer && origin_of(*answer, stripe) != meant) return wrong_server(*answer, meant);
+  return answer;
+}
+
+// One mirror may have moved to another's old address, and must not pass for that one.
+void put_in_order(Asked& asked, const Origin& meant) {
+  std::vector<Answer>& answers = asked.answers;
+  const auto number_at = [&](std::size_t place) {
+    return answers[place]->numbers.report.mirror % mirror::kMirrors;
+  };
+  for (std::size_t place = 0; place < answers.size(); ++place) {
+    while (answers[place] && number_at(place) != place) {
+      const std::size_t own = number_at(place);
+      if (answers[own] && number_at(own) == own &&
+          (takes_part(answers[own]) || !takes_part(answers[place]))) {
+        answers[place] = wrong_server(*answers[place], meant);
+      } else {
+        std::swap(answers[place], answers[own]);
+        std::swap(asked.addresses[place], asked.addresses[own]);
+      }
+    }
+  }
+}
+
 // The URL may be from before a mirror was moved.
-void follow_moves(std::vector<std::string>& addresses, std::vector<Answer>& answers,
-                  const word::Secret& secret) {
+void follow_moves(Asked& asked, const Origin& meant, const word::Secret& secret) {
+  auto& [stripe, addresses, answers] = asked;
+  for (Answer& answer : answers) answer = unless_foreign(std::move(answer), stripe, meant);
+  if (addresses.size() != mirror::kMirrors) return;
+  put_in_order(asked, meant);
   const auto guide = std::ranges::find_if(answers, takes_part);
-  if (guide == answers.end() || addresses.size() != mirror::kMirrors) return;
+  if (guide == answers.end()) return;
   for (std::size_t place = 0; place < addresses.size(); ++place) {
     const std::string& moved = (*guide)->addresses.at(place);
     if (takes_part(answers[place]) || std::ranges::count(addresses, moved) != 0) continue;
-    if (Answer there = detail::attempt([&] { return mirror::Status::ask(moved, secret, kPatience); })) {
-      addresses[place] = moved;
-      answers[place] = std::move(there);
-    }
+    Answer there = unless_foreign(ask(moved, secret), stripe, meant);
+    if (!there || there->numbers.report.mirror != place) continue;
+    addresses[place] = moved;
+    answers[place] = std::move(there);
   }
 }
 
@@ -84,26 +175,40 @@ Json or_null(const std::optional<std::uint64_t>& number) { return number ? Json(
 MirrorReports ask_mirrors(const RegionArguments& region) {
   if (!word::is_remote(region.path) || region.path.find('+') == std::string::npos) return {};
   const word::Secret secret = word::read_secret(region.options.secret_file);
-  const std::vector<std::vector<std::string>> stripes = word::parse_url(region.path);
-  std::vector<std::future<Answer>> asked;
-  for (const std::vector<std::string>& addresses : stripes) {
-    for (const std::string& address : addresses) {
-      asked.push_back(std::async(std::launch::async, [&] {
-        return detail::attempt([&] { return mirror::Status::ask(address, secret, kPatience); });
-      }));
-    }
-  }
+  std::vector<Asked> stripes = ask_all(region.path, secret);
+  const Origin meant = meant_by(stripes);
   MirrorReports mirrors;
-  for (std::uint32_t stripe = 0; stripe < stripes.size(); ++stripe) {
-    std::vector<std::string> addresses = stripes[stripe];
-    std::vector<Answer> answers;
-    while (answers.size() < addresses.size()) answers.push_back(asked[mirrors.size() + answers.size()].get());
-    follow_moves(addresses, answers, secret);
-    for (std::uint32_t place = 0; place < addresses.size(); ++place)
-      mirrors.push_back(describe({stripe, place, addresses[place]}, answers[place]));
-    add_lags(std::span(mirrors).last(answers.size()), answers);
+  for (Asked& asked : stripes) {
+    follow_moves(asked, meant, secret);
+    for (std::uint32_t place = 0; place < asked.addresses.size(); ++place)
+      mirrors.push_back(describe({asked.stripe, place, asked.addresses[place]}, asked.answers[place]));
+    add_lags(std::span(mirrors).last(asked.answers.size()), asked.answers);
   }
   return mirrors;
+}
+
+std::uint64_t region_of_mirror(const std::string& address, const word::Secret& secret) {
+  return ask(address, secret).value().label.id;
+}
+
+std::string url_after_moves(const std::string& url, std::uint64_t region, const word::Secret& secret) {
+  MirrorReports mirrors;
+  for (Asked& asked : ask_all(url, secret)) {
+    follow_moves(asked, {region, 0}, secret);
+    for (const std::string& address : asked.addresses)
+      mirrors.push_back({.stripe = asked.stripe, .address = address});
+  }
+  return url_of(mirrors);
+}
+
+std::string url_of(const MirrorReports& mirrors) {
+  std::string url(word::kScheme);
+  for (const MirrorReport* last = nullptr; const MirrorReport& mirror : mirrors) {
+    if (last != nullptr) url += last->stripe == mirror.stripe ? '+' : ',';
+    url += mirror.address;
+    last = &mirror;
+  }
+  return url;
 }
 
 std::vector<bool> stripes_in_service(const MirrorReports& mirrors) {

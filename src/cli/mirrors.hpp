@@ -5,6 +5,7 @@
 
 #include "cli/command.hpp"
 #include "cli/output.hpp"
+#include "wire/secret.hpp"
 
 namespace fablock::cli {
 
@@ -29,6 +30,13 @@ using MirrorReports = std::vector<MirrorReport>;
 
 // Asks them all at once. Empty if the region's name lists no mirrors.
 MirrorReports ask_mirrors(const RegionArguments& region);
+
+// The id of the region that the mirror at this address serves.
+std::uint64_t region_of_mirror(const std::string& address, const detail::word::Secret& secret);
+// The URL with the present address of each of that region's mirrors that has moved.
+std::string url_after_moves(const std::string& url, std::uint64_t region, const detail::word::Secret& secret);
+// The URL with the addresses of those reports.
+std::string url_of(const MirrorReports& mirrors);
 
 // For each stripe, whether one of its mirrors serves it.
 std::vector<bool> stripes_in_service(const MirrorReports& mirrors);

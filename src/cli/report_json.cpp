@@ -57,6 +57,7 @@ Json peer_json(const PeerReport& peer) {
                {"waits", peer.waits},
                {"queued_threads", peer.queue.threads},
                {"unfreezable_work", peer.unfreezable_work},
+               {"stray_work", peer.stray_work},
                {"revocation_held_up", unless_empty(peer.obstacle)}});
   return json;
 }

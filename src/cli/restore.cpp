@@ -53,7 +53,8 @@ void require_above_for_mirrors(const std::string& url, const RestoreOptions& opt
 void require_every_stripe(const std::string& file) {
   if (const std::optional<std::uint32_t> stripe = server::stripe_served_elsewhere(file)) {
     fail(Errc::invalid_argument, "stripe ", *stripe, " is not served from ", file,
-         ": start every stripe's server on the best file that it has, and restore their URL");
+         ", or was not when another took writes: start every stripe's server on the best file that it has, "
+         "and restore their URL");
   }
 }
 
@@ -102,7 +103,7 @@ class RestoreCommand {
     if (const auto pool = attempt([&] { return open_pool(path_, open_); }); pool && !is_copy_)
       refuse_if_in_own_job(**pool);
     const auto look = [&](Pool& pool) {
-      const auto [has_all_writes, mark] = writes_kept_by(pool);
+      const auto [has_all_writes, mark] = writes_kept_by(pool, here_.folders());
       options_.ordered_writes = has_all_writes;
       if (mark)
         pool_losses_ = {
@@ -120,8 +121,11 @@ class RestoreCommand {
 
   void restore_servers_file() {
     require_every_stripe(path_);
-    const word::LocalServers servers(
-        {.region = path_, .secret_file = open_.secret_file, .threads = 1, .table_id_in = table_id_in});
+    const word::LocalServers servers({.region = path_,
+                                      .secret_file = open_.secret_file,
+                                      .restores_a_copy = is_copy_,
+                                      .threads = 1,
+                                      .table_id_in = table_id_in});
     restore_through_servers(servers.url());
   }
 
@@ -148,17 +152,24 @@ class RestoreCommand {
     files_.recall(pool_id_, pool_losses_);
     options_.ordered_writes = pool_losses_.empty();
     const auto pool = attempt([&] { return open_pool(url, open_); });
-    if (!arguments_.accept_loss) {
-      // What fails here is tried again once nobody else can write.
-      const Result<Restored> foreseen = attempt([&] {
-        RegionNotes notes(here_, *pool.value());
-        return rehearse_restore_in_service(system_platform(), **pool, notes, options_);
-      });
-      refuse(foreseen ? all_losses(*foreseen) : pool_losses_, kUnchanged);
-    }
+    if (!arguments_.accept_loss) refuse_foreseen_losses(pool, kUnchanged);
     const bool in_service = pool && refuse_early(**pool, here_, options_);
     if (word::is_remote(path_) && !in_service) require_above_for_mirrors(url, options_);
+    if (word::is_remote(path_) && !in_service && !arguments_.accept_loss) {
+      refuse_foreseen_losses(
+          attempt([&] { return word::open_refused_stripes(url, open_); }),
+          "Its data is unchanged, but the stripes that were out of service stay so until a restore ends");
+    }
     return in_service;
+  }
+
+  // What fails here is tried again once nobody else can write.
+  void refuse_foreseen_losses(const Result<std::shared_ptr<Pool>>& pool, std::string_view state) {
+    const Result<Restored> foreseen = attempt([&] {
+      RegionNotes notes(here_, *pool.value());
+      return rehearse_restore_in_service(system_platform(), **pool, notes, options_);
+    });
+    refuse(foreseen ? all_losses(*foreseen) : pool_losses_, state);
   }
 
   static void refuse_if_in_own_job(Pool& pool) {

@@ -53,7 +53,7 @@ class Committers {
     if (const std::optional<Seat> holder =
             holder_of_offers(*region_.pool, *fabric_, region_.layout, lives.seat, lives.swept, lives.revoked))
       return text("the peer in seat ", *holder);
-    return version < kFormatVersion || offices_.is_final(lives) ? "" : "a steward";
+    return version < 4 || offices_.is_final(lives) ? "" : "a steward";
   }
 
  private:

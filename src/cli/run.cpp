@@ -54,6 +54,8 @@ Action declare_run(CLI::App& command, std::span<char* const> words) {
   command.add_flag("--mark-clean", job->mark_clean, "Clear the dirty notice if the command succeeds");
   command.add_flag("--pid-namespace", job->pid_namespace,
                    "Give the command a PID namespace, so that none of it can outlive this program");
+  command.add_flag("--allow-sudo", job->allow_sudo,
+                   "Let an ordinary user's command gain privileges; its lock then outlasts a dead machine");
   add_size_option(command, "--size", job->size, "The domain's size if it is new (default: an equal share)");
   add_examples(command,
                {"fablock run /dev/shm/pool nightly -- ./rebuild-index",

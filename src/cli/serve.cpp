@@ -14,6 +14,7 @@
 #include "cli/serve_table.hpp"
 #include "cli/signals.hpp"
 #include "cli/steward_process.hpp"
+#include "fabric/locate.hpp"
 #include "restore/region_notes.hpp"
 #include "server/mirror/servers.hpp"
 
@@ -108,6 +109,9 @@ int serve(ServeArguments& arguments) {
     return EX_OK;
   };
   add_table_readers(options);
+  // Any reader can feign a peer's lock. An upgrade goes by heartbeats instead, and refuses only if one is
+  // alive.
+  if (detail::may_have_old_peers(options.region)) std::ignore = Table::open(options.region);
   if (arguments.mirror) {
     if (!arguments.listen_given) options.listen.clear();
     const mirror::Place place{arguments.cluster, *arguments.mirror, arguments.stripe};

@@ -21,12 +21,12 @@ int settle(const SettleArguments& arguments) {
   const Token token = Token::parse(arguments.token).value();
   const Deadline deadline = deadline_after(arguments.patience);
   const Table table = open_as_tool(arguments.region, deadline);
-  const std::optional<Position> position =
+  const std::optional<detail::Located> located =
       across_lives([&] { return detail::locate(table, token, deadline); }).value();
-  const bool committed = position.has_value();
+  const bool committed = located.has_value();
   if (arguments.json) {
-    const bool exact = position && detail::is_located_exactly(token);
-    print_json({{"committed", committed}, {"position", exact ? Json(*position) : Json()}});
+    const bool exact = located && detail::is_located_exactly(token);
+    print_json({{"committed", committed}, {"position", exact ? Json(located->row.position) : Json()}});
   } else {
     print(committed ? "committed\n" : "not committed\n");
   }

@@ -5,6 +5,7 @@
 #include <sysexits.h>
 
 #include "cli/command.hpp"
+#include "cli/mirrors.hpp"
 #include "cli/output.hpp"
 #include "cli/signals.hpp"
 #include "cli/steward_process.hpp"
@@ -40,6 +41,12 @@ std::optional<StewardProcess::Orders> next_orders() {
   std::optional<StewardProcess::Orders> orders = next_orders();
   if (!orders) _exit(EX_USAGE);
   if (orders->has_key != 0) options.secret = orders->key;
+  if (detail::word::parse_url(options.region).front().size() > 1) {
+    options.servers_region = std::bind_front(region_of_mirror, options.beside, options.secret);
+    options.servers_url = [options] {
+      return url_after_moves(options.region, options.servers_region(), options.secret);
+    };
+  }
   const detail::Descriptor signals = open_signal_descriptor(stops);
   StewardService service(std::move(options));
   for (std::array<pollfd, 2> news{{{STDIN_FILENO, POLLIN, 0}, {signals.get(), POLLIN, 0}}};

@@ -4,9 +4,13 @@
 #include <fmt/core.h>
 #include <spawn.h>
 #include <sys/wait.h>
+#include <unistd.h>
+
+#include <future>
 
 #include "cli/run/process_tree.hpp"
 #include "cli/run/socket_pair.hpp"
+#include "platform/system.hpp"
 #include "platform/threads.hpp"
 #include "wire/url.hpp"
 
@@ -35,6 +39,25 @@ pid_t spawn_this_program(std::vector<std::string> words, int input) {
   errno = failure;
   if (failure != 0) detail::fail_errno("cannot run /proc/self/exe");
   return child;
+}
+
+// Gives the calling thread a table of descriptors of its own, with only the standard ones and that one. Its
+// children then never have the server's port, which would otherwise stay taken after the server's death until
+// they had run. If the kernel refuses, they still close the descriptors themselves.
+void keep_only_descriptor(int kept) {
+  constexpr int kFirst = STDERR_FILENO + 1;
+  if (close_range(std::max(kept + 1, kFirst), ~0U, CLOSE_RANGE_UNSHARE) == 0 && kept > kFirst)
+    close_range(kFirst, kept - 1, 0);
+}
+
+// The steward is killed when the thread that started it ends, so this returns only once the steward has
+// ended.
+void be_parent(const std::vector<std::string>& words, int input, std::promise<Result<pid_t>>& started) {
+  keep_only_descriptor(input);
+  const Result<pid_t> child = detail::attempt([&] { return spawn_this_program(words, input); });
+  started.set_value(child);
+  siginfo_t ended{};
+  if (child) waitid(P_PID, *child, &ended, WEXITED | WNOWAIT);
 }
 
 }  // namespace
@@ -99,7 +122,11 @@ void StewardProcess::supervise() {
 
 int StewardProcess::run_once() {
   SocketPair ends;
-  const pid_t child = spawn_this_program(words_, ends.far.get());
+  std::promise<Result<pid_t>> started;
+  std::future<Result<pid_t>> outcome = started.get_future();
+  auto parent = detail::system_platform().start_thread(
+      "fablock-parent", [&, input = ends.far.get()] { be_parent(words_, input, started); });
+  const pid_t child = outcome.get().value();
   ends.far = detail::Descriptor();
   note_try();
   std::unique_lock lock(mutex_);
@@ -107,8 +134,7 @@ int StewardProcess::run_once() {
   if (!dismissed_) socket_ = std::move(ends.near);
   send_orders();
   lock.unlock();
-  siginfo_t ended{};
-  waitid(P_PID, child, &ended, WEXITED | WNOWAIT);
+  parent.reset();
   lock.lock();
   id_ = 0;
   socket_ = detail::Descriptor();

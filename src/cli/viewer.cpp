@@ -6,6 +6,7 @@
 #include <thread>
 
 #include "cli/report_json.hpp"
+#include "wire/url.hpp"
 
 namespace fablock::cli {
 namespace {
@@ -66,13 +67,26 @@ Json Sight::to_json(bool all) const {
   return json;
 }
 
-Viewer::Viewer(RegionArguments region) : arguments_(std::move(region)), mirrors_(ask_mirrors(arguments_)) {
+Viewer::Viewer(RegionArguments region) : name_(region.path), arguments_(std::move(region)) {
+  find_mirrors();
   const auto until = std::chrono::steady_clock::now() + kLongestFailover;
   while (!stripes_down(mirrors_).empty() && std::chrono::steady_clock::now() < until) {
     std::this_thread::sleep_for(50ms);
-    mirrors_ = ask_mirrors(arguments_);
+    find_mirrors();
   }
   open();
+}
+
+// As for any client, it takes two of stripe 0's known addresses to speak for the region. A stray server at
+// one would lead to its own.
+void Viewer::find_mirrors() {
+  mirrors_ = ask_mirrors(arguments_);
+  if (mirrors_.empty()) return;
+  const std::vector<std::string> known = detail::word::parse_url(arguments_.path).front();
+  const auto vouches = [&](const MirrorReport& mirror) {
+    return mirror.stripe == 0 && mirror.reachable() && std::ranges::count(known, mirror.address) != 0;
+  };
+  if (std::ranges::count_if(mirrors_, vouches) >= 2) arguments_.path = url_of(mirrors_);
 }
 
 void Viewer::open() {
@@ -89,7 +103,7 @@ void Viewer::watch(const std::function<void()>& step) {
   if (done) return;
   watch_.reset();
   trouble_ = done.error().what();
-  mirrors_ = ask_mirrors(arguments_);
+  find_mirrors();
   const bool all_down = !mirrors_.empty() && done.is(Errc::unavailable);
   if (!any_reachable(mirrors_) && !all_down) done.value();
 }
@@ -99,14 +113,14 @@ void Viewer::listen(std::chrono::nanoseconds length) {
 }
 
 Sight Viewer::look(bool with_contents) {
-  Sight sight{arguments_.path};
+  Sight sight{name_};
   if (watch_) watch([&] { sight.table = watch_->report(); });
   if (watch_ && with_contents) {
     std::vector<detail::DomainEntry> entries;
     for (const inspect::DomainReport& domain : sight.table->domains) entries.push_back(domain.entry);
     watch([&] { sight.contents = read_contents(*region_, entries); });
   }
-  mirrors_ = ask_mirrors(arguments_);
+  find_mirrors();
   sight.trouble = trouble_;
   sight.mirrors = mirrors_;
   if (!watch_) open();

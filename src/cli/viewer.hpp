@@ -13,7 +13,7 @@ struct Sight {
   std::optional<inspect::Report> table{};
   std::string trouble{};  // Why there is no table.
   MirrorReports mirrors{};
-  std::vector<inspect::DomainContents> contents{};  // Of each of the table's domains, if they were asked for.
+  inspect::Contents contents{};  // Of each of the table's domains, if they were asked for.
 
   // Something has answered.
   bool reached() const;
@@ -31,10 +31,12 @@ class Viewer {
   Sight look(bool with_contents = false);
 
  private:
+  void find_mirrors();
   void open();
   void watch(const std::function<void()>& step);
 
-  const RegionArguments arguments_;
+  const std::string name_;
+  RegionArguments arguments_;  // Its URL follows the mirrors' moves.
   std::optional<inspect::Region> region_;
   std::optional<inspect::Watch> watch_;
   std::string trouble_;

@@ -12,7 +12,7 @@ constexpr std::uint64_t kLeastRetentionBytes = 5 * kLineBytes, kMostRetentionByt
 constexpr std::uint64_t kShareOfRetention = 4;
 constexpr std::uint64_t kMostAddedColumnBytes = 16 << 10, kShareOfAddedColumns = 16;
 
-// Every word of the annex's first line.
+// Every word of the annex's first line. The last is inverted once the column has been given limits.
 std::uint64_t label_of(const Ring& ring) {
   const std::array<std::uint64_t, 2> covered{ring.entry.index, ring.entry.generation};
   return hash(std::span(covered), ring.layout.salt());
@@ -40,12 +40,16 @@ Annex annex_of(const Ring& ring) {
   return parts_of(annex_extent(ring.fabric, ring.layout, ring.entry.index));
 }
 
-void post_new_annex(Pool& pool, const Ring& ring, const Annex& annex) {
-  erase(pool, ring.fabric, {annex.whole.address, annex.whole.address + annex.whole.size});
-  ring.fabric.fence();
+void post_label(const Ring& ring, const Annex& annex) {
   Line label;
   label.fill(label_of(ring));
   post_line(ring.fabric, annex.whole.address, label);
+}
+
+void post_new_annex(Pool& pool, const Ring& ring, const Annex& annex) {
+  erase(pool, ring.fabric, {annex.whole.address, annex.whole.address + annex.whole.size});
+  ring.fabric.fence();
+  post_label(ring, annex);
   // A steward reads these of every annex, and a full disk may refuse to read a page that nobody has written.
   for (const Address line :
        {annex.sources.address, annex.retention.address, annex.retention.address + kLineBytes})
@@ -59,6 +63,28 @@ bool has_labelled_annex(const Ring& ring, const std::optional<OfficeSpace>& spac
   });
   // A full disk may refuse even to read a page that nobody has written.
   return !found.is(Errc::corrupt) && !found.is(Errc::no_space) && found.value();
+}
+
+bool uses_annex(const Ring& ring) {
+  const Result<HeadLine> line = attempt([&] { return ring.read_head_line(); });
+  return (!line.is(Errc::corrupt) && line->has_annex) || has_labelled_annex(ring);
+}
+
+void require_labelled_annex(const Ring& ring) {
+  if (has_labelled_annex(ring)) return;
+  fail(Errc::corrupt, "the annex of '", ring.entry.name,
+       "', which has its sources and limits, is damaged: restore the region");
+}
+
+bool label_shows_limits(const Ring& ring) {
+  return read_line(ring.fabric, annex_of(ring).whole.address).back() == ~label_of(ring);
+}
+
+void show_limits_in_label(const Ring& ring) {
+  const Address address = annex_of(ring).whole.address;
+  Line label = read_line(ring.fabric, address);
+  label.back() = ~label_of(ring);
+  write_line(ring.fabric, address, label);
 }
 
 Annex Owner::annex() const {

@@ -26,7 +26,18 @@ Annex annex_of(const Ring& ring);
 
 // Zeroes it, and labels it as this column's. A fence finishes that.
 void post_new_annex(Pool& pool, const Ring& ring, const Annex& annex);
+// Only labels it.
+void post_label(const Ring& ring, const Annex& annex);
 // What HeadLine::has_annex said, for whoever replaces a damaged head line.
 bool has_labelled_annex(const Ring& ring, const std::optional<OfficeSpace>& space = {});
+// Whether the flag or the label says that it is in use. Either may be damaged, or older than the other.
+bool uses_annex(const Ring& ring);
+
+// The rest are for an annex that is in use. Zeros read as no sources and no limits, so only the label tells a
+// wiped annex from an empty one. This fails with Errc::corrupt if the label is gone.
+void require_labelled_annex(const Ring& ring);
+// The label also says whether the line of limits has been written. The owner notes that afterwards.
+bool label_shows_limits(const Ring& ring);
+void show_limits_in_label(const Ring& ring);
 
 }  // namespace fablock::detail

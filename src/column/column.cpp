@@ -79,12 +79,12 @@ Receipt lock_and_append(TiedCall& tied, std::span<const Column> columns, RowOrRo
   Peer& peer = Access::open(domains.front())->peer();
   tied.require_life(peer);
   const Time began = peer.platform().now();
-  Result<std::vector<Guard>> guards = Access::lock_all_for_call(domains, until);
+  Result<std::vector<Guard>> guards = tied.fence().lock_all(domains, until);
   if (!guards) return {.error = tied.fence().explain(guards.error())};
   const std::shared_ptr<Holding> kept =
       Access::shared_holding(guards->front());  // Its fabric must outlast the scope.
   const SeenThrough seen_through = kept->see_through(until);
-  if (const Result<> allowed = attempt([&] { tied.writes_under(*guards); }); !allowed) {
+  if (const Result<> allowed = attempt_call([&] { tied.writes_under(*guards); }); !allowed) {
     for (Guard& guard : *guards) Access::give_back(guard, until);
     return {.error = allowed.error()};
   }

@@ -30,7 +30,7 @@ inline std::uint32_t stripes_after(const Guard& decider, const Guard& guard) {
 // Truncates all of these columns or none, at positions that have been checked, and writes no new page.
 // Several take the catalogue's lock.
 void drop_together(std::span<Holding* const> columns, std::span<const Position> heads, Time deadline,
-                   CallDoubt& doubt);
+                   CallDoubt& doubt, InAnOutage outage = InAnOutage::waits);
 
 // For a commit that was cut short. The next owners work out what happened, so the decider's last word must be
 // out before theirs start.

@@ -1,8 +1,10 @@
 #include "column/damage.hpp"
 
 #include <algorithm>
+#include <numeric>
 
 #include "column/gaps.hpp"
+#include "platform/fail.hpp"
 
 namespace fablock::detail {
 namespace {
@@ -33,9 +35,8 @@ std::optional<Position> end_of_row_before(const Ring& ring, const Bounds& bounds
 }
 
 Position next_header(const Ring& ring, const Bounds& bounds, Position from) {
-  if (from >= bounds.tail || ring.capacity() == 0) return bounds.tail;
-  const std::uint64_t distance = bounds.tail - from;
-  const Position end = from + (distance <= ring.capacity() ? distance : distance % ring.capacity());
+  if (from >= bounds.tail || ring.capacity() == 0 || rows_short_of(ring, bounds, from)) return bounds.tail;
+  const Position end = from + std::min(lines_used(ring, {from, bounds.tail}), ring.capacity());
   for (Position at = from; at < end;) {
     std::vector<std::byte> lines(std::min({end - at, kFirstLines + at - from, kLinesPerRead}) * kLineBytes);
     ring.read(at, lines);
@@ -44,6 +45,23 @@ Position next_header(const Ring& ring, const Bounds& bounds, Position from) {
     }
   }
   return bounds.tail;
+}
+
+// The rows lie side by side in the order of their positions, whatever gaps those have, so it halves the ring.
+Position where_rows_were_lost(const Ring& ring, const Bounds& bounds, Position at) {
+  if (const auto near = end_of_row_before(ring, bounds, at)) return *near;
+  Position end = bounds.head;
+  for (std::uint64_t low = 0, high = lines_used(ring, bounds); low < high;) {
+    const std::uint64_t middle = std::midpoint(low, high);
+    const Position row = next_header(ring, bounds, bounds.head + middle);
+    if (const auto header = row < std::min(at, bounds.tail) ? read_header(ring, row) : std::nullopt) {
+      end = row + frame_lines(header->size);
+      low = middle + 1;
+    } else {
+      high = middle;
+    }
+  }
+  return end;
 }
 
 Position skip_damage(const Ring& ring, const Bounds& bounds, Position at) {
@@ -57,11 +75,18 @@ Position skip_damage(const Ring& ring, const Bounds& bounds, Position at) {
   const Position next = rows_short_of(ring, bounds, at) ? bounds.tail : next_header(ring, bounds, at + 1);
   const bool follows_a_row = at == bounds.head || end == at || !may_have_gaps(at, bounds.tail);
   if (!follows_a_row && next - at > ring.capacity()) {
-    const Position last = end.value_or(bounds.head);
     fail(Errc::truncated, "position ", at, " of the column '", ring.entry.name,
-         "' was lost in a restore; read again from ", last);
+         "' was lost in a restore; read again from ", where_rows_were_lost(ring, bounds, at));
   }
   return next;
+}
+
+bool never_started_a_row(const Ring& ring, const Bounds& bounds, Position at) {
+  if (end_of_gap(ring, bounds, at)) return true;
+  const Result<Position> damaged = attempt([&] { return skip_damage(ring, bounds, at); });
+  if (damaged.is(Errc::invalid_argument) || damaged.is(Errc::truncated)) return true;
+  damaged.value();
+  return false;
 }
 
 }  // namespace fablock::detail

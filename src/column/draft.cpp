@@ -5,6 +5,7 @@
 #include "column/promise.hpp"
 #include "column/tied_call.hpp"
 #include "fabric/order.hpp"
+#include "table/guards_change.hpp"
 
 namespace fablock {
 
@@ -23,10 +24,10 @@ Holding& common_holding(std::span<Guard> guards) {
 
 // Runs `body` as a public call, and gives the error if there is one.
 template <class Body>
-std::optional<Error> call_with(std::span<Guard> guards, Body&& body) {
-  const Result<> result = attempt([&] {
+std::optional<Error> call_with(std::span<Guard> guards, GuardsChange& change, Body&& body) {
+  const Result<> result = attempt_call([&] {
     Holding& holding = common_holding(guards);
-    confirm_process_fence(guards);
+    change = GuardsChange(guards);
     holding.call(body).value();
   });
   return result ? std::nullopt : std::optional(result.error());
@@ -52,7 +53,7 @@ template <class RowFor>
 void write_together(std::span<Guard> guards, RowFor&& row_for) {
   const std::size_t lead = &decider_of(guards) - guards.data();
   const std::uint64_t list_lines = frame_lines((guards.size() - 1) * sizeof(Promise));
-  std::array<Position, kMaxColumnsPerRow> ends;
+  std::array<RoomWanted, kMaxColumnsPerRow> wanted;
   for (std::size_t i = 0; i < guards.size(); ++i) {
     Owner owner(holding_of(guards[i]));
     owner.prepare_for_rows();
@@ -60,9 +61,9 @@ void write_together(std::span<Guard> guards, RowFor&& row_for) {
     const std::uint64_t link_lines = frame_lines(size + kLinkBytes) - frame_lines(size);
     const std::uint64_t spare_lines = link_lines + (i == lead ? list_lines : 0);
     owner.require_room_to_be_had(size, spare_lines);
-    ends[i] = owner.tail() + frame_lines(size) + spare_lines;
+    wanted[i] = {&holding_of(guards[i]), owner.tail() + frame_lines(size) + spare_lines};
   }
-  for (std::size_t i = 0; i < guards.size(); ++i) Owner(holding_of(guards[i])).make_room(ends[i]);
+  make_room(std::span(wanted).first(guards.size()));
   for (std::size_t i = 0; i < guards.size(); ++i) {
     if (i != lead) Owner(holding_of(guards[i])).request_for_promise();
   }
@@ -87,11 +88,9 @@ void write_together(std::span<Guard> guards, RowFor&& row_for) {
     owner.expect_promise();
     const Position end = store_linked(owner, i, decider.ring.entry.index);
     owner.ring.flush(owner.tail(), end);
-    if (stripe_of(guards[i]) != stripe_of(guards[lead])) {
-      owner.post_phase(Phase::writing);
-      written |= fabric.followed();
-      fabric.follow(before);
-    }
+    owner.post_phase(Phase::writing);
+    written |= fabric.followed();
+    fabric.follow(before);
     promises[count++] = {owner.ring.entry.index, Promise::kTail, owner.ring.entry.generation, end};
   }
   const Position end = store_linked(decider, lead, 0);
@@ -159,6 +158,26 @@ Result<> commit_together(std::span<Guard> guards, Guard& decider, bool unlock) {
   return {};
 }
 
+Result<> commit_drafts(std::span<Guard> guards, Guard& decider, bool unlock) {
+  return guards.size() == 1 ? commit_draft(decider, unlock) : commit_together(guards, decider, unlock);
+}
+
+bool may_pass_limit(const Guard& guard) {
+  Owner owner(holding_of(guard));
+  return owner.may_pass_limit(owner.memory.draft_end);
+}
+
+// The guards stay held.
+Result<> commit_and_drop_surplus(std::span<Guard> guards, Guard& decider) {
+  std::array<Position, kMaxColumnsPerRow> starts;
+  std::ranges::transform(guards, starts.begin(),
+                         [](const Guard& guard) { return Owner(holding_of(guard)).tail(); });
+  Result<> done = commit_drafts(guards, decider, /*unlock=*/false);
+  for (std::size_t i = 0; done && i < guards.size(); ++i)
+    Owner(holding_of(guards[i])).drop_surplus(starts[i]);
+  return done;
+}
+
 }  // namespace
 
 Draft::Draft(Guard& guard, Bytes row) : Draft(std::span(&guard, 1), std::span<const Bytes>(&row, 1), true) {}
@@ -168,7 +187,8 @@ Draft::Draft(std::span<Guard> guards, Bytes row) : Draft(guards, std::span<const
 Draft::Draft(std::span<Guard> guards, std::span<const Bytes> rows) : Draft(guards, rows, false) {}
 
 Draft::Draft(std::span<Guard> guards, std::span<const Bytes> rows, bool same_row) : guards_(guards) {
-  receipt_.error = call_with(guards, [&] {
+  GuardsChange change;
+  receipt_.error = call_with(guards, change, [&] {
     if (!same_row && rows.size() != guards.size()) {
       fail(Errc::invalid_argument, "there are ", rows.size(), " rows for ", guards.size(), " columns");
     }
@@ -205,7 +225,8 @@ Receipt Draft::finish(bool unlock) {
 }
 
 void Draft::decide(bool unlock) {
-  receipt_.error = call_with(guards_, [&] {
+  GuardsChange change;
+  receipt_.error = call_with(guards_, change, [&] {
     if (serial_of(guards_) != serial_) {
       fail(Errc::invalid_argument, "the draft's column has been written or unlocked since it was made");
     }
@@ -219,14 +240,19 @@ void Draft::decide(bool unlock) {
   receipt_.token = Owner(holding_of(decider)).token();
   const std::shared_ptr<Holding> holding = Access::shared_holding(decider);
   const bool is_open = Access::open_guard(decider) != nullptr;
-  const Result<> done =
-      guards_.size() == 1 ? commit_draft(decider, unlock) : commit_together(guards_, decider, unlock);
+  // The unlock would wait for the change itself, so then the commit goes first.
+  const bool by_release = unlock && !change.holds_up_unlocks();
+  const Result<> done = std::ranges::any_of(guards_, may_pass_limit)
+                            ? commit_and_drop_surplus(guards_, decider)
+                            : commit_drafts(guards_, decider, by_release);
+  change.end();
   receipt_.outcome = done ? Outcome::committed : Outcome::unknown;
   if (done) return;
   receipt_.error = done.error();
   if (!done.is(Errc::revoked)) {
     abandon_all(guards_, decider, unlock);
-    return note_if_in_doubt(is_open ? Fence::of_process(holding->peer()) : Fence(), receipt_);
+    const Fence fence = is_open ? Fence::of_process(holding->peer()) : Fence();
+    return fence.note_in_doubt(receipt_.token.domain, receipt_.token.epoch, Grantee::guard);
   }
   for (Guard& guard : guards_) {
     if (guard.held()) Access::keep_as_a_fence(guard);

@@ -8,10 +8,6 @@
 namespace fablock::detail {
 namespace {
 
-// Two words of fields and their checksum.
-using HeaderWords = Bits;
-static_assert(sizeof(HeaderWords) == kHeaderBytes);
-
 struct Trailer {
   std::uint32_t size;
   std::uint32_t checksum;
@@ -32,32 +28,6 @@ T copy_from(Bytes bytes) {
 }
 
 FrameHome home_of(const Ring& ring) { return {ring.layout.salt(), ring.entry.index, ring.entry.generation}; }
-
-std::uint64_t header_checksum(const FrameHome& home, Position at, const HeaderWords& words) {
-  const std::array<std::uint64_t, 5> covered{words[0], words[1], at, home.index, home.generation};
-  return hash(std::span(covered), home.salt);
-}
-
-// An offered row has no decider and no partner, so the offer's name takes their bits.
-struct StoredHeader {
-  Epoch epoch = 0;
-  bool promises = false;
-  bool offered = false;
-  std::uint32_t names_high = 0;
-  std::uint32_t size = 0;
-  bool stamped = false;
-  std::uint32_t names_low = 0;
-
-  static void fields(auto& self, auto&& field) {
-    field(self.epoch, kEpochBits);
-    field(self.promises, 1);
-    field(self.offered, 1);
-    field(self.names_high, 14);
-    field(self.size, 31);
-    field(self.stamped, 1);
-    field(self.names_low, 32);
-  }
-};
 
 constexpr unsigned kDeciderBits = 21;
 constexpr std::uint32_t kLinked = 1U << 31;  // In the trailer's size.

@@ -5,18 +5,11 @@
 
 #include <cstring>
 
+#include "catalogue/frame_header.hpp"
 #include "column/ring.hpp"
 #include "offer/name.hpp"
 
 namespace fablock::detail {
-
-inline constexpr std::size_t kHeaderBytes = 24;
-inline constexpr std::size_t kTrailerBytes = 8;
-inline constexpr std::size_t kLinkBytes = 8;
-
-constexpr std::uint64_t frame_lines(std::uint64_t size) {
-  return (kHeaderBytes + size + kTrailerBytes + kLineBytes - 1) / kLineBytes;
-}
 
 // It ends each row that came through a source, and readers do not see it. See source_table.hpp.
 struct SourceStamp {
@@ -49,13 +42,6 @@ struct FrameBody {
   SourceStamp stamp{};  // It has been cut off the contents.
 
   bool withdrawn() const { return link == Position{0}; }
-};
-
-// What a frame's checksums know of its column.
-struct FrameHome {
-  std::uint64_t salt = 0;
-  DomainIndex index = 0;
-  std::uint64_t generation = 0;
 };
 
 // Fills in `frame`, which is as long as the contents and any link need.

@@ -66,7 +66,9 @@ std::optional<Position> row_before(const Ring& ring, const Bounds& bounds, Posit
 
 std::optional<Position> end_of_gap(const Ring& ring, const Bounds& bounds, Position at) {
   if (!may_have_gaps(at, bounds.tail) || ring.capacity() == 0) return {};
-  if (!only_gaps_between(ring, bounds.head, at) && !start_of_gaps_to(ring, bounds, at)) return {};
+  const std::optional<Position> start =
+      only_gaps_between(ring, bounds.head, at) ? bounds.head : start_of_gaps_to(ring, bounds, at);
+  if (!start || (start != at && is_from_another_copy(ring.fabric, ring.layout, at))) return {};
   if (const auto next = identify(ring, at, bounds.tail, line_at(ring, at)))
     return next == at ? std::nullopt : next;
   return only_gaps_between(ring, at, bounds.tail) ? std::optional(bounds.tail) : std::nullopt;

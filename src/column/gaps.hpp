@@ -4,11 +4,11 @@
 // a gap takes no room, and a row's checksum tells on which side of it the row lies.
 #pragma once
 
+#include "catalogue/foreign_jumps.hpp"
 #include "column/frame.hpp"
 
 namespace fablock::detail {
 
-inline constexpr Position kGapGrid = Position{1} << 39;  // More than any ring has lines.
 // Every restore raises the epochs at least this high, so a column with a lower one is owed no gap.
 inline constexpr Epoch kLeastRestoredEpoch = Epoch{1} << 40;
 
@@ -24,7 +24,8 @@ Position same_place_from(const Ring& ring, Position at, Position floor);
 // before `tail`.
 std::optional<Position> identify(const Ring& ring, Position at, Position tail, Bytes line);
 
-// If a gap starts at that position, where it ends. A position inside a gap has rows missing before it.
+// If a gap starts at that position, where it ends. A position inside a gap has rows missing before it, and so
+// may one that another copy of the region has given out.
 std::optional<Position> end_of_gap(const Ring& ring, const Bounds& bounds, Position at);
 
 // Where the row that ends at that place starts, if it has an intact header.

@@ -2,6 +2,7 @@
 
 #include "catalogue/lines.hpp"
 #include "catalogue/offer_space.hpp"
+#include "column/damage.hpp"
 #include "column/sent.hpp"
 
 namespace fablock::detail {
@@ -62,10 +63,13 @@ void fail_no_row(const Ring& ring, Position at) {
   fail(Errc::corrupt, "no intact row starts at position ", at, " of the column '", ring.entry.name, "'");
 }
 
-std::optional<Position> search_rows(const Ring& ring, const Token& hold, OfferName name, Position end) {
-  HeaderScan headers(ring, end);
-  for (Position at = hold.position; at < end;) {
+std::optional<Position> search_rows(const Ring& ring, const Bounds& bounds, const Token& hold, OfferName name,
+                                    const HoldsEnd& end) {
+  HeaderScan headers(ring, end.tail);
+  for (Position at = hold.position; at < end.tail;) {
     const std::optional<FrameHeader> header = headers.at(at);
+    // No hold goes on past a restore's gap.
+    if (!header && !end.sure && at >= bounds.head && never_started_a_row(ring, bounds, at)) break;
     if (!header) fail_no_row(ring, at);
     if (header->epoch > hold.epoch) break;
     if (header->epoch == hold.epoch && header->offer == name) return at;

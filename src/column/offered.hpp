@@ -2,6 +2,7 @@
 // before the offer. The rest goes in the bits that a token's fields have to spare.
 #pragma once
 
+#include "column/cuts.hpp"
 #include "column/frame.hpp"
 #include "offer/kept_verdicts.hpp"
 
@@ -37,7 +38,8 @@ class HeaderScan {
 
 // Where the offer's first row lies, if it is among those from the hold's position to `end`, which must all be
 // kept.
-std::optional<Position> search_rows(const Ring& ring, const Token& hold, OfferName name, Position end);
+std::optional<Position> search_rows(const Ring& ring, const Bounds& bounds, const Token& hold, OfferName name,
+                                    const HoldsEnd& end);
 // The same from the mailboxes. See find_verdict().
 Verdict search_verdicts(const Ring& ring, const Costs& costs, const Token& hold, const Offered& offer,
                         Position end);

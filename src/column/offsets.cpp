@@ -61,10 +61,16 @@ const LastStamps::Placed* LastStamps::of(SourceSlot slot) const {
   return found == by_slot_.end() ? nullptr : &found->second;
 }
 
-SourceRecord LastStamps::advance(SourceSlot slot, SourceRecord record) const {
+const LastStamps::Placed* LastStamps::of(SourceSlot slot, const SourceRecord& record) const {
   const Placed* const last = of(slot);
-  if (last == nullptr || !record.in_use() || last->offset <= record.offset) return record;
-  if (!record.owns(last->opening)) return record;  // [own-stamps]
+  if (last == nullptr || !record.in_use()) return nullptr;
+  if (!record.owns(last->opening)) return nullptr;  // [own-stamps]
+  return last;
+}
+
+SourceRecord LastStamps::advance(SourceSlot slot, SourceRecord record) const {
+  const Placed* const last = of(slot, record);
+  if (last == nullptr || last->offset <= record.offset) return record;
   record.offset = last->offset;
   record.at = last->at;
   return record;
@@ -99,7 +105,32 @@ void keep_offsets(const Ring& ring, const Extent& sources, const Bounds& now, Po
   if (head <= now.head) return;
   const SourceTable table(ring, sources);
   const SourceRecords records = table.read_records();
-  advance_records(table, records, find_last_stamps(ring, now, std::min(head, now.tail), records));
+  // A record that is ahead of the new head says nothing of the rows before it.
+  SourceRecords sought = records;
+  for (std::optional<SourceRecord>& record : sought) {
+    if (record && record->offset != 0 && record->at >= head) record->at = 0;
+  }
+  keep_dropped_offsets(table, records, find_last_stamps(ring, now, std::min(head, now.tail), sought));
+}
+
+// It syncs even if it changes nothing, since an earlier holder may have died before its sync.
+void keep_dropped_offsets(const SourceTable& table, const SourceRecords& records, const LastStamps& stamps) {
+  if (stamps.all().empty()) return;
+  advance_records(table, records, stamps);
+  const DroppedOffsets stored = table.read_dropped(records);
+  DroppedOffsets dropped = stored;
+  for (SourceSlot slot = 0; slot < records.size(); ++slot) {
+    const std::optional<SourceRecord>& record = records[slot];
+    if (const LastStamps::Placed* const last = record ? stamps.of(slot, *record) : nullptr)
+      dropped[slot] = std::max(dropped[slot].value_or(0), last->offset);
+  }
+  // An earlier release's source may have no page for it yet, and a full disk must not hold up a drop.
+  const Result<> written = attempt([&] {
+    table.write_dropped(records, stored, dropped);
+    table.ring.fabric.complete();
+  });
+  if (!written.is(Errc::no_space)) written.value();
+  table.persist();
 }
 
 void keep_offsets(const Ring& ring, const Extent& sources, const LastStamps& stamps) {

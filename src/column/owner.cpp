@@ -2,6 +2,7 @@
 
 #include "catalogue/erase.hpp"
 #include "catalogue/lines.hpp"
+#include "column/commit.hpp"
 #include "column/cuts.hpp"
 #include "column/erasure.hpp"
 #include "column/gaps.hpp"
@@ -10,6 +11,7 @@
 #include "column/tied_call.hpp"
 #include "fabric/order.hpp"
 #include "table/guard_call.hpp"
+#include "table/silent_stripes.hpp"
 
 namespace fablock {
 namespace detail {
@@ -91,7 +93,8 @@ void Owner::adopt_erasure_of_the_dead() {
   if (std::exchange(memory.lives_ended, lives_ended) == lives_ended) return;
   if (member.pool.costs().network || ring.entry.dataset) return;
   const Result<> erased = attempt([&] {
-    if (std::optional<Erasure> erasure = unfinished_erasure()) erase_briefly(*erasure);
+    std::optional<Erasure> erasure = unfinished_erasure();
+    memory.left_an_erasure = erasure && !erase_briefly(*erasure);
   });
   if (!erased.is(Errc::corrupt)) erased.value();
 }
@@ -124,10 +127,17 @@ void Owner::resume_erasure() {
 
 void Owner::prepare_for_rows(Time deadline) {
   repair(deadline);
+  require_no_lost_commits();
   if (tail() != ring.entry.origin || ring.entry.dataset || ring.capacity() == 0) return;
   const Position first = first_position();
   if (first != tail() && !holding_.blank().was_written(grant().epoch))
     holding_.hold().commit(cargo_with(first));
+}
+
+void Owner::require_no_lost_commits() {
+  if (memory.trusts_the_record) return;
+  if (holding_.lost_commits().has_rows_past(tail(), grant().epoch)) holding_.condemn_record(holding_.hold());
+  memory.trusts_the_record = true;
 }
 
 Position Owner::first_position() const {
@@ -140,7 +150,11 @@ Position Owner::first_position() const {
 void Owner::note_cut() {
   holding_.head_is_current_in = 0;
   const Result<> noted = attempt([&] {
-    const HeadLine line = ring.read_head_line();
+    HeadLine line = ring.read_head_line();
+    // Whatever a writer of an older format had promised has just been adopted.
+    if (!line.never_promised && tail() != ring.entry.origin &&
+        !std::exchange(line.phase_shows_promises, true))
+      ring.write_head_line(line);
     log_cut(ring, line, {grant().epoch, tail()});
     const Position head = ring.read_head();
     if (head <= line.head && (!line.erasing || settles_tokens(ring, {head, tail()}))) return;
@@ -191,9 +205,8 @@ Position Owner::end_of_row(Position at, std::size_t size, std::uint64_t spare_li
 
 void Owner::require_room(Position at, std::size_t size, std::uint64_t spare_lines) {
   const Position end = end_of_row(at, size, spare_lines);
-  const std::uint64_t limit =
-      kept_lines() < ring.capacity() && !ring.entry.dataset ? kept_lines() : ring.capacity();
-  if (end - std::max(memory.known_head, ring.entry.origin) <= limit) return;
+  kept_lines();  // So that may_pass_limit() need read nothing.
+  if (end - std::max(memory.known_head, ring.entry.origin) <= ring.capacity()) return;
   if (!found_full_ && memory.known_head != tail()) drop_for_room(at, end);
   const Position head = memory.known_head;
   if (end - head <= ring.capacity()) return;
@@ -229,6 +242,19 @@ void Owner::abandon_store(const Error& error, Position at, Position end) {
     free_refused_pages(holding_, ring, at, end);
 }
 
+void Owner::reserve_disk(Position at, Position end) {
+  const Result<> reserved = attempt([&] {
+    for (const AddressRange range : ring.ranges(at, end))
+      ring.fabric.reserve(range.begin, range.end - range.begin);
+  });
+  if (reserved.is(Errc::no_space) && !ring.pool->costs().network) {
+    // The positions may reach round to rows that are kept.
+    const Position free_to = tail() + ring.capacity() - lines_used(ring, bounds());
+    free_refused_pages(holding_, ring, at, std::clamp(free_to, at, end));
+  }
+  reserved.value();
+}
+
 void Owner::note_draft(Position end) {
   ++memory.drafts;
   memory.drafted_in = grant().epoch;
@@ -243,8 +269,26 @@ void Owner::give_up_draft() {
 
 namespace {
 
+Result<std::vector<Guard>> lock_in_reach_of_catalogue(const Fence& fence, std::span<const Domain> domains,
+                                                      Time until) {
+  for (;;) {
+    Result<std::vector<Guard>> guards = fence.lock_all(domains, until);
+    if (!guards) return guards;
+    Stripes locked = 0;
+    for (const Guard& guard : *guards) locked |= only_stripe(stripe_of(guard));
+    const std::shared_ptr<Holding> first = Access::shared_holding(guards->front());
+    const Result<bool> kept = first->call([&] {
+      return keep_in_reach_of_catalogue(*first->tenure().member, locked, until, [&] {
+        for (Guard& guard : *guards) Access::give_back(guard, first->peer().platform().now());
+      });
+    });
+    if (!kept) return kept.error();
+    if (*kept) return guards;
+  }
+}
+
 Result<> lock_and_run(std::span<const Column> columns, Intention intention, Deadline deadline,
-                      const LockedWork& body) try {
+                      const LockedWork& body, bool needs_catalogue = false) try {
   if (columns.empty()) return {};
   TiedCall tied(columns, intention);
   std::vector<Domain> domains;
@@ -253,19 +297,23 @@ Result<> lock_and_run(std::span<const Column> columns, Intention intention, Dead
   Peer& peer = Access::open(domains.front())->peer();
   tied.require_life(peer);
   const Time until = deadline.from(peer.platform().now());
-  Result<std::vector<Guard>> guards = Access::lock_all_for_call(domains, until);
+  Result<std::vector<Guard>> guards = needs_catalogue
+                                          ? lock_in_reach_of_catalogue(tied.fence(), domains, until)
+                                          : tied.fence().lock_all(domains, until);
   if (!guards) return tied.fence().explain(guards.error());
   const std::shared_ptr<Holding> kept =
       Access::shared_holding(guards->front());  // Its fabric must outlast the scope.
   const SeenThrough seen_through = kept->see_through(until);
-  Result<> done = attempt([&] { tied.writes_under(*guards); });
+  Result<> done = attempt_call([&] { tied.writes_under(*guards); });
   const bool allowed = bool(done);
   if (allowed) done = holding_of(guards->front()).call([&] { body(*guards, until); });
+  // A release that waited for the silent server would keep the later domains locked.
+  const bool in_an_outage = needs_catalogue && gave_up_early(peer.platform(), done, until);
   for (Guard& guard : *guards) {
     if (!done) {
-      Access::give_back(guard, until);
+      Access::give_back(guard, in_an_outage ? peer.platform().now() : until);
     } else {
-      done = guard.unlock();  // It proves that this life still owned the column when it looked.
+      done = unlock_in_call(guard);  // It proves that this life still owned the column when it looked.
     }
   }
   if (done) tied.decided();
@@ -278,6 +326,17 @@ Result<> lock_and_run(std::span<const Column> columns, Intention intention, Dead
 
 Result<> with_all_locked(std::span<const Column> columns, Deadline deadline, const LockedWork& body) {
   return lock_and_run(columns, Intention::change, deadline, body);
+}
+
+Result<> with_all_locked_for_catalogue(std::span<const Column> columns, Deadline deadline,
+                                       const CallDoubt& doubt, const LockedWork& body) {
+  if (columns.empty()) return {};
+  Platform& platform = Access::open(columns.front().domain())->peer().platform();
+  const Time until = deadline.from(platform.now());
+  for (;;) {
+    Result<> done = lock_and_run(columns, Intention::change, until, body, /*needs_catalogue=*/true);
+    if (doubt.begun() || !gave_up_early(platform, done, until)) return done;
+  }
 }
 
 Result<> read_all_locked(std::span<const Column> columns, Deadline deadline, const LockedWork& body) {

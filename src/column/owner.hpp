@@ -7,6 +7,8 @@
 
 namespace fablock::detail {
 
+class CallDoubt;
+
 struct Erasure;
 struct Redo;
 
@@ -25,7 +27,9 @@ struct ColumnMemory {
       written{};  // Covers the plain bytes that this grant has written since it last counted a rewrite.
   std::uint64_t rewrites = 0;
   bool expects_promises = false;  // The head line is known to say so.
+  bool trusts_the_record = false;
   std::uint64_t lives_ended = 0;  // In the whole table, when it last looked for an erasure that was left.
+  bool left_an_erasure = false;   // It found one then, and had no time to finish it.
 };
 
 class Owner {
@@ -65,13 +69,14 @@ class Owner {
   void expect_promise();
   // Fails if Guard::write() has used the domain.
   void require_no_plain_data();
-  // Fails also unless a row of `size` bytes fits at `at`, with `spare_lines` after it. It drops the oldest
-  // rows if the column's retention says so.
+  // Fails also unless a row of `size` bytes fits at `at`, with `spare_lines` after it. With a limit of bytes,
+  // it drops the oldest rows if the ring has no room for both. drop_surplus() sees to the limit itself.
   void require_room(Position at, std::size_t size, std::uint64_t spare_lines = 0);
-  // The same at the tail, in two steps, for a call that may yet be refused for another reason. Only the
-  // second drops rows.
+  // The same at the tail, for a call that may yet be refused for another reason. It drops no row, and
+  // make_room() follows it.
   void require_room_to_be_had(std::size_t size, std::uint64_t spare_lines);
-  void make_room(Position end);
+  // Fails with Errc::no_space if the disk has no room for those positions past the tail.
+  void reserve_disk(Position at, Position end);
   // Stores a frame of this grant past the tail, without flushing it. Returns its end.
   Position store(Position at, FrameHeader header, Bytes contents, Position link = 0);
   // The same for frames that have been encoded.
@@ -112,6 +117,12 @@ class Owner {
   // The lines that its retention allows, or kNoLimit: as this life last knew, and as it is now.
   std::uint64_t kept_lines() { return holding_.kept_lines != 0 ? holding_.kept_lines : read_kept_lines(); }
   std::uint64_t read_kept_lines();
+  // Whether a commit up to `end` may pass that limit. It makes no access once room has been required.
+  bool may_pass_limit(Position end);
+  // For once the rows from `first` on are committed. It drops the earlier rows that the limit has no room
+  // for. That commit stands whatever happens here, so a failure only gives false. The next commit makes up
+  // for it.
+  bool drop_surplus(Position first);
   // The head that leaves room for so many more lines within that limit, or else the tail.
   Position head_within(const Bounds& now, std::uint64_t limit, std::uint64_t more_lines) const;
 
@@ -122,8 +133,12 @@ class Owner {
   void abandon_store(const Error& error, Position at, Position end);
   // It fails if no drop could make room for the row.
   Position end_of_row(Position at, std::size_t size, std::uint64_t spare_lines);
-  // Reads the head, and moves it if retention wants room for rows up to `end`. Those up to `at` are stored.
+  // Reads the head, and moves it if retention must make room in the ring for rows up to `end`. Those up to
+  // `at` are stored.
   void drop_for_room(Position at, Position end);
+  void drop_at_once(Position head);
+  // Once in a life, before its first row. See lost_commits.hpp.
+  void require_no_lost_commits();
   void adopt_rows_of_the_dead();
   void adopt_erasure_of_the_dead();
   // Empty if there is nothing to erase.
@@ -138,6 +153,13 @@ class Owner {
   Holding& holding_;
   bool found_full_ = false;  // The rest of a batch need not read the head again.
 };
+
+struct RoomWanted {
+  Holding* column;
+  Position end;
+};
+// For rows that are committed together. Retention drops nothing unless the disks have room for them all.
+void make_room(std::span<const RoomWanted> wanted);
 
 // Whether the last dropped row is still there, and nothing else can settle its token. Format 1 left such
 // rows. They wait for the next truncation.
@@ -163,6 +185,9 @@ using LockedWork = std::function<void(std::span<Guard>, Time)>;
 
 // Locks the columns, runs `body(guards, deadline)` as a public call, and unlocks them.
 Result<> with_all_locked(std::span<const Column> columns, Deadline deadline, const LockedWork& body);
+// The same for a body that takes the catalogue's lock. It holds no lock while that one's server is silent.
+Result<> with_all_locked_for_catalogue(std::span<const Column> columns, Deadline deadline,
+                                       const CallDoubt& doubt, const LockedWork& body);
 // The same for a body that changes nothing, and so is not bound to the process's guards.
 Result<> read_all_locked(std::span<const Column> columns, Deadline deadline, const LockedWork& body);
 

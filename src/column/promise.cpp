@@ -50,6 +50,7 @@ Stripes stripes_of_deciders(const Ring& ring, const Cargo& cargo) {
   const Result<HeadLine> line = attempt([&] { return ring.read_head_line(); });
   if (!line.is(Errc::corrupt) && line->never_promised) return 0;
   const bool anywhere = phase_of(cargo) != Phase::none || tail_of(cargo) == ring.entry.origin;
+  if (!anywhere && line && line->phase_shows_promises) return 0;
   return anywhere || ring.layout.geometry().stripes == 1
              ? kEveryStripe
              : Stripes{1} << ring.layout.stripe_of(ring.entry.index);
@@ -58,18 +59,22 @@ Stripes stripes_of_deciders(const Ring& ring, const Cargo& cargo) {
 // Every domain of those stripes whose record says that it may be promising something.
 std::vector<DomainIndex> all_deciders(const Ring& ring, Stripes stripes) {
   if (stripes == 0) return {};
-  std::vector<std::pair<DomainIndex, Cell>> records;
-  for (DomainIndex index = 1, highest = highest_index(ring.fabric, ring.layout); index <= highest; ++index) {
-    if ((stripes >> ring.layout.stripe_of(index) & 1) == 0) continue;
-    records.emplace_back(index, Cell(ring.layout.domain(index).record(), ring.layout.salt()))
-        .second.request(ring.fabric);
-  }
-  ring.fabric.fence();
+  // A back end may keep only so many lines that have been requested and not yet loaded.
+  constexpr std::size_t kRecordsAtOnce = 16'384;
   std::vector<DomainIndex> deciders;
-  for (auto& record : records) {
-    const Result<Bits> bits = attempt([&] { return record.second.load(ring.fabric); });
-    if (!bits.is(Errc::corrupt) && phase_of(unpack<Record>(*bits).cargo) >= Phase::promising)
-      deciders.push_back(record.first);
+  for (DomainIndex next = 1, highest = highest_index(ring.fabric, ring.layout); next <= highest;) {
+    std::vector<std::pair<DomainIndex, Cell>> records;
+    for (; next <= highest && records.size() < kRecordsAtOnce; ++next) {
+      if ((stripes & only_stripe(ring.layout.stripe_of(next))) == 0) continue;
+      records.emplace_back(next, Cell(ring.layout.domain(next).record(), ring.layout.salt()))
+          .second.request(ring.fabric);
+    }
+    ring.fabric.fence();
+    for (auto& record : records) {
+      const Result<Bits> bits = attempt([&] { return record.second.load(ring.fabric); });
+      if (!bits.is(Errc::corrupt) && phase_of(unpack<Record>(*bits).cargo) >= Phase::promising)
+        deciders.push_back(record.first);
+    }
   }
   return deciders;
 }
@@ -174,7 +179,11 @@ Position committed_tail(const Ring& ring, Position recorded) {
 }
 
 Position promised_by_the_dead(Tenure& tenure, const Ring& ring, const Cargo& cargo) {
-  return promised_by_any(ring, deciders_of_the_dead(tenure, ring, stripes_of_deciders(ring, cargo)));
+  const Stripes stripes = stripes_of_deciders(ring, cargo);
+  if (stripes == 0 || ring.capacity() == 0) return 0;
+  const std::optional<FrameHeader> pending = read_header(ring, tail_of(cargo));
+  if (pending && pending->decider != 0) return promised_by_any(ring, {&pending->decider, 1});
+  return promised_by_any(ring, deciders_of_the_dead(tenure, ring, stripes));
 }
 
 void deliver_tail(const Ring& ring, Position tail) { deliver(ring, &Deliveries::tail, tail); }

@@ -10,10 +10,10 @@
 //   - the decider's next owner copies the promises into the other columns' promise lines before it ends the
 //     phase, so they survive whatever then happens to the decider.
 //
-// Damage may hide the row that names the decider, so a repair also asks every domain that could be one. Those
-// are the domains of its own stripe, unless the column's record has a Phase: the writer gives it
-// Phase::writing before a decider on another stripe commits. So a stripe that is out stops no repair that
-// cannot concern it. Most columns never have such a row. Their head lines say so, and they ask nobody.
+// Damage may hide the row that names the decider, and a repair must then ask every domain that could be one.
+// To keep that rare, the writer gives each other column's record a Phase before the decider commits, and a
+// column with none asks nobody. Writers of older formats did so only if the decider was on another stripe. So
+// their columns ask their own stripe once, unless their head lines say that they never had such a row.
 //
 // A transaction's decider keeps its promises in its redo area instead. See redo.hpp.
 #pragma once
@@ -44,7 +44,7 @@ std::uint64_t standing_promise(const Ring& ring, DomainIndex decider, Promise::K
 // The column's committed tail, given one that its record held. It needs no lock, and writes nothing.
 Position committed_tail(const Ring& ring, Position recorded);
 // For the owner of a column that was cut short: the highest tail that any decider is promising it, or 0. It
-// does not rest on the row's header, which damage may have left blank. Call it before committed_tail().
+// does not need the row's header, which damage may have left blank. Call it before committed_tail().
 Position promised_by_the_dead(Tenure& tenure, const Ring& ring, const Cargo& cargo);
 
 // For the catalogue's owner: makes that tail committed, unless a higher one is.

@@ -27,9 +27,13 @@ RingCopy::RingCopy(const Ring& ring, std::optional<AddressRange> steady,
   const bool stood_still = steps[0] == steps[2];
   for (std::vector<Piece>& step : steps) std::ranges::move(step, std::back_inserter(pieces_));
 
-  Cell cell(record, ring.layout.salt());
-  cell.read(*this);
-  of_one_moment_ = stood_still && !cell.torn();
+  // Only one look: a second at the same copy would take a read that met two writes for damage.
+  of_one_moment_ = stood_still && Cell(record, ring.layout.salt()).try_load(*this).has_value();
+}
+
+RingCopy RingCopy::of_log(const Ring& log, std::optional<AddressRange> steady) {
+  const AddressRange all{log.entry.extent.address, log.entry.extent.address + log.entry.ring_bytes()};
+  return RingCopy(log, steady, {&all, 1});
 }
 
 std::vector<RingCopy::Piece> RingCopy::blank_pieces(std::span<const AddressRange> ranges) {

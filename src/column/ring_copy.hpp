@@ -13,6 +13,10 @@ class RingCopy final : private Fabric {
   explicit RingCopy(const Ring& ring, std::optional<AddressRange> steady = {},
                     std::span<const AddressRange> contents = {});
 
+  // With all of the ring. A busy writer fills a dataset's log between a distant reader's round trips, so no
+  // earlier look can say where its frames will be.
+  static RingCopy of_log(const Ring& log, std::optional<AddressRange> steady = {});
+
   // Whether the record was whole, and the first lines did not change meanwhile.
   bool is_of_one_moment() const { return of_one_moment_; }
   // Its reads are answered from the copies, and afresh where there is none.

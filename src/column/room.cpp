@@ -2,6 +2,8 @@
 #include "column/damage.hpp"
 #include "column/erasure.hpp"
 #include "column/gaps.hpp"
+#include "column/head_plan.hpp"
+#include "platform/memory.hpp"
 
 namespace fablock::detail {
 
@@ -15,10 +17,9 @@ std::uint64_t Owner::read_kept_lines() {
 }
 
 Position Owner::head_within(const Bounds& now, std::uint64_t limit, std::uint64_t more_lines) const {
-  const std::uint64_t used = lines_used(ring, now);
-  if (used + more_lines <= limit) return now.head;
-  const std::uint64_t surplus = std::max(used + more_lines - limit, lines_of_a_drop(limit));
-  return surplus >= used ? now.tail : next_header(ring, now, now.head + surplus);
+  return HeadPlan{now, lines_used(ring, now), more_lines, limit}.head(
+      [&](Position position) { return next_header(ring, now, position); },
+      [&](Position start) { return row_before(ring, now, start); });
 }
 
 void Owner::require_room_to_be_had(std::size_t size, std::uint64_t spare_lines) {
@@ -28,20 +29,55 @@ void Owner::require_room_to_be_had(std::size_t size, std::uint64_t spare_lines) 
     require_room(tail(), size, spare_lines);
 }
 
-void Owner::make_room(Position end) {
-  if (kept_lines() != kNoLimit) require_room(tail(), 0, end - tail() - frame_lines(0));
+void make_room(std::span<const RoomWanted> wanted) {
+  const auto may_drop = [](const RoomWanted& room) {
+    Owner owner(*room.column);
+    return owner.kept_lines() != kNoLimit && room.end - owner.memory.known_head > owner.ring.capacity();
+  };
+  if (std::ranges::none_of(wanted, may_drop)) return;
+  for (const RoomWanted& room : wanted) {
+    Owner owner(*room.column);
+    owner.reserve_disk(owner.tail(), room.end);
+  }
+  for (const RoomWanted& room : wanted) {
+    Owner owner(*room.column);
+    if (may_drop(room)) owner.require_room(owner.tail(), 0, room.end - owner.tail() - frame_lines(0));
+  }
 }
 
 void Owner::drop_for_room(Position at, Position end) {
   const Bounds now = bounds();
   memory.known_head = tail() - lines_used(ring, now);
   if (ring.entry.dataset || kept_lines() == kNoLimit) return;
-  if (end - memory.known_head <= std::min(ring.capacity(), kept_lines())) return;
-  if (read_kept_lines() == kNoLimit) return;  // [policy-read-afresh]
-  const Position head = head_within(now, std::min(ring.capacity(), kept_lines()), end - tail());
+  if (end - memory.known_head <= ring.capacity()) return;
+  if (read_kept_lines() == kNoLimit) return;
+  const Position head = head_within(now, ring.capacity(), end - tail());
   if (head == now.head) return;
-  holding_.peer().platform().mark("retention.made_room", ring.entry.index);
+  reserve_disk(at, end);
   if (at > tail()) note_draft(at);  // [erasure-spares-the-batch]
+  drop_at_once(head);
+}
+
+bool Owner::may_pass_limit(Position end) {
+  return !ring.entry.dataset && end - std::max(memory.known_head, ring.entry.origin) > kept_lines();
+}
+
+bool Owner::drop_surplus(Position first) {
+  const Result<> dropped = attempt_in_memory([&] {
+    if (tail() <= first || !may_pass_limit(tail())) return;
+    ring.fabric.catch_up(ring.entry.extent.address);
+    const Bounds now = bounds();
+    memory.known_head = tail() - lines_used(ring, now);
+    if (now.head >= first || !may_pass_limit(tail())) return;
+    const std::uint64_t limit = read_kept_lines();  // [policy-read-afresh]
+    const Position head = head_within({now.head, first}, limit, tail() - first);
+    if (head != now.head) drop_at_once(head);
+  });
+  return bool(dropped);
+}
+
+void Owner::drop_at_once(Position head) {
+  holding_.peer().platform().mark("retention.made_room", ring.entry.index);
   if (std::optional<Erasure> erasure = move_head(head)) {
     erasure->erase(*this, *ring.pool, erasure->lines);
     erasure->finish(ring, erasure->head_line);

@@ -2,6 +2,8 @@
 // memory.
 #pragma once
 
+#include <memory>
+
 #include "column/owner.hpp"
 
 namespace fablock::detail {
@@ -29,10 +31,14 @@ class RowGatherer {
   }
 
  private:
+  using Frames = std::array<std::byte, 8192>;
+
   Owner& owner_;
   Position first_ = 0;
   std::size_t used_ = 0;
-  std::array<std::byte, 8192> frames_;
+  // They would take half of a thread's smallest stack.
+  const std::unique_ptr<Frames> memory_ = std::make_unique_for_overwrite<Frames>();
+  Frames& frames_ = *memory_;
 };
 
 }  // namespace fablock::detail

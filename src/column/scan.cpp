@@ -8,7 +8,6 @@
 #include "column/gaps.hpp"
 #include "column/promise.hpp"
 #include "column/redo.hpp"
-#include "column/retention_lines.hpp"
 #include "column/ring_copy.hpp"
 #include "platform/fail.hpp"
 
@@ -133,10 +132,20 @@ class Suffix {
   std::vector<std::byte> bytes_;
 };
 
+// end_of_gap() goes by the trailer of the row before, which may be the part of it that is damaged.
+std::optional<Position> end_of_gap_after_damage(const Ring& ring, const Bounds& bounds, Position at) {
+  if (!may_have_gaps(at, bounds.tail)) return {};
+  std::array<std::byte, kLineBytes> line;
+  ring.read(at, line);
+  const std::optional<Position> next = identify(ring, at, bounds.tail, line);
+  return next > at && end_of_row_before(ring, bounds, at) == at ? next : std::nullopt;
+}
+
 // Where to go on from a position at which no intact row starts.
 Position step_over(const Ring& ring, const Bounds& bounds, Position at, std::vector<Bounds>* skipped) {
   if (const auto end = end_of_gap(ring, bounds, at)) return *end;
   require_kept(ring, at, ring.read_head());  // Before a long search through rows that have been erased.
+  if (const auto end = end_of_gap_after_damage(ring, bounds, at)) return *end;
   const Position next = skip_damage(ring, bounds, at);
   if (skipped == nullptr) {
     fail(Errc::corrupt, "no intact row starts at position ", at, " of the column '", ring.entry.name, "'",
@@ -151,10 +160,6 @@ Position start_of(const Ring& ring, const Bounds& bounds, const Range& range) {
   return range.from == Position{0} ? ring.entry.origin : range.from.value_or(bounds.head);
 }
 
-void require_exists(const Ring& ring) {
-  if (!ring.exists()) fail(Errc::deleted, "the domain '", ring.entry.name, "' has been deleted");
-}
-
 void require_no_plain_bytes(const Ring& ring, Position end) {
   if (end != ring.entry.origin) return;
   const Line line = read_line(ring.fabric, delivery_line(ring.layout, ring.entry.index));
@@ -165,23 +170,16 @@ void require_no_plain_bytes(const Ring& ring, Position end) {
   fail(Errc::invalid_argument, "domain '", ring.entry.name, "' holds plain data, and so can have no rows");
 }
 
-// Whatever was read from a deleted domain's lines, a value or an error, means nothing.
-template <class Read>
-auto unless_deleted(const Ring& ring, Read&& read) {
-  auto result = attempt(read);
-  if (!result.is(Errc::revoked)) require_exists(ring);
-  return std::move(result).value();
-}
-
-// Empty if a change to several things was under way, or may have been.
-std::optional<Bounds> bounds_by_a_copy(const Ring& ring) {
+// Empty if a change to several things was under way, or may have been. `committed` is a tail that this call
+// has seen. The copy's record may lag behind a row that another column has decided, but no head moves until
+// the record has caught up. So the copy's head has gone with the later of the two tails.
+std::optional<Bounds> bounds_by_a_copy(const Ring& ring, Position committed) {
   RingCopy copy(ring);
   if (!copy.is_of_one_moment()) return {};
   const Position head = copy.ring().read_head();
   const Cargo cargo = copy.ring().read_cargo();
   if (copy.has_read_afresh() || phase_of(cargo) == Phase::redo) return {};
-  if (committed_tail(ring, tail_of(cargo)) != tail_of(cargo)) return {};
-  return Bounds{head, tail_of(cargo)};
+  return Bounds{head, std::max(committed, tail_of(cargo))};
 }
 
 // Both as they were at one moment, since a transaction may move both.
@@ -190,7 +188,7 @@ Bounds bounds_of_one_moment(const Ring& ring) {
     const Position head = committed_head(ring);
     const Position tail = committed_tail(ring, tail_of(ring.read_cargo()));
     if (committed_head(ring) == head) return {head, tail};
-    if (const std::optional<Bounds> bounds = bounds_by_a_copy(ring)) return *bounds;
+    if (const std::optional<Bounds> bounds = bounds_by_a_copy(ring, tail)) return *bounds;
   }
 }
 
@@ -204,23 +202,32 @@ Bounds look_at_bounds(const Ring& ring) {
                                                                   : bounds_of_one_moment(ring);
 }
 
-// For a column whose head moves more often than it can be read: leaves out the rows that were dropped during
-// the read. It still fails if that is all of them.
+// For a column whose head moves more often than it can be read. The lines are copied first, and the head that
+// is read afterwards says which of them were still rows. It gives no rows only if all of them keep going.
 Rows read_what_stays(const Ring& ring, const Range& range) {
-  const Bounds bounds = look_at_bounds(ring);
-  Result<Rows> read = attempt([&] { return read_owned(ring, bounds, range); });
-  const Position head = ring.read_head();
-  if (!read || read->next <= head) require_kept(ring, bounds.head, head);
-  Rows rows = std::move(read).value();
-  std::erase_if(rows.rows, [&](const Row& row) { return row.position < head; });
-  std::erase_if(rows.skipped, [&](const Bounds& damage) { return damage.tail <= head; });
-  const std::size_t gone = rows.rows.empty() ? rows.bytes.size() : rows.rows.front().offset;
-  rows.bytes.erase(rows.bytes.begin(), rows.bytes.begin() + static_cast<std::ptrdiff_t>(gone));
-  for (Row& row : rows.rows) row.offset -= gone;
-  return rows;
+  constexpr int kMostTimesAllGo = 8;
+  std::uint64_t margin = 1;  // The lines that may go during a copy.
+  for (int times_all_went = 0;;) {
+    const Bounds before = look_at_bounds(ring);
+    const std::uint64_t lines =
+        std::min({lines_used(ring, before), ring.capacity(), margin + range.max_bytes / kLineBytes});
+    RingCopy copy(ring, {}, ring.ranges(before.head, before.head + lines));
+    const Position head = std::max(before.head, ring.read_head());
+    if (head < before.tail || head == before.head) {
+      Result<Rows> rows = attempt([&] { return read_owned(copy.ring(), {head, before.tail}, range); });
+      if (!copy.has_read_afresh() || ring.read_head() <= head) return std::move(rows).value();
+    } else if (++times_all_went == kMostTimesAllGo) {
+      return {.next = head};
+    }
+    margin = std::min(2 * (margin + head - before.head), ring.capacity());
+  }
 }
 
 }  // namespace
+
+void require_exists(const Ring& ring) {
+  if (!ring.exists()) fail(Errc::deleted, "the domain '", ring.entry.name, "' has been deleted");
+}
 
 Rows unframe(const Ring& ring, Position from, std::vector<std::byte> window) {
   Rows rows{.bytes = std::move(window), .next = from};
@@ -346,11 +353,9 @@ Bounds column_bounds(const Ring& ring) {
 }
 
 Rows read_column(const Ring& ring, const Range& range) {
-  constexpr int kMostTries = 8;
   Result<Rows> rows = attempt([&] { return read_unlocked(ring, range); });
-  for (int tries = 1; tries < kMostTries && rows.is(Errc::truncated) && !range.from && retention_lines(ring);
-       ++tries)
-    rows = attempt([&] { return unless_deleted(ring, [&] { return read_what_stays(ring, range); }); });
+  if (rows.is(Errc::truncated) && !range.from)
+    rows = unless_deleted(ring, [&] { return read_what_stays(ring, range); });
   require_no_plain_bytes(ring, rows.value().next);
   return std::move(rows).value();
 }

@@ -2,8 +2,20 @@
 #pragma once
 
 #include "column/frame.hpp"
+#include "platform/fail.hpp"
 
 namespace fablock::detail {
+
+// Fails with Errc::deleted if the domain has been removed, or has grown out of that extent.
+void require_exists(const Ring& ring);
+
+// Whatever was read from a deleted domain's lines, a value or an error, means nothing.
+template <class Read>
+auto unless_deleted(const Ring& ring, Read&& read) {
+  auto result = attempt(read);
+  if (!result.is(Errc::revoked)) require_exists(ring);
+  return std::move(result).value();
+}
 
 // `more` comes after `rows`. If it must make room, it also does so for the rows that will follow, up to
 // `end`.

@@ -15,6 +15,11 @@ constexpr std::string_view kStandIn = "recovered-";
 
 using StoredName = std::array<char, kMaxSourceNameBytes>;
 
+struct StoredOffset {
+  std::uint64_t offset = 0;
+  std::uint64_t checksum = 0;
+};
+
 CheckedWord count_word(Address line) { return {line, 0, 16, 0}; }
 
 }  // namespace
@@ -25,10 +30,21 @@ std::string stand_in_name(SourceSlot slot) { return text(kStandIn, slot); }
 
 SourceMap::SourceMap(const Extent& space)
     : base_(space.address),
+      end_(space.address + space.size),
       capacity_(std::min((std::max(space.size, kFixedBytes) - kFixedBytes) / kBytesOfASlot, kMaxSources)) {}
 
 Address SourceMap::record(SourceSlot slot) const {
   return ((opening(capacity_) + kLineBytes - 1) / kLineBytes + slot) * kLineBytes;
+}
+
+Address SourceMap::dropped(SourceSlot slot) const { return end_ - (slot + 1) * sizeof(StoredOffset); }
+
+SourceSlot SourceMap::usable_slots() const {
+  return std::min<std::uint64_t>((end_ - name(0)) / (kMaxSourceNameBytes + sizeof(StoredOffset)), capacity_);
+}
+
+SourceSlot SourceMap::slots_with_dropped(SourceSlot count) const {
+  return std::min<std::uint64_t>((end_ - name(count)) / sizeof(StoredOffset), count);
 }
 
 SourceSlot SourceMap::decode_count(const Line& line) const {
@@ -49,8 +65,7 @@ std::vector<Item> SourceTable::read(Address address, std::size_t count) const {
 }
 
 void SourceTable::write(Address address, Bytes bytes) const {
-  const Extent whole{map.count(), map.name(map.capacity()) - map.count()};
-  post_writes(ring.fabric, whole, std::array{Write{address - whole.address, bytes}});
+  post_writes(ring.fabric, {address, bytes.size()}, std::array{Write{0, bytes}});
   ring.fabric.fence();
 }
 
@@ -81,6 +96,26 @@ SourceRecords SourceTable::read_records() const {
 
 SourceOpening SourceTable::read_opening(SourceSlot slot) const {
   return read<SourceOpening>(map.opening(slot), 1).front();
+}
+
+std::uint64_t SourceTable::seal_of_dropped(SourceSlot slot, const SourceRecord& record,
+                                           std::uint64_t offset) const {
+  const std::array<std::uint64_t, 4> covered{offset, record.since, map.dropped(slot), ring.entry.generation};
+  return hash(std::span(covered), ring.layout.salt());
+}
+
+DroppedOffsets SourceTable::read_dropped(const SourceRecords& records) const {
+  DroppedOffsets dropped(records.size());
+  const SourceSlot count = map.slots_with_dropped(records.size());
+  const auto stored = attempt([&] { return read<StoredOffset>(map.dropped(count - 1), count); });
+  // A full disk may refuse even to read a page that nobody has written.
+  if (stored.is(Errc::no_space)) return dropped;
+  for (SourceSlot slot = 0; slot < count; ++slot) {
+    const auto [offset, checksum] = stored.value()[count - 1 - slot];
+    const std::optional<SourceRecord>& record = records[slot];
+    if (record && checksum == seal_of_dropped(slot, *record, offset)) dropped[slot] = offset;
+  }
+  return dropped;
 }
 
 std::vector<std::string> SourceTable::read_names(SourceSlot first, SourceSlot count) const {
@@ -141,6 +176,21 @@ void SourceTable::write_records(std::span<const Change> changes) const {
   ring.fabric.fence();
 }
 
+void SourceTable::write_dropped(const SourceRecords& records, const DroppedOffsets& stored,
+                                const DroppedOffsets& wanted) const {
+  SourceSlot first = 0, end = map.slots_with_dropped(records.size());
+  while (first < end && stored[first] == wanted[first]) ++first;
+  while (first < end && stored[end - 1] == wanted[end - 1]) --end;
+  if (first == end) return;
+  std::vector<StoredOffset> sealed(end - first);
+  for (SourceSlot slot = first; slot < end; ++slot) {
+    const std::optional<SourceRecord>& record = records[slot];
+    if (const std::optional<std::uint64_t>& offset = wanted[slot]; offset && record)
+      sealed[end - 1 - slot] = {*offset, seal_of_dropped(slot, *record, *offset)};
+  }
+  write(map.dropped(end - 1), std::as_bytes(std::span(sealed)));
+}
+
 void SourceTable::write_name(SourceSlot slot, std::string_view name) const {
   StoredName stored{};
   std::ranges::copy(name, stored.begin());
@@ -163,6 +213,10 @@ void SourceTable::remove(SourceSlot slot, Epoch epoch) const {
   write_opening(slot, 0);  // [removal-closes]
   write_records(std::array{Change{slot, {.since = epoch}}});
   write_name(slot, {});
+}
+
+void SourceTable::persist() const {
+  ring.pool->persist_part({map.count() - kLineBytes, map.dropped(0) + sizeof(StoredOffset)});
 }
 
 }  // namespace fablock::detail

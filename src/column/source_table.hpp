@@ -6,6 +6,8 @@
 //   U2  A source's offset is the highest of its record's, and of its stamps' among the column's rows.
 //   U3  So a record has a stamp's offset before the head passes that row. See offsets.hpp.
 //   U4  A source's rows are committed in order, and none after one that was not. See submit/open_source.hpp.
+//   U5  A slot also has the offset of its source's last dropped row, for a restore that finds no later one.
+//       The disk has that before the drop, and has a new source before its first row.
 #pragma once
 
 #include "column/frame.hpp"
@@ -45,6 +47,9 @@ struct SourceRecord {
 };
 // One for each slot that has been used. It is empty if it is damaged.
 using SourceRecords = std::vector<std::optional<SourceRecord>>;
+// For each slot, the offset of its source's last dropped row, or 0 (U5). It is empty if it is damaged, or if
+// the source is from a release that did not keep it.
+using DroppedOffsets = std::vector<std::optional<std::uint64_t>>;
 
 std::uint32_t source_key(std::string_view name);
 // What a restore puts in place of a damaged name, until the source is opened again.
@@ -60,13 +65,19 @@ class SourceMap {
   Address opening(SourceSlot slot) const { return base_ + kLineBytes + slot * sizeof(SourceOpening); }
   Address record(SourceSlot slot) const;
   Address name(SourceSlot slot) const { return record(capacity_) + slot * kMaxSourceNameBytes; }
+  // The dropped offsets run from the end of the space towards the names.
+  Address dropped(SourceSlot slot) const;
+  // How many slots have room for both. An earlier release may have used more, up to the capacity.
+  SourceSlot usable_slots() const;
+  // How many of so many used slots have a dropped offset that no name covers.
+  SourceSlot slots_with_dropped(SourceSlot count) const;
 
   // How many slots have been used, by the first line. If that is damaged, any may have been.
   SourceSlot decode_count(const Line& line) const;
   Line encode_count(SourceSlot count) const;
 
  private:
-  Address base_;
+  Address base_, end_;
   SourceSlot capacity_;
 };
 
@@ -76,6 +87,7 @@ class SourceTable {
 
   SourceRecords read_records() const;
   SourceOpening read_opening(SourceSlot slot) const;
+  DroppedOffsets read_dropped(const SourceRecords& records) const;
   // Of so many slots from that one on. They are not verified.
   std::vector<std::string> read_names(SourceSlot first, SourceSlot count) const;
   // The same for every record. It fails with Errc::corrupt if a record or its name is damaged.
@@ -91,12 +103,17 @@ class SourceTable {
     SourceRecord record;
   };
   void write_records(std::span<const Change> changes) const;
+  // Writes those of `wanted` that differ from `stored`. One that is cut short reads as empty.
+  void write_dropped(const SourceRecords& records, const DroppedOffsets& stored,
+                     const DroppedOffsets& wanted) const;
   void write_name(SourceSlot slot, std::string_view name) const;
   void write_count(SourceSlot count) const;
   void write_opening(SourceSlot slot, SourceOpening opening) const;
   void close_all(SourceSlot count) const;
   // Closes it, and frees the slot as of that epoch.
   void remove(SourceSlot slot, Epoch epoch) const;
+  // Waits until the disk has what has landed of the table and of the annex's label. The ring needs its pool.
+  void persist() const;
 
   const Ring ring;
   const SourceMap map;
@@ -108,6 +125,7 @@ class SourceTable {
   std::vector<Item> read(Address address, std::size_t count) const;
   void write(Address address, Bytes bytes) const;
   SourceRecord sealed(SourceSlot slot, SourceRecord record) const;
+  std::uint64_t seal_of_dropped(SourceSlot slot, const SourceRecord& record, std::uint64_t offset) const;
   bool is_sound(SourceSlot slot, const SourceRecord& copy) const { return copy == sealed(slot, copy); }
 };
 

@@ -83,10 +83,12 @@ void TiedCall::require_life(Peer& peer) const {
 
 void TiedCall::writes_under(std::span<const Guard> taken) {
   const Holding& first = holding_of(taken.front());
-  fence_.confirm(*first.tenure().member, first.entry().index);
-  if (tie_ == nullptr) return;
+  sending_ = fence_.begin_commit(first.tenure(), first.entry().index);
   for (const Guard& guard : taken) {
     const DomainIndex column = holding_of(guard).entry().index;
+    // An unlock takes this for a commit in doubt until that grant has ended.
+    if (sending_) first.tenure().guards->leftovers.note_commit(column, guard.epoch(), Grantee::call);
+    if (tie_ == nullptr) continue;
     tie_->outlast(column, guard.epoch());
     grants_.emplace_back(column, guard.epoch());
   }

@@ -41,6 +41,7 @@ class TiedCall {
  private:
   Tie* tie_ = nullptr;
   Fence fence_;
+  Leftovers::Sending sending_;
   // Its peer, if every column is independent, and the thread had no earlier write on its way for a guard.
   const Peer* independent_ = nullptr;
   std::optional<Interruption> unlocking_;

@@ -5,7 +5,6 @@
 
 #include "column/cuts.hpp"
 #include "column/damage.hpp"
-#include "column/gaps.hpp"
 #include "column/owner.hpp"
 #include "table/guard_call.hpp"
 
@@ -32,22 +31,16 @@ bool is_withdrawn(const Ring& ring, Position position, const FrameHeader& header
   return body && body->withdrawn();
 }
 
-// A place inside a row, or in a restore's gap, has no header although nothing is damaged.
-bool never_started_a_row(const Ring& ring, const Bounds& bounds, Position at) {
-  if (end_of_gap(ring, bounds, at)) return true;
-  const Result<Position> damaged = attempt([&] { return skip_damage(ring, bounds, at); });
-  if (damaged.is(Errc::invalid_argument) || damaged.is(Errc::truncated)) return true;
-  damaged.value();
-  return false;
-}
-
 // The token's hold wrote a row at its position, which the tail has passed. The row that is there is either
 // that one or a later hold's. Once it has been erased, the log of cuts tells.
 bool has_row(const Owner& owner, const Token& token, const HoldsEnd& end) {
   const Ring& ring = owner.ring;
   if (const auto header = read_header(ring, token.position)) {
     if (header->epoch == 0) fail_dropped(ring);  // A restore has covered damage there.
-    return header->epoch == token.epoch && !is_withdrawn(ring, token.position, *header);
+    if (header->epoch != token.epoch) return false;
+    // A restore takes a dataset's append out by moving the head past its frame, which is erased only later.
+    if (ring.entry.dataset && !end.sure && token.position < owner.bounds().head) fail_dropped(ring);
+    return !is_withdrawn(ring, token.position, *header);
   }
   const Bounds bounds = owner.bounds();
   if (token.position < bounds.head) {
@@ -62,7 +55,7 @@ bool has_row(const Owner& owner, const Token& token, const HoldsEnd& end) {
 std::optional<Position> find_offer(const Owner& owner, const Costs& costs, const Token& hold,
                                    const Offered& offer, const HoldsEnd& end) {
   const Result<std::optional<Position>> found =
-      attempt([&] { return search_rows(owner.ring, hold, offer.name, end.tail); });
+      attempt([&] { return search_rows(owner.ring, owner.bounds(), hold, offer.name, end); });
   if (!found.is(Errc::corrupt) || hold.position >= owner.bounds().head) return *found;
   const Verdict verdict = search_verdicts(owner.ring, costs, hold, offer, end.tail);
   if (verdict.kind == Verdict::unreadable) fail_dropped(owner.ring);
@@ -73,6 +66,8 @@ std::optional<Position> find_offer(const Owner& owner, const Costs& costs, const
 
 std::optional<Position> judge(const Owner& owner, const Costs& costs, const Token& token) {
   const Token hold = hold_in(token);
+  if (hold.epoch == 0)
+    fail(Errc::invalid_argument, "the token ", token.to_string(), " has no epoch, so it cannot be settled");
   if (hold.epoch >= owner.grant().epoch) {
     fail(Errc::invalid_argument, "the token ", token.to_string(), " names an append that never started");
   }
@@ -133,25 +128,28 @@ void detail::fail_dropped(const Ring& ring) {
        "' has dropped the rows that could settle the token");
 }
 
-Result<std::optional<Position>> detail::search_as_owner(const Domain& column, Time deadline,
-                                                        const OwnersSearch& search) {
+Result<std::optional<Located>> detail::search_as_owner(const Domain& column, Time deadline,
+                                                       const OwnersSearch& search) {
   return attempt([&] {
     Guard guard = Access::lock_for_call(column, deadline).value();
     const std::shared_ptr<Holding> kept =
         Access::shared_holding(guard);  // Its fabric must outlast the scope.
     const SeenThrough seen_through = kept->see_through(deadline);
+    const bool dirty = guard.dirty();
     const auto outcome = as_owner(guard, search, deadline);
     // The unlock proves that this life still owned the column when it looked.
-    if (const Result<> unlocked = guard.unlock(); !unlocked) throw of_own_guard(unlocked.error());
+    if (const Result<> unlocked = unlock_in_call(guard); !unlocked) throw of_own_guard(unlocked.error());
     if (!outcome) throw of_own_guard(outcome.error());
-    return *outcome;
+    const std::optional<Token>& row = *outcome;
+    return row ? std::optional(Located{*row, dirty}) : std::nullopt;
   });
 }
 
-Result<std::optional<Position>> detail::locate_by_hold(const Domain& column, const Token& token,
-                                                       Time deadline) {
+Result<std::optional<Located>> detail::locate_by_hold(const Domain& column, const Token& token,
+                                                      Time deadline) {
   return search_as_owner(column, deadline, [&](const Owner& owner) {
-    return judge(owner, Access::open(column)->peer().pool().costs(), token);
+    const std::optional<Position> position = judge(owner, Access::open(column)->peer().pool().costs(), token);
+    return position ? std::optional(token_at(token, *position)) : std::nullopt;
   });
 }
 

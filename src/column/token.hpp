@@ -19,14 +19,20 @@ inline Token token_at(const Token& token, Position position) {
 // Fails unless the token is from this table, and its column is still there.
 Domain domain_of(Peer& peer, const Token& token, Time deadline);
 
-// For a token that names a hold: the position of its first row, if that was committed. For an offer it is the
-// parcel's first. steward/settle.hpp takes every kind of token.
-Result<std::optional<Position>> locate_by_hold(const Domain& column, const Token& token, Time deadline);
+// What settling learns of rows that were committed.
+struct Located {
+  Token row;           // It names the first of them by its own epoch and position.
+  bool dirty = false;  // The notice in a steward's verdict, or else the one that the column has now.
+};
 
-// Searches under the column's lock.
-using OwnersSearch = std::function<std::optional<Position>(const Owner&)>;
-Result<std::optional<Position>> search_as_owner(const Domain& column, Time deadline,
-                                                const OwnersSearch& search);
+// For a token that names a hold. For an offer it finds the parcel's first row. steward/settle.hpp takes every
+// kind of token.
+Result<std::optional<Located>> locate_by_hold(const Domain& column, const Token& token, Time deadline);
+
+// Searches under the column's lock, for a row's own token.
+using OwnersSearch = std::function<std::optional<Token>(const Owner&)>;
+Result<std::optional<Located>> search_as_owner(const Domain& column, Time deadline,
+                                               const OwnersSearch& search);
 [[noreturn]] void fail_dropped(const Ring& ring);
 
 }  // namespace fablock::detail

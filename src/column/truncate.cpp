@@ -6,6 +6,7 @@
 #include "column/offsets.hpp"
 #include "column/owner.hpp"
 #include "table/doubt.hpp"
+#include "table/guards_change.hpp"
 
 namespace fablock {
 namespace detail {
@@ -42,10 +43,11 @@ void Owner::drop_and_erase(Position head) {
 Owner::Eraser Owner::drop(Position head) {
   const std::optional<Erasure> planned = move_head(head);
   if (!planned) return {};
-  return [&holding = holding_, erasure = *planned]() mutable {
+  const bool joins = std::exchange(memory.left_an_erasure, false) && planned->is_all;
+  return [&holding = holding_, erasure = *planned, joins]() mutable {
     // Over a network it is one access. And truncations that each left the rest to the next might never
-    // finish.
-    if (erasure.overdue || holding.peer().pool().costs().network) return erasure.do_all(holding);
+    // finish. But the first after a truncator's death erases the rows of both in turns.
+    if ((erasure.overdue && !joins) || holding.peer().pool().costs().network) return erasure.do_all(holding);
     holding.chore = erasure;
     holding.work_until_wanted();
   };
@@ -91,17 +93,20 @@ std::optional<Erasure> Owner::move_head(Position head) {
 }
 
 void drop_together(std::span<Holding* const> columns, std::span<const Position> heads, Time deadline,
-                   CallDoubt& doubt) {
+                   CallDoubt& doubt, InAnOutage outage) {
   if (columns.size() > 1) {
     std::vector<DomainEntry> entries;
     for (const Holding* column : columns) entries.push_back(column->entry());
     for (std::size_t i = 0; i < columns.size(); ++i) Owner(*columns[i]).prepare_to_drop(heads[i]);
     Tenure& tenure = columns.front()->tenure();
-    with_catalogue(tenure.locks, deadline, [&](Hold& catalogue) {
-      make_catalogue_whole(*tenure.member, catalogue);
-      doubt.begin();
-      truncate_together(tenure.member->fabric, tenure.member->layout, entries, heads);
-    });
+    with_catalogue(
+        tenure.locks, deadline,
+        [&](Hold& catalogue) {
+          make_catalogue_whole(*tenure.member, catalogue);
+          doubt.begin();
+          truncate_together(tenure.member->fabric, tenure.member->layout, entries, heads);
+        },
+        outage);
   }
   if (!columns.empty()) doubt.begin();
   for (std::size_t i = 0; i < columns.size(); ++i) {
@@ -123,28 +128,32 @@ void truncate_locked(std::span<Guard> guards, std::span<const Position> position
   for (std::size_t i = 0; i < guards.size(); ++i) {
     Owner owner(holding_of(guards[i]));
     owner.repair(deadline);
-    const std::optional<Position> head = owner.head_for(positions.empty() ? owner.tail() : positions[i]);
+    const bool drops_all = positions.empty() || positions[i] == kEveryRow;
+    const std::optional<Position> head = owner.head_for(drops_all ? owner.tail() : positions[i]);
     if (!head) continue;
     affected.push_back(&holding_of(guards[i]));
     heads.push_back(*head);
   }
-  drop_together(affected, heads, deadline, doubt);
+  drop_together(affected, heads, deadline, doubt, InAnOutage::gives_up);
 }
 
 // With no position it drops every row.
 Result<> truncate_held(Guard& guard, std::optional<Position> position) {
-  if (Result<> allowed = attempt([&] { confirm_process_fence(guard); }); !allowed) return allowed;
+  const Result<GuardsChange> change = GuardsChange::of(guard);
+  if (!change) return change.error();
   CallDoubt doubt;
-  return doubt.judge(as_owner(guard, [&](Owner& owner) {
-    require_no_dataset(owner.ring.entry);
-    owner.require_no_plain_data();
-    const Position head = position.value_or(owner.tail());
-    if (head == owner.tail() || owner.head_for(head)) {
-      doubt.begin();
-      owner.drop_and_erase(head);
-    }
-    owner.ring.fabric.complete();  // Only this tells whether the writes have landed.
-  }));
+  return doubt.run([&] {
+    return as_owner(guard, [&](Owner& owner) {
+      require_no_dataset(owner.ring.entry);
+      owner.require_no_plain_data();
+      const Position head = position.value_or(owner.tail());
+      if (head == owner.tail() || owner.head_for(head)) {
+        doubt.begin();
+        owner.drop_and_erase(head);
+      }
+      owner.ring.fabric.complete();  // Only this tells whether the writes have landed.
+    });
+  });
 }
 
 }  // namespace
@@ -160,9 +169,13 @@ Result<> truncate_all(std::span<const Column> columns, std::span<const Position>
                  text("there are ", positions.size(), " positions for ", columns.size(), " columns"));
   }
   CallDoubt doubt;
-  return doubt.judge(with_all_locked(columns, deadline, [&](std::span<Guard> guards, Time until) {
+  const auto work = [&](std::span<Guard> guards, Time until) {
     truncate_locked(guards, positions, until, doubt);
-  }));
+  };
+  return doubt.run([&] {
+    return columns.size() > 1 ? with_all_locked_for_catalogue(columns, deadline, doubt, work)
+                              : with_all_locked(columns, deadline, work);
+  });
 }
 
 }  // namespace fablock

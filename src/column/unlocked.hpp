@@ -8,9 +8,9 @@
 
 namespace fablock::detail {
 
-// Runs `read(ring)` as a public call. A brief one does not queue for the peer's mutex.
+// Runs `read(ring, roster)` as a public call. A brief one does not queue for the peer's mutex.
 template <class Read>
-auto with_seat(OpenDomain& open, Time deadline, Read&& read, bool brief = false) {
+auto with_seat_and_roster(OpenDomain& open, Time deadline, Read&& read, bool brief) {
   return open.peer().call([&] {
     const std::shared_ptr<Tenure> tenure =
         brief ? open.peer().shared_tenure(deadline) : open.peer().tenure(deadline);
@@ -18,10 +18,17 @@ auto with_seat(OpenDomain& open, Time deadline, Read&& read, bool brief = false)
       const Member& member = *tenure->member;
       const ScopedDeadline bounded(member.fabric, deadline);
       return open.latest().use(member.fabric, member.layout, [&](const DomainEntry& entry) {
-        return read(Ring{member.fabric, member.layout, entry, &member.pool});
+        return read(Ring{member.fabric, member.layout, entry, &member.pool}, member.roster);
       });
     });
   });
+}
+
+// The same for `read(ring)`.
+template <class Read>
+auto with_seat(OpenDomain& open, Time deadline, Read&& read, bool brief = false) {
+  return with_seat_and_roster(
+      open, deadline, [&](const Ring& ring, const Roster&) { return read(ring); }, brief);
 }
 
 // A file that has been replaced stays mapped, and would show its last contents for ever. A server refuses the
@@ -59,6 +66,8 @@ class SeatlessDomain {
       return std::move(result).value();
     });
   }
+
+  mutable std::atomic<Epoch> dead_hold{0};  // The last one that a peek has reported.
 
  private:
   Platform& platform_;

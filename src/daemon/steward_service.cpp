@@ -34,10 +34,21 @@ struct StewardService::OpenRegion {
     if (pool->spec().backend == Backend::direct) table = Table::open(options.region, options.open).value();
   }
 
+  // The offices that are being served share one mapping of a file, since each takes its size in addresses.
+  std::shared_ptr<Pool> to_write(const StewardServiceOptions& options) const {
+    if (served != nullptr) return pool;
+    const std::lock_guard lock(mutex);
+    std::shared_ptr<Pool> shared = writable.lock();
+    if (!shared) writable = shared = open_pool(options.region, options.open);
+    return shared;
+  }
+
   const std::shared_ptr<Pool> pool;
   word::WordPool* const served;
   const Layout layout;
   std::optional<Table> table;  // Only where offices have no seats.
+  mutable std::mutex mutex;
+  mutable std::weak_ptr<Pool> writable;
 };
 
 StewardService::StewardService(StewardServiceOptions options)
@@ -77,10 +88,13 @@ void StewardService::stop(Time deadline) {
 void StewardService::keep() {
   Time troubled_since = platform_.now();
   std::string said;
+  StewardServiceOptions located = options_;
   for (Duration pause = kShortestPause; !stopping_; pause = std::min(2 * pause, kLongestPause)) {
     Time opened = kNever;
     const Result<> worked = attempt([&] {
-      const OpenRegion region(options_);
+      const OpenRegion region(located);
+      if (options_.servers_region && options_.servers_region() != region.served->id())
+        fail(Errc::refused, "its server's URL leads to another region");
       opened = platform_.now();
       work_on(region);
     });
@@ -95,6 +109,8 @@ void StewardService::keep() {
     const bool is_news = options_.beside.empty() || now - troubled_since > kReportAfter;
     if (is_news && std::exchange(said, trouble) != trouble) options_.report("waiting, since " + trouble);
     await([&] { return stopping_.load(); }, now + pause);
+    if (options_.servers_url && !stopping_)
+      std::ignore = attempt([&] { located.region = options_.servers_url(); });
   }
 }
 
@@ -153,8 +169,7 @@ void StewardService::work_on_office(const OpenRegion& region, const OfficeMap& m
   };
   if (region.table) return while_serving([&] { serve_as_peer(*region.table, map, stop); });
   const auto with_pool = [&](const std::function<void(Pool&)>& body) {
-    while_serving(
-        [&] { body(*(region.served != nullptr ? region.pool : open_pool(options_.region, options_.open))); });
+    while_serving([&] { body(*region.to_write(options_)); });
   };
   // A server that is paused cannot say that it has lost the lead. The next leader's welcome does.
   const auto leads = [&] {

@@ -18,6 +18,10 @@ struct StewardServiceOptions {
   std::optional<std::uint32_t> stripe{};  // Or all of them.
   // The address of that stripe's server on this machine. If there is one, it works only while that leads.
   std::string beside{};
+  // For one beside a mirror, since the others may have moved, and left their addresses to another region. The
+  // first gives the id of that mirror's region, and the second that region's URL as it is now.
+  std::function<std::uint64_t()> servers_region{};
+  std::function<std::string()> servers_url{};
   // Hears what an operator should know. Any thread may call it.
   std::function<void(const std::string&)> report = [](const std::string&) {};
 };

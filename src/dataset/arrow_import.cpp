@@ -1,11 +1,12 @@
 #include "dataset/arrow_import.hpp"
 
 #include <algorithm>
+#include <cerrno>
 #include <limits>
 
 #include "dataset/arrow_gather.hpp"
 #include "dataset/numbers.hpp"
-#include "platform/fail.hpp"
+#include "platform/memory.hpp"
 
 namespace fablock {
 namespace detail {
@@ -32,18 +33,6 @@ std::optional<std::string_view> metadata_of(const ArrowSchema& field, std::strin
 
 std::optional<std::string_view> extension_of(const ArrowSchema& field) {
   return metadata_of(field, "ARROW:extension:name");
-}
-
-// pandas exports an index of evenly spaced numbers only as metadata, in JSON. A name with an escape may be
-// any.
-bool may_be_range_index(const ArrowSchema& schema, const std::string& name) {
-  constexpr std::string_view kBeforeName = R"("kind": "range", "name": ")";
-  const std::string_view json = metadata_of(schema, "pandas").value_or("");
-  const std::size_t at = json.find(kBeforeName);
-  if (at == std::string_view::npos) return false;
-  const std::string_view rest = json.substr(at + kBeforeName.size());
-  const std::string_view given = rest.substr(0, rest.find('"'));
-  return given == name || given.find('\\') != std::string_view::npos;
 }
 
 std::string name_of(const ArrowSchema& field) { return field.name == nullptr ? "" : field.name; }
@@ -82,6 +71,27 @@ std::span<ArrowSchema* const> fields_of(const ArrowSchema& schema) {
 // pandas exports an index that has no name as a column, unless its numbers happen to be evenly spaced.
 bool is_unnamed_index(std::string_view name) {
   return name.starts_with("__index_level_") && name.ends_with("__");
+}
+
+// pandas exports an index of evenly spaced numbers only as metadata, in JSON. This gives the name of such an
+// index, as JSON spells it, unless it has none or a column has the same.
+std::optional<std::string_view> index_without_values(const ArrowSchema& schema) {
+  constexpr std::string_view kBeforeName = R"("kind": "range", "name": )";
+  const std::span fields = fields_of(schema);
+  const std::string_view json = metadata_of(schema, "pandas").value_or("");
+  const std::size_t at = json.find(kBeforeName);
+  if (at == std::string_view::npos) return {};
+  std::string_view rest = json.substr(at + kBeforeName.size());
+  if (rest.starts_with("null")) return {};
+  const char end = rest.starts_with('"') ? '"' : ',';  // A name may be a number.
+  if (end == '"') rest.remove_prefix(1);
+  std::size_t size = 0;
+  while (size < rest.size() && rest[size] != end) size += rest[size] == '\\' ? 2 : 1;
+  const std::string_view name = rest.substr(0, size);
+  const bool is_a_column =
+      json.find(text(R"("field_name": ")", name, "\"")) != std::string_view::npos ||
+      std::ranges::any_of(fields, [&](const ArrowSchema* field) { return name_of(*field) == name; });
+  return is_a_column ? std::nullopt : std::optional(name);
 }
 
 Shape import_shape(const ArrowSchema& schema) {
@@ -228,6 +238,7 @@ class Importer::Reading {
   }
 
   void check(const ArrayView& view, std::size_t rows) const {
+    if (view.unfilled) return;
     if (!field_.nullable && has_nulls(view.validity, view.offset, rows)) refuse("cannot hold a null");
     if (type_.kind == Type::string && !is_all_utf8(type_, view, rows))
       refuse("cannot hold text that is not UTF-8");
@@ -267,6 +278,10 @@ bool names_a_stranger(const Shape& shape, const ArrowSchema& schema) {
 
 Importer::Importer(const Shape& shape, const ArrowSchema& schema)
     : shape_(shape), children_(schema.n_children) {
+  if (const std::optional<std::string_view> index = index_without_values(schema)) {
+    fail(Errc::invalid_argument, "column '", *index,
+         "' was a pandas index, and has no values: call reset_index() first, with drop=True to leave it out");
+  }
   given_.resize(shape.size());
   if (is_exactly(shape, schema)) {
     for (std::size_t column = 0; column < shape.size(); ++column)
@@ -291,11 +306,7 @@ Importer::Importer(const Shape& shape, const ArrowSchema& schema)
   }
   for (std::size_t column = 0; column < shape.size(); ++column) {
     const Field& field = shape.schema[column];
-    if (given_[column].child) continue;
-    if (may_be_range_index(schema, field.name))
-      fail(Errc::invalid_argument, "column '", field.name,
-           "' was a pandas index, and has no values: call reset_index() first");
-    if (!field.nullable)
+    if (!given_[column].child && !field.nullable)
       fail(Errc::invalid_argument, "the rows lack the dataset's column '", field.name, "'");
   }
   if (stranger) fail(Errc::invalid_argument, "the dataset has no column named '", *stranger, "'");
@@ -313,12 +324,19 @@ void Importer::require_columns_of(const Importer& declared) const {
   }
 }
 
-Importer Importer::of(ArrowArrayStream& batches, const ShapeFor& shape_for) {
+std::shared_ptr<const ArrowSchema> schema_of(ArrowArrayStream& batches) {
   if (batches.release == nullptr) fail(Errc::invalid_argument, "the Arrow stream has been released");
-  ArrowSchema schema{};
-  check_stream(batches, batches.get_schema(&batches, &schema));
-  const std::unique_ptr<ArrowSchema, void (*)(ArrowSchema*)> released(&schema, schema.release);
-  return {shape_for(schema), schema};
+  auto schema = std::make_unique<ArrowSchema>();
+  check_stream(batches, batches.get_schema(&batches, schema.get()));
+  return {schema.release(), [](ArrowSchema* taken) {
+            if (taken->release != nullptr) taken->release(taken);
+            delete taken;
+          }};
+}
+
+Importer Importer::of(ArrowArrayStream& batches, const ShapeFor& shape_for) {
+  const std::shared_ptr<const ArrowSchema> schema = schema_of(batches);
+  return {shape_for(*schema), *schema};
 }
 
 Slice Importer::view(const ArrowArray& batch) const {
@@ -327,8 +345,10 @@ Slice Importer::view(const ArrowArray& batch) const {
     fail(Errc::invalid_argument, "the record batch does not match its schema");
   if (batch.null_count != 0 && has_nulls(batch.buffers[0], batch.offset, batch.length))
     fail(Errc::invalid_argument, "a whole row cannot be null");
-  Slice slice{std::vector<ArrayView>(shape_.size()), static_cast<std::size_t>(batch.length)};
-  for (std::size_t column = 0; column < shape_.size() && slice.rows != 0; ++column)
+  std::size_t columns = shape_.size();
+  while (columns > shape_.original() && !given_[columns - 1].child) --columns;
+  Slice slice{std::vector<ArrayView>(columns), static_cast<std::size_t>(batch.length)};
+  for (std::size_t column = 0; column < columns && slice.rows != 0; ++column)
     slice.columns[column] = Reading(*this, column, slice).from(batch);
   return slice;
 }
@@ -339,6 +359,7 @@ void fail_stream(std::string_view cause) {
 
 void check_stream(ArrowArrayStream& batches, int status) {
   if (status == 0) return;
+  if (status == ENOMEM) throw out_of_memory();
   const char* const message = batches.get_last_error(&batches);
   fail_stream(message != nullptr ? message : std::generic_category().message(status));
 }

@@ -39,6 +39,8 @@ class Importer {
   std::vector<Given> given_;  // For each of the dataset's columns.
 };
 
+// The result releases the schema when it goes.
+std::shared_ptr<const ArrowSchema> schema_of(ArrowArrayStream& batches);
 // Whether it has a column that the shape lacks.
 bool names_a_stranger(const Shape& shape, const ArrowSchema& schema);
 

@@ -1,4 +1,5 @@
 // Opening a dataset, and the calls that change one.
+#include "column/unlocked.hpp"
 #include "dataset/input.hpp"
 #include "dataset/source.hpp"
 #include "packed/packer.hpp"
@@ -49,6 +50,13 @@ Result<> with_lock(const Column& log, Deadline deadline, Body&& body) {
   });
 }
 
+// By path, a drop must sync the dataset under its lock. This leaves it only the pages that are written from
+// now on. A disk's error is reported only once, so it must end the drop.
+void sync_ahead(OpenDomain& open, Time deadline) {
+  if (open.peer().pool().costs().network) return;
+  with_seat(open, deadline, persist_extent).value();
+}
+
 }  // namespace
 
 Result<Dataset> Dataset::open(const Table& table, std::string_view name, const Schema& schema,
@@ -60,7 +68,7 @@ Result<Dataset> Dataset::open(const Table& table, std::string_view name, const S
     if (size != 0) stored->require_room(name, size);
     for (;;) {
       CallDoubt doubt;
-      Result<Dataset> opened = attempt([&] {
+      Result<Dataset> opened = attempt_in_memory([&] {
         const Result<Domain> known = table.find(name, until);
         if (!known.is(Errc::not_found)) known.value();
         Domain domain = open_or_create(peer, name, size, true, until).value();
@@ -71,9 +79,11 @@ Result<Dataset> Dataset::open(const Table& table, std::string_view name, const S
           source = DatasetSource::of(domain, until);
         }
         require_same(name, source.value()->stored()->shape, stored->shape);
+        source.value()->own_columns.declare(source.value()->stored()->shape, stored->shape.size());
         return Dataset(*std::move(source), std::move(domain));
       });
-      if (!opened && doubt.ran_out(opened.error())) throw in_doubt(opened.error());
+      if (!opened && (doubt.ran_out(opened.error()) || (doubt.begun() && opened.is(Errc::system))))
+        throw in_doubt(opened.error());
       if (!opened.is(Errc::deleted)) return *std::move(opened);
     }
   });
@@ -135,21 +145,35 @@ Result<Submission> Dataset::submit(ArrowArrayStream& batches, const SubmitOption
 
 Result<> Dataset::add_column(std::string_view name, std::string_view type, Deadline deadline) const {
   CallDoubt doubt;
-  return doubt.judge(contents()->maker.call([&] {
-    const Time until = deadline.from(contents()->platform.now());
-    const Field field = Shape({{std::string(name), std::string(type), true}}).schema.front();
-    with_lock(log_, until, [&](Holding& holding) { Packer().add_column(holding, field, doubt); }).value();
-    contents()->look_at_shape(until);
-    const Shape& shape = contents()->stored()->shape;
-    if (const auto column = shape.find(name)) require_same(domain().name(), shape.schema[*column], field);
-  }));
+  return doubt.run([&] {
+    return contents()->maker.call([&] {
+      const Time until = deadline.from(contents()->platform.now());
+      if (type.ends_with(" not null"))
+        fail(Errc::invalid_argument, "column '", name,
+             "' must be nullable, since earlier rows have no value for it");
+      const Field field = Shape({{std::string(name), std::string(type), true}}).schema.front();
+      with_lock(log_, until, [&](Holding& holding) { Packer().add_column(holding, field, doubt); }).value();
+      contents()->look_at_shape(until);
+      const Shape& shape = contents()->stored()->shape;
+      const std::optional<std::size_t> column = shape.find(name);
+      if (!column) return;
+      require_same(domain().name(), shape.schema[*column], field);
+      contents()->own_columns.add(shape, *column);
+    });
+  });
 }
 
 Result<> Dataset::drop_before(RowNumber row, Deadline deadline) const {
   CallDoubt doubt;
-  return doubt.judge(with_lock(log_, deadline, [&](Holding& holding) {
-    Packer(contents()->stored()).drop_before(holding, row, doubt);
-  }));
+  return doubt.run([&] {
+    return contents()->maker.call([&] {
+      const Time until = deadline.from(contents()->platform.now());
+      sync_ahead(*Access::open(domain()), until);
+      with_lock(log_, until, [&](Holding& holding) {
+        Packer(contents()->stored()).drop_before(holding, row, doubt);
+      }).value();
+    });
+  });
 }
 
 }  // namespace fablock

@@ -1,11 +1,27 @@
 #include "dataset/held_rows.hpp"
 
-#include "packed/store.hpp"
+#include "column/chore_hold.hpp"
+#include "packed/packer.hpp"
 
 namespace fablock::detail {
 namespace {
 
 constexpr std::chrono::seconds kPatience{1};
+
+// False if it should be tried again. Without the lock, the line could go to a new dataset before the write
+// landed.
+bool try_to_clear(Holding& taken, const DomainEntry& entry, const PlacedHold& placed) {
+  Peer& peer = taken.peer();
+  const Time deadline = peer.platform().now() + kPatience;
+  const ScopedDeadline bounded(taken.fabric(), deadline);
+  const Result<bool> cleared = attempt([&] {
+    return hold_for_chore(peer, taken.shared_tenure(), entry, deadline, [&](Holding& holding) {
+      clear_hold(holding.fabric(), placed);
+      Packer().drop_surplus(holding);
+    });
+  });
+  return cleared ? *cleared : !cleared.is(Errc::timeout);
+}
 
 }  // namespace
 
@@ -24,17 +40,19 @@ std::shared_ptr<HeldRows> HeldRows::take(const Domain& dataset, std::optional<Ro
     const Owner owner(*holding);
     request_heads(owner.ring);
     owner.ring.fabric.fence();
+    const Time until = Deadline(length).from(platform.now());
     const PlacedHold placed =
-        place_hold(*holding, std::max(from.value_or(0), load_heads(owner.ring).first_row));
-    const auto turn = [&platform, holding, placed, progress = rows->progress_,
-                       until = Deadline(length).from(platform.now())] {
+        place_hold(*holding, std::max(from.value_or(0), load_heads(owner.ring).first_row), until);
+    rows->placed_ = placed;
+    const auto turn = [&platform, holding, entry = holding->entry(), placed, progress = rows->progress_,
+                       until] {
       const std::uint32_t ticket = progress->changed.ticket();
       if (!progress->released && platform.now() < until) {
         progress->changed.wait(ticket, std::min(until, platform.now() + kPatience));
         return true;
       }
-      const ScopedDeadline bounded(holding->fabric(), platform.now() + kPatience);
-      if (attempt([&] { clear_hold(holding->fabric(), placed); }).is(Errc::timeout)) return true;
+      // A close need not wait, since the hold ends with the life.
+      if (!try_to_clear(*holding, entry, placed) && !holding->peer().chores.is_closing()) return true;
       progress->cleared = true;
       progress->changed.raise();
       return false;
@@ -45,15 +63,20 @@ std::shared_ptr<HeldRows> HeldRows::take(const Domain& dataset, std::optional<Ro
     clear_hold(holding->fabric(), placed);
     fail(Errc::system, "cannot start the task that would end the hold");
   };
-  read_all_locked(std::array{Column(dataset)}, deadline, place).value();
+  const Result<> placed = read_all_locked(std::array{Column(dataset)}, deadline, place);
+  // An unlock that outlasts the deadline leaves nothing in doubt, since the hold ends with `rows`.
+  if (placed.is(Errc::unavailable) && platform.now() >= deadline) fail(Errc::timeout, placed.error().what());
+  placed.value();
   return rows;
 }
 
 void HeldRows::release() {
   Peer& peer = Access::open(dataset_)->peer();
   if (peer.forked()) return;
+  note_release(peer, placed_);
   progress_->released = true;
   progress_->changed.raise();
+  if (!handed_over_) return;
   for (const Time until = peer.platform().now() + kPatience;;) {
     const std::uint32_t ticket = progress_->changed.ticket();
     if (progress_->cleared || peer.platform().expired(until)) return;

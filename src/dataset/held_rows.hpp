@@ -13,6 +13,9 @@ class HeldRows {
                                         Time deadline);
   ~HeldRows() { release(); }
 
+  // For once the snapshot has been taken. Until then a release does not wait, so a failing call keeps its
+  // deadline.
+  void hand_over() { handed_over_ = true; }
   // It waits for the hold to be cleared, unless a server is silent. A task then goes on trying.
   void release();
 
@@ -29,6 +32,8 @@ class HeldRows {
 
   const Domain dataset_;  // It keeps the peer, and so the life.
   const std::shared_ptr<Progress> progress_;
+  PlacedHold placed_;
+  bool handed_over_ = false;
 };
 
 }  // namespace fablock::detail

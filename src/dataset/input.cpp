@@ -4,8 +4,8 @@
 #include "dataset/row.hpp"
 #include "dataset/source.hpp"
 #include "dataset/stream.hpp"
+#include "platform/memory.hpp"
 #include "submit/calls.hpp"
-#include "submit/memory.hpp"
 
 namespace fablock::detail {
 namespace {
@@ -13,7 +13,6 @@ namespace {
 // Fewer rows than this go through the log, since a scan would pay for each small block for as long as it is
 // kept.
 constexpr std::uint64_t kFewestBulkRows = 4096;
-constexpr std::chrono::seconds kLongestLookAtShape{3};
 
 OpenDomain& open_of(const Dataset& dataset) { return *Access::open(dataset.domain()); }
 
@@ -23,7 +22,7 @@ bool fits_log(const Dataset& dataset, std::size_t bytes) {
 }
 
 std::vector<std::byte> frame_of(const Bulk& bulk) {
-  std::vector<Array> columns = arrays_for(bulk.shape->types);
+  std::vector<Array> columns = arrays_for(bulk.types);
   for (const Slice& slice : bulk.slices) {
     for (std::size_t column = 0; column < columns.size(); ++column)
       columns[column].add(slice.columns[column], 0, slice.rows);
@@ -44,41 +43,58 @@ Bulk bulk_of(const std::shared_ptr<const Shape>& shape, Bytes frame) {
 
 const Shape& DatasetInput::shape_of(const Dataset& dataset) { return dataset.contents()->stored()->shape; }
 
-const Shape& DatasetInput::fresh_shape_of(const Dataset& dataset) {
-  dataset.contents()
-      ->maker
-      .call([&] {
-        dataset.contents()->look_at_shape(dataset.contents()->platform.now() + kLongestLookAtShape);
-      })
-      .value();
+const Shape& DatasetInput::fresh_shape_of(const Dataset& dataset, Deadline deadline) {
+  DatasetSource& source = *dataset.contents();
+  source.maker.call([&] { source.look_at_shape(deadline.from(source.platform.now())); }).value();
   return shape_of(dataset);
 }
 
-const Shape& DatasetInput::shape_for(const Dataset& dataset, const ArrowSchema& schema) {
+const OwnColumns& DatasetInput::own_columns_of(const Dataset& dataset) {
+  return dataset.contents()->own_columns;
+}
+
+const Shape& DatasetInput::shape_for(const Dataset& dataset, Deadline deadline, const ArrowSchema& schema) {
   const Shape& known = shape_of(dataset);
-  return names_a_stranger(known, schema) ? fresh_shape_of(dataset) : known;
+  return names_a_stranger(known, schema) ? fresh_shape_of(dataset, deadline) : known;
 }
 
 std::shared_ptr<const Shape> DatasetInput::shared_shape() const {
   return {dataset_.contents()->owner_of(*shape_), shape_};
 }
 
-DatasetInput::DatasetInput(const Dataset& dataset, std::span<const Value> row)
+DatasetInput::DatasetInput(const Dataset& dataset, std::span<const Value> row, Deadline deadline)
     : dataset_(dataset), shape_(&shape_of(dataset)) {
-  if (row.size() > shape_->size()) shape_ = &fresh_shape_of(dataset);
+  if (row.size() > shape_->size()) shape_ = &fresh_shape_of(dataset, deadline);
+  const std::vector<std::size_t> places = own_columns_of(dataset).places_of_row(*shape_, row.size());
+  std::vector<Value> placed(places.empty() ? 0 : std::ranges::max(places) + 1);
+  for (std::size_t value = 0; value < places.size(); ++value) placed[places[value]] = row[value];
+  take_row(places.empty() ? row : placed);
+}
+
+DatasetInput::DatasetInput(const Dataset& dataset, const Shape& shape, std::span<const Value> row)
+    : dataset_(dataset), shape_(&shape) {
+  take_row(row);
+}
+
+void DatasetInput::take_row(std::span<const Value> row) {
   frame_ = encode_row(*shape_, row);
-  if (!fits_log(dataset, frame_.size()))
+  if (!fits_log(dataset_, frame_.size()))
     bulk_ = std::make_shared<Bulk>(bulk_of(shared_shape(), std::exchange(frame_, {})));
 }
 
-DatasetInput::DatasetInput(const Dataset& dataset, const ArrowSchema& schema, const ArrowArray& batch)
-    : dataset_(dataset), shape_(&shape_for(dataset, schema)) {
-  take({Importer(*shape_, schema).view(batch)});
+DatasetInput::DatasetInput(const Dataset& dataset, const ArrowSchema& schema, const ArrowArray& batch,
+                           Deadline deadline)
+    : DatasetInput(dataset, Importer(shape_for(dataset, deadline, schema), schema), batch) {}
+
+DatasetInput::DatasetInput(const Dataset& dataset, const Importer& importer, const ArrowArray& batch)
+    : dataset_(dataset), shape_(&importer.shape()) {
+  take({importer.view(batch)});
 }
 
-DatasetInput::DatasetInput(const Dataset& dataset, ArrowArrayStream& batches, Deadline deadline)
+DatasetInput::DatasetInput(const Dataset& dataset, ArrowArrayStream& batches, Deadline deadline,
+                           Deadline for_each_batch)
     : dataset_(dataset) {
-  take_stream([&] { return read_all(batches); }, deadline);
+  take_stream([&] { return read_all(batches, deadline); }, for_each_batch);
 }
 
 DatasetInput::DatasetInput(const Dataset& dataset, const Shape& shape,
@@ -101,8 +117,8 @@ void DatasetInput::take_stream(const std::function<std::vector<Slice>()>& read, 
   was_read.value();
 }
 
-std::vector<Slice> DatasetInput::read_all(ArrowArrayStream& batches) {
-  const Importer importer = Importer::of(batches, std::bind_front(shape_for, std::cref(dataset_)));
+std::vector<Slice> DatasetInput::read_all(ArrowArrayStream& batches, Deadline deadline) {
+  const Importer importer = Importer::of(batches, std::bind_front(shape_for, std::cref(dataset_), deadline));
   shape_ = &importer.shape();
   std::vector<Slice> slices;
   for (;;) {
@@ -153,7 +169,7 @@ Result<Submission> DatasetInput::place() {
 
 Receipt append_stream(const Dataset& dataset, SourceStep step, Deadline deadline, ArrowArrayStream& batches) {
   const EarlierGuardsScope before_reading(open_of(dataset).peer().platform());
-  Result<DatasetInput> input = attempt([&] { return DatasetInput(dataset, batches, deadline); });
+  Result<DatasetInput> input = attempt([&] { return DatasetInput(dataset, batches, deadline, deadline); });
   if (!input) return {.error = input.error()};
   input->step = std::move(step);
   return with_stream_used(input->append(deadline));
@@ -162,7 +178,8 @@ Receipt append_stream(const Dataset& dataset, SourceStep step, Deadline deadline
 Result<Submission> submit_stream(const Dataset& dataset, SourceStep step, const SubmitOptions& options,
                                  ArrowArrayStream& batches) {
   const EarlierGuardsScope before_reading(open_of(dataset).peer().platform());
-  Result<DatasetInput> input = attempt([&] { return DatasetInput(dataset, batches); });
+  Result<DatasetInput> input =
+      attempt([&] { return DatasetInput(dataset, batches, options.room, Deadline::never()); });
   if (!input) return input.error();
   input->step = std::move(step);
   return with_stream_used(input->submit(options));

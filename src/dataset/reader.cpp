@@ -19,16 +19,6 @@ constexpr Duration kShortestPause = 50us;
 constexpr Duration kLongestPause = 5ms;
 constexpr int kShareOfTheWait = 8;
 
-// What a log may have gained since a look that failed.
-constexpr std::uint64_t kLinesSince = 1024;
-
-// `bounds` are recent ones, and say where the log's frames may be.
-RingCopy copy_of(const Store& store, const Bounds& bounds) {
-  const Ring& log = store.log;
-  const Position end = bounds.head + std::min(lines_used(log, bounds) + kLinesSince, log.capacity());
-  return RingCopy(log, store.row_heads(), log.ranges(bounds.head, end));
-}
-
 // Runs `body(store, heads, bounds)` on what was true at one moment, and again if a writer has spoiled what it
 // read.
 template <class Body>
@@ -45,7 +35,7 @@ auto at_one_moment(const DatasetSource& source, const Store& store, Time deadlin
     }
     source.platform.mark("dataset.look_again", store.log.entry.index);
     if (store.log.pool->costs().network) {
-      if (RingCopy copy = copy_of(store, bounds); copy.is_of_one_moment()) {
+      if (RingCopy copy = RingCopy::of_log(store.log, store.row_heads()); copy.is_of_one_moment()) {
         const Store copied(copy.ring(), *source.owner_of(store.shape));
         const Bounds then = bounds_unlocked(copied.log);
         auto result = attempt([&] { return body(copied, copied.read_heads(), then); });
@@ -111,7 +101,8 @@ void require_not_lost(const Store& store, const Heads& heads, const Log& log, Ro
   const Place place = seek(store, log.manifest, heads, row);
   const RowNumber next = first_row_from(store, log, place, row);
   const auto may_stand_there = [&] {
-    return row == heads.first_row || row % kGapGrid == 0 || out_of_gap(store, log, place, row) == row;
+    return row == heads.first_row || out_of_gap(store, log, place, row) == row ||
+           (row % kGapGrid == 0 && !is_from_another_copy(store.log.fabric, store.log.layout, row));
   };
   if (next == row || (next % kGapGrid == 0 && may_stand_there())) return;
   fail(Errc::truncated, "row ", row, " of the dataset '", store.name(),
@@ -169,6 +160,9 @@ RowNumber detail::first_row_from(DatasetSource& source, RowNumber row, Time dead
     return at_one_moment(source, store, deadline,
                          [&](const Store& seen, const Heads& heads, const Bounds& bounds) {
                            const Log log = read_log(seen.log, bounds);
+                           // A busy dropper erases the first block before a distant reader can look at it.
+                           if (row < heads.first_row && !may_have_gaps(heads.first_row, log.end))
+                             return heads.first_row;
                            const RowNumber kept = std::max(row, heads.first_row);
                            return first_row_from(seen, log, seek(seen, log.manifest, heads, kept), kept);
                          });
@@ -203,6 +197,7 @@ Result<Snapshot> DatasetReader::snapshot(const Selection& selection, Deadline de
                            });
     });
     source_->last_snapshot.set(snapshot->log);
+    if (snapshot->held) snapshot->held->hand_over();
     return Snapshot(snapshot);
   });
 }

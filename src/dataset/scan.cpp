@@ -10,18 +10,22 @@ namespace {
 // A batch takes blocks until it has this much. A larger one would fall out of the processor's cache.
 constexpr std::uint64_t kBatchBytes = 1 << 20;
 
+std::uint64_t bytes_to_fill(const Type& type) { return std::max(type.null_bytes(), 1U); }
+
 // The first of them, as long as they follow each other with no gap in their rows.
 std::vector<Block> one_batch_of(const std::deque<Block>& ahead, const Shape& shape,
                                 std::span<const std::size_t> columns) {
   std::vector<Block> blocks;
   std::uint64_t bytes = 0;
   for (const Block& block : ahead) {
-    if (!blocks.empty() && (bytes >= kBatchBytes || block.first_row != blocks.back().end_row())) break;
-    bytes += bytes_of_chunks(shape, blocks.emplace_back(block), columns);
+    std::uint64_t nulls = 0;
     for (const std::size_t column : columns) {
-      if (column >= block.chunks.size())
-        bytes += std::uint64_t{block.rows} * std::max(shape.types[column].width, 1U);
+      if (!block.stores(column)) nulls += block.rows * bytes_to_fill(shape.types[column]);
     }
+    if (!blocks.empty() &&
+        (std::max(bytes, nulls) >= kBatchBytes || block.first_row != blocks.back().end_row()))
+      break;
+    bytes += nulls + bytes_of_chunks(shape, blocks.emplace_back(block), columns);
   }
   return blocks;
 }
@@ -59,15 +63,16 @@ std::uint64_t overlap(RowRange range, RowNumber first, RowNumber end) {
 }
 
 // The batch's arrays have the rows from `first` up to `end`.
-Batch within_range(std::shared_ptr<BatchData> batch, RowRange range, RowNumber first, RowNumber end) {
+std::shared_ptr<BatchData> within_range(std::shared_ptr<BatchData> batch, RowRange range, RowNumber first,
+                                        RowNumber end) {
   batch->first = std::max(first, range.first);
   batch->offset = batch->first - first;
   batch->size = overlap(range, first, end);
-  return Batch(std::move(batch));
+  return batch;
 }
 
-// Empty if the next blocks have none of the snapshot's rows.
-std::optional<Batch> batch_of_blocks(const SnapshotData& snapshot, BlockWalk& walk, Time deadline) {
+// Null if the next blocks have none of the snapshot's rows.
+std::shared_ptr<BatchData> batch_of_blocks(const SnapshotData& snapshot, BlockWalk& walk, Time deadline) {
   std::shared_ptr<BatchData> batch;
   const std::vector<Block> blocks =
       read_blocks(snapshot, walk, deadline, [&](const Store& store, const std::deque<Block>& ahead) {
@@ -81,7 +86,7 @@ std::optional<Batch> batch_of_blocks(const SnapshotData& snapshot, BlockWalk& wa
   return within_range(std::move(batch), snapshot.range, blocks.front().first_row, blocks.back().end_row());
 }
 
-std::optional<Batch> batch_of_loose_rows(const SnapshotData& snapshot, std::size_t& at) {
+std::shared_ptr<BatchData> batch_of_loose_rows(const SnapshotData& snapshot, std::size_t& at) {
   const std::vector<LooseFrame>& loose = snapshot.log.loose;
   while (at < loose.size() && loose[at].end_row() <= snapshot.range.first) ++at;
   if (at == loose.size() || loose[at].first_row >= snapshot.range.end) return {};
@@ -94,6 +99,26 @@ std::optional<Batch> batch_of_loose_rows(const SnapshotData& snapshot, std::size
   return within_range(std::move(batch), snapshot.range, loose[at - count].first_row, loose[at - 1].end_row());
 }
 
+// Arrow gives a null its type's full width. So rows with unfilled arrays are given a few at a time.
+Batch take_batch(const SnapshotData& snapshot, std::shared_ptr<BatchData>& rest) {
+  std::uint64_t row_bytes = 0;
+  for (const Array& column : rest->columns)
+    row_bytes += column.is_unfilled() ? bytes_to_fill(*column.type) : 0;
+  if (row_bytes == 0) return Batch(std::exchange(rest, nullptr));
+  std::shared_ptr<BatchData> part = empty_batch(snapshot);
+  part->first = rest->first;
+  part->size = std::min<std::uint64_t>(rest->size, kBatchBytes / row_bytes + 1);
+  for (std::size_t i = 0; i < part->columns.size(); ++i) {
+    part->columns[i].add(rest->columns[i].view(), rest->offset, part->size);
+    part->columns[i].fill();
+  }
+  rest->first += part->size;
+  rest->offset += part->size;
+  rest->size -= part->size;
+  if (rest->size == 0) rest.reset();
+  return Batch(std::move(part));
+}
+
 }  // namespace
 
 Result<std::optional<Batch>> Scan::next(Deadline deadline) {
@@ -101,10 +126,10 @@ Result<std::optional<Batch>> Scan::next(Deadline deadline) {
   return snapshot.source->maker.call([&]() -> std::optional<Batch> {
     if (snapshot.range.first == snapshot.range.end) return {};
     const Time until = deadline.from(snapshot.source->platform.now());
-    while (!state_->blocks.done()) {
-      if (std::optional<Batch> batch = batch_of_blocks(snapshot, state_->blocks, until)) return batch;
-    }
-    return batch_of_loose_rows(snapshot, state_->loose);
+    std::shared_ptr<BatchData>& rest = state_->rest;
+    while (!rest && !state_->blocks.done()) rest = batch_of_blocks(snapshot, state_->blocks, until);
+    if (!rest) rest = batch_of_loose_rows(snapshot, state_->loose);
+    return rest ? std::optional(take_batch(snapshot, rest)) : std::nullopt;
   });
 }
 

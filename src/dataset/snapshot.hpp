@@ -20,12 +20,6 @@ struct SnapshotData {
   Log log{};
 };
 
-struct ScanState {
-  std::shared_ptr<const SnapshotData> snapshot;
-  BlockWalk blocks;
-  std::size_t loose = 0;  // The next of the log's frames.
-};
-
 // The batch is `size` rows of the arrays, from `offset` on. Whole chunks are read, for their checksums.
 struct BatchData {
   std::shared_ptr<const StoredShape> stored;  // It has the arrays' types.
@@ -33,6 +27,13 @@ struct BatchData {
   RowNumber first = 0;
   std::size_t offset = 0;
   std::size_t size = 0;
+};
+
+struct ScanState {
+  std::shared_ptr<const SnapshotData> snapshot;
+  BlockWalk blocks;
+  std::size_t loose = 0;              // The next of the log's frames.
+  std::shared_ptr<BatchData> rest{};  // Rows that have been read and not given. Its arrays may be unfilled.
 };
 
 }  // namespace fablock::detail

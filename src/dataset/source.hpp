@@ -4,6 +4,7 @@
 #include <list>
 #include <mutex>
 
+#include "dataset/own_columns.hpp"
 #include "fablock/dataset.hpp"
 #include "packed/log.hpp"
 #include "platform/fork.hpp"
@@ -59,6 +60,7 @@ class DatasetSource {
   Platform& platform;
   const Maker maker;
   std::optional<Domain> seated;  // Empty for a reader with no seat.
+  OwnColumns own_columns;
   Bookmark last_bounds;
   Bookmark last_snapshot;
 

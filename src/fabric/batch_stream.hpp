@@ -32,6 +32,10 @@ class BatchStream {
   // batch would. It waits only when the disk is nearly full, and if it gives up, nothing is known.
   virtual WaitEnd reserve(const AccessBatch& batch, const WaitPolicy& policy) = 0;
 
+  // It changes when this process learns that the stripe has a new server, whose volatile lines begin blank.
+  // Like the name of any start, it is only ever compared.
+  virtual StartName server_term() const { return 0; }
+
  protected:
   explicit BatchStream(std::uint32_t stripe) : stripe_(stripe) {}
 

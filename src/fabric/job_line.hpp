@@ -7,6 +7,9 @@
 // Each names the life. A write that lands late can make a joiner try another seat, or wipe what another has
 // written here, who then writes it again. A dead keeper cannot. So it also seals its occupant line, which
 // only its own life writes, in a way that says that there was a record.
+//
+// A peer that is a part of a command keeps its lineage where a keeper would have the doubt. See
+// membership/lineage.hpp.
 #pragma once
 
 #include "fabric/access.hpp"
@@ -45,11 +48,16 @@ class JobLine {
   void post_doubt(Fabric& fabric, JobFate doubt) const;
   void post_eviction(Fabric& fabric) const;
 
+  static std::uint64_t lineage_in(const Line& line) { return line[kDoubt]; }
+  void post_lineage(Fabric& fabric, std::uint64_t lineage) const { post_last_word(fabric, lineage); }
+
  private:
   static constexpr Address kFirstSeatLine = 66;
   static constexpr Address kLinesInASeat = 5;
   static constexpr Address kOccupantLine = 3;
   static constexpr std::uint32_t kUnfreezable = 1U << 31;  // Beside the number of the first process.
+  // Beside the id of the top cgroup, where it misleads no release that does not know of it.
+  static constexpr std::uint64_t kStrayed = 1ULL << 63;
 
   enum Word : std::uint8_t { kClaim, kLifeAndInit, kStartAndToken, kGroup, kTop, kBoot, kChecksum, kDoubt };
 
@@ -63,6 +71,7 @@ class JobLine {
     fabric.flush(address, words.size_bytes());
   }
 
+  void post_last_word(Fabric& fabric, std::uint64_t word) const;
   Address occupant_address() const { return address() + kOccupantLine * kLineBytes; }
   std::uint64_t eviction_word() const;
   std::uint64_t end_word() const { return ~eviction_word(); }  // In place of the checksum.
@@ -95,12 +104,13 @@ inline JobNews JobLine::decode(const Line& line) const {
     if (line[kDoubt] == doubt_word(doubt)) news.doubt = doubt;
   }
   if (line[kChecksum] == checksum(line)) {
-    news.record = JobRecord{.cgroup = {line[kGroup], line[kTop]},
+    news.record = JobRecord{.cgroup = {line[kGroup], line[kTop] & ~kStrayed},
                             .init = low(line[kLifeAndInit]) & ~kUnfreezable,
                             .init_started = high(line[kStartAndToken]),
                             .boot = line[kBoot],
                             .token = low(line[kStartAndToken]),
-                            .unfreezable = (line[kLifeAndInit] & kUnfreezable) != 0};
+                            .unfreezable = (line[kLifeAndInit] & kUnfreezable) != 0,
+                            .strayed = (line[kTop] & kStrayed) != 0};
   } else if (high(line[kLifeAndInit]) == life_ && line[kChecksum] != end_word()) {
     news.record = JobRecord{};
     news.damaged = true;
@@ -128,7 +138,7 @@ inline void JobLine::post_record(Fabric& fabric, const JobRecord& record) const 
   line[kLifeAndInit] = pair(life_, record.init | (record.unfreezable ? kUnfreezable : 0));
   line[kStartAndToken] = pair(record.init_started, record.token);
   line[kGroup] = record.cgroup.group;
-  line[kTop] = record.cgroup.top;
+  line[kTop] = record.cgroup.top | (record.strayed ? kStrayed : 0);
   line[kBoot] = record.boot;
   line[kChecksum] = checksum(line);
   post_words(fabric, address(), kLifeAndInit, std::span(line).subspan(kLifeAndInit, kDoubt - kLifeAndInit));
@@ -143,12 +153,16 @@ inline void JobLine::post_end(Fabric& fabric) const {
   post_words(fabric, address(), kChecksum, {&word, 1});
 }
 
+inline void JobLine::post_doubt(Fabric& fabric, JobFate doubt) const {
+  post_last_word(fabric, doubt_word(doubt));
+}
+
 // Memory writes back whole lines. A joiner's claim that was written back late could win it a life (I7), so
 // this wipes any claim.
-inline void JobLine::post_doubt(Fabric& fabric, JobFate doubt) const {
+inline void JobLine::post_last_word(Fabric& fabric, std::uint64_t word) const {
   Line line = read_line(fabric, address());
   if (line[kClaim] != eviction_word()) line[kClaim] = 0;
-  line[kDoubt] = doubt_word(doubt);
+  line[kDoubt] = word;
   post_line(fabric, address(), line);
 }
 

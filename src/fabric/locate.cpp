@@ -5,6 +5,7 @@
 #include "fabric/direct/direct_pool.hpp"
 #include "fabric/file/claimed_byte.hpp"
 #include "fabric/file/create.hpp"
+#include "fabric/life_step.hpp"
 #include "fabric/mapped/mapped_pool.hpp"
 #include "fabric/word/client.hpp"
 #include "fabric/word/word_pool.hpp"
@@ -41,6 +42,17 @@ class Overwritten final : public OldPool {
     revoke([](Seat /*seat*/) { return kRetiredLife; });
   }
 
+  // Where the lives of a pool in the same memory start, so that no late revocation can name one of them. The
+  // numbers go round before they run short.
+  Life past_every_life() const {
+    Life highest = 0;
+    for (Seat seat = 0; seat < pool_->spec().seats; ++seat) {
+      const Life revoked = pool_->revoked_through(seat);
+      highest = std::max({highest, pool_->last_attached(seat), revoked == kRetiredLife ? 0 : revoked});
+    }
+    return past_lost_lives(highest % (Life{1} << 31) / kLifeStep * kLifeStep).life;
+  }
+
  private:
   void revoke(const std::function<Life(Seat)>& last_life) {
     std::vector<std::pair<Seat, Life>> lives;
@@ -67,8 +79,8 @@ class Overwritten final : public OldPool {
   const std::function<void(Pool&)> revoked_;
 };
 
-std::unique_ptr<OldPool> open_old(Medium medium, const Label& label,
-                                  const std::function<void(Pool&)>& revoked) {
+std::unique_ptr<Overwritten> open_old(Medium medium, const Label& label,
+                                      const std::function<void(Pool&)>& revoked) {
   if (label.version == 1 && !medium.is_device()) {
     const Format1LockedOut nobody_has_it(medium, label.version);
     return nullptr;
@@ -135,6 +147,21 @@ std::shared_ptr<Pool> open_pool(const std::string& region, const OpenOptions& op
   return word::open_pool(region, options, reach_by);
 }
 
+bool is_same_memory(const Pool& one, const Pool& other) {
+  const auto* const served = dynamic_cast<const word::WordPool*>(&one);
+  if (const auto* const too = dynamic_cast<const word::WordPool*>(&other);
+      served != nullptr && too != nullptr)
+    return served->shares_servers_with(*too);
+  const auto* first = dynamic_cast<const FilePool*>(&one);
+  const auto* second = dynamic_cast<const FilePool*>(&other);
+  if (first == nullptr || second == nullptr) return first == second && one.start_name() == other.start_name();
+  const auto file_of = [](const FilePool& pool) {
+    const struct stat status = pool.file().medium().status();
+    return std::pair(status.st_dev, status.st_ino);
+  };
+  return file_of(*first) == file_of(*second);
+}
+
 std::vector<DiskUse> disk_use(Pool& pool) {
   if (auto* const served = dynamic_cast<word::WordPool*>(&pool)) return served->disk_use();
   const auto* mapped = dynamic_cast<const FilePool*>(&pool);
@@ -164,10 +191,12 @@ void create_pool(const std::string& region, const PoolSpec& spec, bool overwrite
     look();
     return word::create_pool(region, spec, overwrite, fill);
   }
+  std::optional<Life> old_lives;
   const auto format_and_fill = [&](Medium medium, const Label& label) {
     const PoolFile file(Medium(medium.path()), label);
     if (spec.backend == Backend::direct) {
       HostBoard::format(file, hosts);
+      if (old_lives) HostBoard(file, {}).reset({*old_lives, kNoSeat, Cause::reformatted});
     } else {
       ControlPlane(file).add_checks();
       add_checks_to(office_controls(file));
@@ -175,7 +204,10 @@ void create_pool(const std::string& region, const PoolSpec& spec, bool overwrite
     fill(*pool_in(std::move(medium), label, {}));
   };
   const auto open = [&](Medium medium, const Label& label) {
-    return open_old(std::move(medium), label, revoked);
+    const bool in_place = medium.is_device();
+    std::unique_ptr<Overwritten> old = open_old(std::move(medium), label, revoked);
+    if (old && in_place) old_lives = old->past_every_life();
+    return old;
   };
   create_medium(region, spec, overwrite, {look, open, format_and_fill});
 }
@@ -279,7 +311,8 @@ RestoresAt restores_at(const std::string& path, const FileAccess& asker) {
       served = bool(attempt([&] { asker.open_companion(Marks::path_for(path, stripe), O_RDONLY); }));
     return restored_to(medium).raised_to(highest_marked_floors(medium, stripes));
   });
-  return {mark.floors.raised_to(file ? *file : RestoredTo{}), mark.staged, source, served};
+  return {mark.floors.raised_to(file ? *file : RestoredTo{}), mark.staged, source, served,
+          found && *found ? !mark.staged : served};
 }
 
 void note_restore_in(const std::string& path, std::uint64_t table_id, const RestoredTo& floors) {
@@ -296,6 +329,8 @@ void note_table_in(Pool& pool, std::uint64_t table_id, const RestoredTo& floors)
   if (floors.epoch > restored_to(medium).epoch) stamp_restored_to(medium, floors);
   stamp_table_id(medium, table_id);
 }
+
+void note_staged_at(const std::string& path) { stage_marks(Medium(path)); }
 
 void note_migrated(Pool& pool) {
   if (const auto* mapped = dynamic_cast<const FilePool*>(&pool)) mapped->file().note_earlier_writers_fenced();
@@ -319,7 +354,7 @@ void restore_file(const std::string& path, const OpenOptions& options,
     pool->file().medium().rewrite_data();
   }
   const Medium& medium = pool->file().medium();
-  if (is_copy(medium)) pool->file().visits()->stage();  // From here on it looks like an original.
+  if (is_copy(medium)) stage_marks(medium);  // From here on it looks like an original.
   stamp_no_boot(medium);
   stamp_unsaved_pages(medium, false);
   pool->end_every_life();
@@ -328,9 +363,10 @@ void restore_file(const std::string& path, const OpenOptions& options,
   medium.sync();
   stamp_this_boot(medium);
   pool->file().closing()->close([&] { return pool->file().save(); });
+  if (has_unsaved_pages(medium)) fail_unsaved(medium);
 }
 
-WritesKept writes_kept_by(Pool& pool) {
+WritesKept writes_kept_by(Pool& pool, const std::vector<std::string>& folders) {
   const PoolFile& file = dynamic_cast<FilePool&>(pool).file();
   const Medium& medium = file.medium();
   if (is_backup(medium) || is_half_restored(medium)) return {};
@@ -338,8 +374,22 @@ WritesKept writes_kept_by(Pool& pool) {
     require_every_write(medium, file.closing()->closed());
     file.visits()->require_latest();
   });
-  const std::optional<std::string> mark = file.visits()->mark_of_later_state();
+  std::optional<std::string> mark = file.visits()->mark_of_later_state();
+  if (!mark && is_copy(medium)) mark = file.visits()->mark_of_later_copy({folders.begin(), folders.end()});
   return {vouched && !mark && !is_copy(medium) && !file.may_hide_refused_write(), mark};
+}
+
+bool may_have_old_peers(const std::string& path) {
+  const Result<> taken = attempt([&] {
+    const Medium medium(path);
+    const Label label = read_ready_label(medium);
+    if (label.version >= kWritersLockVersion || label.spec.backend != Backend::shim || !opens_by_path(path) ||
+        !locked_from(medium, 0, 0, ByteLock::Mode::shared)) {
+      return;
+    }
+    const Takeover trial(medium, label, /*moved=*/false);
+  });
+  return taken.is(Errc::already_exists);
 }
 
 Takeover::Takeover(const Medium& medium, const Label& label, bool moved)
@@ -373,7 +423,7 @@ void Takeover::require_no_peer() const {
   };
   if (!not_alone_) return;
   if (std::ranges::any_of(ControlPlane(file).seats.first(file.spec().seats), is_open) ||
-      (file.has_current_label() && std::ranges::any_of(office_controls(file), is_open)))
+      (file.has_office_seats() && std::ranges::any_of(office_controls(file), is_open)))
     throw Error(*not_alone_);
 }
 

@@ -17,6 +17,9 @@ std::shared_ptr<Pool> open_pool(const std::string& region, const OpenOptions& op
 // The same, but it waits for word servers until `reach_by`.
 std::shared_ptr<Pool> open_pool(const std::string& region, const OpenOptions& options, Time reach_by);
 
+// Tells two pools of one region from those of a region and its copy.
+bool is_same_memory(const Pool& one, const Pool& other);
+
 // One for a file, one for each stripe's present server, and none for a device.
 std::vector<DiskUse> disk_use(Pool& pool);
 
@@ -68,12 +71,15 @@ struct RestoresAt {
   bool staged = false;  // As in Mark.
   BackupSource source = BackupSource::path;
   bool served = false;  // A server has left its mark there.
+  bool used = false;    // A mark shows that a region has been formatted, joined or served there.
 };
 RestoresAt restores_at(const std::string& path, const FileAccess& asker);
 // Has the file carry its table's id and its floors wherever it is moved.
 void note_restore_in(const std::string& path, std::uint64_t table_id, const RestoredTo& floors);
 // The same for a format or a migration. It does nothing unless the pool is a file.
 void note_table_in(Pool& pool, std::uint64_t table_id, const RestoredTo& floors = {});
+// Has the mark beside a file say that a copy was restored there, unless there is a mark.
+void note_staged_at(const std::string& path);
 // Says that no program of an earlier format can write the pool any more.
 void note_migrated(Pool& pool);
 
@@ -94,7 +100,11 @@ struct WritesKept {
   // or against a file whose restore has begun.
   std::optional<std::string> accusing_mark{};
 };
-WritesKept writes_kept_by(Pool& pool);
+// The original of a copy is looked for in `folders` too.
+WritesKept writes_kept_by(Pool& pool, const std::vector<std::string>& folders);
+
+// Whether a server cannot take a file of an earlier format over, because a lock on it may be a peer's.
+bool may_have_old_peers(const std::string& path);
 
 // Keeps everybody out of a file that opens by path, while a word server makes it its own. It fails, having
 // lost nothing, if the file is open, or may lack writes. `moved` says that a copy has the latest state.

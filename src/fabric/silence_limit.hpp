@@ -78,6 +78,14 @@ class SeenThrough : SilenceLimit {
   static constexpr std::chrono::milliseconds kGrace{1};
 };
 
+// For what a call wants from another stripe while it holds a lock, or may be granted one. While this scope
+// lives, the thread's waits fail with Errc::timeout as soon as a server seems silent, whatever the call's
+// deadline is. The call then does without the answer, or gives its locks back and waits.
+class UnlessSilent : OwnDeadline {
+ public:
+  UnlessSilent(Platform& platform, Fabric& fabric) : OwnDeadline(fabric, platform.now()) {}
+};
+
 // An OwnDeadline that takes the innermost limit with it, where a plain one would hide that.
 class Overtime : OwnDeadline {
  public:

@@ -23,6 +23,10 @@ bool is_of_the_domain(const Error& error) {
                             error.code()) != 0;
 }
 
+std::uint64_t start_of(const Update& news) {
+  return news.snapshot ? news.snapshot->range().first : news.rows.rows.front().position;
+}
+
 }  // namespace
 
 Onlooker::Onlooker(Platform& platform, std::shared_ptr<Pool> its_pool)
@@ -58,8 +62,13 @@ Followed::Followed(const Onlooker& onlooker, const DomainEntry& entry, std::uint
 
 bool Followed::has_plain_news(const Record& record) const {
   const Position tail = tail_of(record.cargo);
-  return !dataset_ && record.cargo == Cargo{tail, entry().stamp()} && entry().origin <= next &&
+  return !dataset_ && !in_hand_ && record.cargo == Cargo{tail, entry().stamp()} && entry().origin <= next &&
          next <= tail && (tail - next) * kLineBytes <= entry().ring_bytes() && !may_have_gaps(next, tail);
+}
+
+Position Followed::recorded_tail() {
+  const auto bits = attempt([&] { return cell.look_at(last_line); });
+  return bits && *bits ? tail_of(unpack<Record>(**bits).cargo) : kMaxPosition;
 }
 
 bool Followed::needs_the_catalogue(const Record& record) const {
@@ -67,29 +76,46 @@ bool Followed::needs_the_catalogue(const Record& record) const {
 }
 
 std::optional<Update> Followed::read_slowly(std::size_t max_bytes, Time deadline) {
-  Result<std::optional<Update>> news = attempt([&] { return read_news(max_bytes, deadline); });
+  if (in_hand_ && start_of(*in_hand_) == next) return std::exchange(in_hand_, std::nullopt);
+  in_hand_.reset();
+  Result<std::optional<Update>> news = attempt([&] { return read_news(next, max_bytes, deadline); });
   if (news.is(Errc::truncated)) {
     news = attempt([&, dropped = news.error()]() -> std::optional<Update> {
-      const std::uint64_t further = where_to_go_on(deadline);
+      std::uint64_t further = where_to_go_on(deadline);
       if (further == next) throw Error(dropped);
+      if (was_overtaken_) further = read_ahead(further, max_bytes, deadline);
       return Update{{entry().name, further}, {}, {}, dropped};
     });
   }
-  if (!news && is_of_the_domain(news.error())) {
-    ended = true;
-    return Update{{entry().name, next}, {}, {}, news.error()};
-  }
-  if (news.value()) next = (*news)->next;
+  if (!news && is_of_the_domain(news.error())) return Update{{entry().name, next}, {}, {}, news.error()};
   return *std::move(news);
 }
 
-std::optional<Update> Followed::read_news(std::size_t max_bytes, Time deadline) const {
+void Followed::give(Update update, std::vector<Update>& news) {
+  const Update& given = news.emplace_back(std::move(update));
+  ended = given.error && given.next == next;
+  next = given.next;
+  was_overtaken_ = given.error.has_value();
+}
+
+// The head may move on faster than this reader can ask for the rows there. A read that names no start gets
+// those that stay.
+std::uint64_t Followed::read_ahead(std::uint64_t least, std::size_t max_bytes, Time deadline) {
+  Result<std::optional<Update>> read = attempt([&] { return read_news(std::nullopt, max_bytes, deadline); });
+  if (!read && is_of_the_domain(read.error())) return least;
+  std::optional<Update> news = *std::move(read);
+  if (!news || start_of(*news) < least) return least;
+  return start_of(in_hand_.emplace(*std::move(news)));
+}
+
+std::optional<Update> Followed::read_news(std::optional<std::uint64_t> from, std::size_t max_bytes,
+                                          Time deadline) const {
   if (dataset_) {
-    const Snapshot snapshot = ReaderOf(dataset_).snapshot({.from = next}, deadline).value();
+    const Snapshot snapshot = ReaderOf(dataset_).snapshot({.from = from}, deadline).value();
     if (snapshot.range().first == snapshot.range().end) return {};
     return Update{{entry().name, snapshot.range().end}, {}, snapshot};
   }
-  const Range range{.from = next, .max_bytes = max_bytes};
+  const Range range{.from = from, .max_bytes = max_bytes};
   Rows rows = domain_->call([&](const Ring& ring) { return read_column(ring, range); }).value();
   if (rows.rows.empty()) return {};
   const Position end = rows.next;
@@ -101,7 +127,7 @@ std::uint64_t Followed::where_to_go_on(Time deadline) const {
   const auto in_column = [&](const Ring& ring) {
     const Bounds bounds = column_bounds(ring);
     if (next < bounds.head || next > bounds.tail) return std::clamp(next, bounds.head, bounds.tail);
-    return end_of_row_before(ring, bounds, next).value_or(bounds.head);
+    return where_rows_were_lost(ring, bounds, next);
   };
   return domain_->call(in_column).value();
 }

@@ -34,6 +34,11 @@ class Followed {
   bool needs_the_catalogue(const Record& record) const;
   // As the public calls read, in several round trips. It fails only if that may be tried again.
   std::optional<Update> read_slowly(std::size_t max_bytes, Time deadline);
+  // Only this moves the cursor, and only once the update is in `news`. An error that leaves the cursor where
+  // it is ends the following.
+  void give(Update update, std::vector<Update>& news);
+  // The tail in `last_line`, or kMaxPosition if that cannot be read.
+  Position recorded_tail();
 
   std::uint64_t next;
   Cell cell;
@@ -44,14 +49,20 @@ class Followed {
   Position fetch_to = 0;               // Frames up to here are committed, and lie where the entry says.
   Fetched fetched = Fetched::not_yet;  // Since its record was last judged.
   Time read_slowly_at{};
-  bool ended = false;  // It has been removed, or has failed.
+  bool shares_rows = false;  // Its head line has said that another column may decide one of its rows.
+  bool ended = false;        // It has been removed, or has failed.
 
  private:
-  std::optional<Update> read_news(std::size_t max_bytes, Time deadline) const;
+  std::optional<Update> read_news(std::optional<std::uint64_t> from, std::size_t max_bytes,
+                                  Time deadline) const;
+  // Gives where the rows go on, which is at `least` or later.
+  std::uint64_t read_ahead(std::uint64_t least, std::size_t max_bytes, Time deadline);
   std::uint64_t where_to_go_on(Time deadline) const;
 
   const std::shared_ptr<SeatlessDomain> domain_;
   std::shared_ptr<DatasetSource> dataset_;
+  bool was_overtaken_ = false;     // The last update was an error.
+  std::optional<Update> in_hand_;  // It comes after the error that tells where it starts.
 };
 
 }  // namespace fablock::detail

@@ -31,12 +31,34 @@ void require_no_plain_bytes(const Onlooker& onlooker, std::span<const std::share
     column_bounds({fabric, onlooker.layout, *entry, onlooker.pool.get()});
 }
 
+std::shared_ptr<Pool> open_pool_by(Platform& platform, Time deadline, const std::string& region,
+                                   const OpenOptions& options) {
+  Interruption* const outer = Interruption::current();
+  const Interruption in_time(
+      [&] { return platform.now() >= deadline || (outer != nullptr && outer->poll(platform.now())); });
+  return open_pool(region, options, Intent::read);
+}
+
+// Empty if there is none.
+std::vector<Update> take_an_error(std::vector<Update>& news) {
+  const auto failed =
+      std::ranges::find_if(news, [](const Update& update) { return update.error.has_value(); });
+  if (failed == news.end()) return {};
+  std::vector<Update> alone{*failed};
+  news.erase(failed);
+  return alone;
+}
+
 }  // namespace
 
-Follower Following::open(Platform& platform, std::shared_ptr<Pool> pool, std::span<const Cursor> cursors,
-                         Deadline deadline) {
-  std::shared_ptr<Following> following = Maker(platform).own(new Following(platform, std::move(pool)));
-  following->add(cursors, deadline);
+Follower Following::open(Platform& platform, const std::shared_ptr<Pool>& pool,
+                         std::span<const Cursor> cursors, Deadline deadline) {
+  const Time until = deadline.from(platform.now());
+  // A thread's deadline counts for every fabric of a pool, and the follower's own is yet to be made.
+  const std::unique_ptr<Fabric> any = pool->observe();
+  const ScopedDeadline bounded(*any, until);
+  std::shared_ptr<Following> following = Maker(platform).own(new Following(platform, pool));
+  following->add(cursors, until);
   return Follower(std::move(following));
 }
 
@@ -79,22 +101,26 @@ void Following::remove(std::string_view name) {
 bool Following::forget(std::string_view name) {
   const auto found = followed_.find(name);
   if (found == followed_.end()) return false;
-  const bool had_news = std::erase_if(ready_, [&](const Update& news) { return news.name == name; }) != 0;
+  bool had_news = false;
+  for (std::vector<Update>& news : ready_)
+    had_news |= std::erase_if(news, [&](const Update& update) { return update.name == name; }) != 0;
+  ready_.remove_if([](const std::vector<Update>& news) { return news.empty(); });
   if (beacon_ && !has_something()) beacon_->put_out();
   const bool had_ended = std::exchange(found->second->ended, true);
   followed_.erase(found);
   return had_news || !had_ended;
 }
 
-std::vector<Update> Following::read(Deadline deadline) {
+std::vector<Update> Following::read(Deadline deadline, Errors errors) {
   Platform& platform = onlooker_.platform;
   const Time start = platform.now(), until = deadline.from(start);
   for (;;) {
     const std::uint32_t ticket = changed_.ticket();
     const bool expired = platform.expired(until);
     const Pause pause = has_background_ ? Pause{} : step(expired ? start : Time::min());
-    if (std::vector<Update> news = take(); !news.empty()) return news;
+    if (std::vector<Update> news = take(errors); !news.empty()) return news;
     // An interrupted call has expired before its time, and is owed no look.
+    if (expired && platform.now() < until) fail(Errc::timeout, "the follower has no news yet");
     const Time last = std::max(until, start + kPatienceForOneLook);
     if (expired && (pause.up_to_date || platform.expired(last))) return {};
     wait(pause, ticket, expired ? last : until);
@@ -104,9 +130,12 @@ std::vector<Update> Following::read(Deadline deadline) {
 Following::Pause Following::step(Time asked_at) {
   const std::scoped_lock looking(looking_);
   if (const std::scoped_lock giving(giving_); has_something()) return {};
-  std::vector<Update> news;
+  std::list<std::vector<Update>> found(1);  // Handing this over needs no memory.
+  std::vector<Update>& news = found.front();
   Pause pause;
-  const Result<> looked = attempt([&] {
+  std::exception_ptr failure;
+  try {
+    const NoCancel no_cancel;
     for (auto& [number, stripe] : stripes_) {
       stripe.advance(news, asked_at);
       pause.up_to_date &= stripe.is_up_to(asked_at);
@@ -114,12 +143,14 @@ Following::Pause Following::step(Time asked_at) {
       if (!stripe.look()) pause.until = std::min(pause.until, stripe.due_at());
     }
     require_not_replaced(*onlooker_.pool);
-  });
-  if (looked && news.empty()) return pause;
+  } catch (const std::exception&) {  // A lack of memory too: the cursors have passed what is in `news`.
+    failure = std::current_exception();
+  }
+  if (!failure && news.empty()) return pause;
 
   const std::scoped_lock giving(giving_);
-  ready_ = std::move(news);
-  if (!looked) failure_ = looked.error();
+  if (!news.empty()) ready_.splice(ready_.end(), found);
+  failure_ = std::move(failure);
   if (beacon_) beacon_->light();
   changed_.raise();
   return {};
@@ -135,15 +166,28 @@ void Following::wait(const Pause& pause, std::uint32_t ticket, Time deadline) co
   });
 }
 
-std::vector<Update> Following::take() {
+std::vector<Update> Following::take(Errors errors) {
   const std::scoped_lock lock(giving_);
   if (!has_something()) return {};
-  std::vector<Update> news = std::exchange(ready_, {});
-  const std::optional<Error> failure = news.empty() ? std::exchange(failure_, std::nullopt) : std::nullopt;
+  std::vector<Update> news;
+  if (!ready_.empty()) {
+    if (errors == Errors::alone) news = take_an_error(ready_.front());
+    if (news.empty()) news.swap(ready_.front());
+    if (ready_.front().empty()) ready_.pop_front();
+  }
+  const std::exception_ptr failure = news.empty() ? std::exchange(failure_, nullptr) : nullptr;
   if (beacon_ && !has_something()) beacon_->put_out();
   changed_.raise();
-  if (failure) throw Error(*failure);
+  if (failure) std::rethrow_exception(failure);
   return news;
+}
+
+void Following::put_back(std::vector<Update> news) {
+  if (news.empty()) return;
+  const std::scoped_lock lock(giving_);
+  ready_.push_front(std::move(news));
+  if (beacon_) beacon_->light();
+  changed_.raise();
 }
 
 int Following::descriptor() {
@@ -167,13 +211,19 @@ using namespace detail;
 
 Result<Follower> Follower::open(const Table& table, std::span<const Cursor> cursors, Deadline deadline) {
   Peer& peer = Access::peer(table);
-  return peer.call([&] { return Following::open(peer.platform(), peer.shared_pool(), cursors, deadline); });
+  return peer.call([&] {
+    // With kNever, a reader with no seat would give up on a silent server.
+    const Time until = std::min(deadline.from(peer.platform().now()), kFarOff);
+    return Following::open(peer.platform(), peer.shared_pool(), cursors, until);
+  });
 }
 
 Result<Follower> Follower::open(const std::string& region, std::span<const Cursor> cursors,
                                 const OpenOptions& options, Deadline deadline) {
   return attempt_call([&] {
-    return Following::open(system_platform(), open_pool(region, options, Intent::read), cursors, deadline);
+    Platform& platform = system_platform();
+    const Time until = deadline.from(platform.now());
+    return Following::open(platform, open_pool_by(platform, until, region, options), cursors, until);
   });
 }
 

@@ -1,6 +1,8 @@
 // What stands behind a Follower.
 #pragma once
 
+#include <exception>
+#include <list>
 #include <map>
 
 #include "follow/stripe_watch.hpp"
@@ -10,15 +12,21 @@ namespace fablock::detail {
 
 class Following {
  public:
-  static Follower open(Platform& platform, std::shared_ptr<Pool> pool, std::span<const Cursor> cursors,
+  static Follower open(Platform& platform, const std::shared_ptr<Pool>& pool, std::span<const Cursor> cursors,
                        Deadline deadline);
+  static Following& of(const Follower& follower) { return *follower.following_; }
   Following(Platform& platform, std::shared_ptr<Pool> pool);
   Following(const Following&) = delete;
   ~Following();
 
   void add(std::span<const Cursor> cursors, Deadline deadline);
   void remove(std::string_view name);
-  std::vector<Update> read(Deadline deadline);
+  // A binding that raises errors asks for them `alone`. Each then comes by itself, ahead of the other names'
+  // rows.
+  enum class Errors : std::uint8_t { among_rows, alone };
+  std::vector<Update> read(Deadline deadline, Errors errors = Errors::among_rows);
+  // For what read() has given, if its caller cannot pass it on. It comes again next.
+  void put_back(std::vector<Update> news);
   int descriptor();
 
   const Maker maker;
@@ -36,7 +44,7 @@ class Following {
   void look_in_the_background();
   bool forget(std::string_view name);
   bool has_something() const { return !ready_.empty() || failure_; }
-  std::vector<Update> take();
+  std::vector<Update> take(Errors errors);
 
   const Onlooker onlooker_;
   Signal changed_;
@@ -47,8 +55,8 @@ class Following {
   std::map<std::uint32_t, StripeWatch> stripes_;
 
   std::mutex giving_;
-  std::vector<Update> ready_;
-  std::optional<Error> failure_;  // Of the whole region. It is given after `ready_`.
+  std::list<std::vector<Update>> ready_;  // None is empty, or has a name twice.
+  std::exception_ptr failure_;            // Of the whole region or process. It is given after `ready_`.
   std::optional<Beacon> beacon_;
   std::unique_ptr<Activity> background_;
 

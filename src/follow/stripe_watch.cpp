@@ -48,6 +48,7 @@ void StripeWatch::begin_look(Time now) {
   batch_.clear();
   fetches_.clear();
   records_.clear();
+  probes_.clear();
   std::erase_if(behind_, std::mem_fn(&Followed::ended));
   add_fetches();
   if (behind_.empty() || onlooker_.over_network) {
@@ -58,6 +59,7 @@ void StripeWatch::begin_look(Time now) {
       const bool quiet = !thorough && domain->settled && now - domain->changed_at > kQuiet;
       records_.push_back(
           {domain.get(), batch_.read(domain->cell.address(), quiet ? sizeof(Line{}[0]) : kLineBytes)});
+      if (thorough && domain->settled) add_probe(*domain);
     }
     look_began_ = now;
     look_again_ = false;
@@ -84,6 +86,29 @@ void StripeWatch::add_fetches() {
   }
 }
 
+// A writer that dies or pauses may leave a row that only another column's record has committed. Most columns
+// never share a row, and their head lines say so. Those are spared a read of a page that may be unwritten.
+void StripeWatch::add_probe(Followed& domain) {
+  const Ring ring = ring_of(domain);
+  if (ring.entry.dataset || ring.capacity() == 0) return;
+  const Address line = domain.shares_rows ? ring.ranges(domain.next, domain.next + 1).front().begin
+                                          : head_line(ring.layout, ring.entry.index);
+  probes_.push_back({&domain, batch_.read(line, kLineBytes)});
+}
+
+void StripeWatch::take_probe(Followed& domain, Bytes seen) {
+  const Ring ring = ring_of(domain);
+  if (domain.shares_rows) {
+    const auto pending = decode_header(ring, std::max(domain.next, domain.recorded_tail()), seen);
+    if (pending && pending->decider != 0) slow_.push_back(&domain);
+    return;
+  }
+  Line line;
+  std::memcpy(line.data(), seen.data(), kLineBytes);
+  const Result<HeadLine> head = attempt([&] { return decode_head_line(ring.layout, ring.entry, line); });
+  domain.shares_rows = !head || !head->never_promised;
+}
+
 void StripeWatch::end_look(std::vector<Update>& news) {
   const Time now = onlooker_.platform.now();
   slow_.clear();
@@ -93,6 +118,9 @@ void StripeWatch::end_look(std::vector<Update>& news) {
   }
   for (const auto& [domain, slot] : records_) {
     if (!domain->ended) judge(*domain, batch_.result(slot), now);
+  }
+  for (const auto& [domain, slot] : probes_) {
+    if (!domain->ended && domain->settled) take_probe(*domain, batch_.result(slot));
   }
   try_slow_work(news, now);
   const bool has_more = look_again_ || !behind_.empty();
@@ -105,8 +133,8 @@ void StripeWatch::take_frames(Followed& domain, Bytes frames, std::vector<Update
   domain.fetched = rows.rows.empty() ? Followed::Fetched::nothing : Followed::Fetched::rows;
   look_again_ |= rows.rows.empty() || rows.next != domain.fetch_to;
   if (rows.rows.empty()) return;
-  domain.next = rows.next;
-  news.push_back({{domain.entry().name, domain.next}, std::move(rows)});
+  const Position end = rows.next;
+  domain.give({{domain.entry().name, end}, std::move(rows)}, news);
 }
 
 void StripeWatch::judge(Followed& domain, Bytes seen, Time now) {
@@ -145,6 +173,11 @@ void StripeWatch::try_slow_work(std::vector<Update>& news, Time now) {
     lines += domain->fetch_to - std::min(domain->fetch_to, domain->next);
   const Result<> done = attempt([&] {
     const Duration usual = kSlowPatience + kPatienceForALine * static_cast<Duration::rep>(lines);
+    // The time for large rows is not for waiting for the catalogue's stripe, which the work needs too.
+    if (usual > 2 * kSlowPatience) {
+      const ScopedDeadline briefly(*onlooker_.fabric, now + kSlowPatience * slow_patience_);
+      read_line(*onlooker_.fabric, Layout::header());
+    }
     const ScopedDeadline bounded(*onlooker_.fabric, now + usual * slow_patience_);
     ask_the_catalogue();
     read_slowly(news, now + kSlowPatience);
@@ -179,14 +212,11 @@ void StripeWatch::read_slowly(std::vector<Update>& news, Time deadline) {
     domain->read_slowly_at = now;
     std::optional<Update> found = domain->read_slowly(kBytesOfALook / slow_.size(), deadline);
     // A snapshot has all the rows that there are, unless it stops at a restore's gap.
-    const DomainEntry& entry = domain->entry();
-    const auto has_gaps = [&] {
-      const auto bits = attempt([&] { return domain->cell.look_at(domain->last_line); });
-      return !bits || !*bits || may_have_gaps(entry.origin, tail_of(unpack<Record>(**bits).cargo));
-    };
-    domain->settled = !found || (found->snapshot && !has_gaps());
-    look_again_ |= !domain->settled;
-    if (found) news.push_back(*std::move(found));
+    const bool has_all =
+        !found || (found->snapshot && !may_have_gaps(domain->entry().origin, domain->recorded_tail()));
+    if (found) domain->give(*std::move(found), news);
+    domain->settled = has_all;
+    look_again_ |= !has_all;
   }
 }
 

@@ -2,6 +2,7 @@
 //
 //   look    one batch: the frames that the last look showed to be committed, and every domain's record
 //   judge   a record that only shows more frames: fetch them in the next look;  any other change: read slowly
+//   probe   once a second, a quiet column that shares rows: if a row at its tail names a decider, read slowly
 //
 // Frames are read after the record that commits them, and their checksums cover their positions. So those
 // that pass are the committed rows, whatever has happened since, if the record was of the extent that the
@@ -42,6 +43,8 @@ class StripeWatch {
 
   void begin_look(Time now);
   void add_fetches();
+  void add_probe(Followed& domain);
+  void take_probe(Followed& domain, Bytes seen);
   void end_look(std::vector<Update>& news);
   void take_frames(Followed& domain, Bytes frames, std::vector<Update>& news);
   void judge(Followed& domain, Bytes seen, Time now);
@@ -58,7 +61,7 @@ class StripeWatch {
 
   std::optional<BatchTicket> look_;
   Time look_began_{};
-  std::vector<Read> fetches_, records_;
+  std::vector<Read> fetches_, records_, probes_;
 
   // What the last look left to do.
   std::vector<Followed*> behind_, slow_;

@@ -2,6 +2,7 @@
 
 #include <mutex>
 
+#include "catalogue/lost_commits.hpp"
 #include "column/record.hpp"
 #include "fabric/locate.hpp"
 #include "inspect/batches.hpp"
@@ -102,11 +103,19 @@ class Checker {
       if (check_lock(entries[i], censuses[i])) columns.push_back({&entries[i], censuses[i].record.cargo});
     }
     if (scope_ == Scope::table) return;
+    for (const RecordedColumn& column : columns) check_age_of_record(*column.entry);
     Verdict found;
     const std::vector<const DomainEntry*> left = check_short_columns(region_, columns, found);
     add(std::move(found));
     const std::scoped_lock lock(mutex_);
     long_columns_.insert(long_columns_.end(), left.begin(), left.end());
+  }
+
+  void check_age_of_record(const DomainEntry& entry) {
+    if (region_.pool->costs().network) return;
+    const LostCommits lost{fabric_, layout_, entry, *region_.pool};
+    if (lost.went_back(read_record(fabric_, layout_, entry.index)))
+      add("lock", entry.name, lost.error().what());
   }
 
   // Neighbours lie on different stripes. Over a network the threads mostly wait.

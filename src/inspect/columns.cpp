@@ -60,6 +60,7 @@ bool verify_short(const Ring& ring, const Bounds& bounds, Verdict& verdict) {
 
 // A writer may be in the middle of a change, so damage must show several times.
 void verify_sources(const Ring& ring) {
+  require_labelled_annex(ring);
   const SourceTable table(ring, annex_of(ring).sources);
   const auto look = [&] { return table.verified_names(table.read_records()); };
   if (!attempt(look) && !attempt(look)) look();

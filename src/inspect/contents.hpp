@@ -16,6 +16,9 @@ struct DomainContents {
   std::uint64_t refused_rows = 0;
 };
 
-std::vector<DomainContents> read_contents(const Region& region, std::span<const DomainEntry> entries);
+// One for each entry, which is empty if that domain has been removed since it was listed.
+using Contents = std::vector<std::optional<DomainContents>>;
+
+Contents read_contents(const Region& region, std::span<const DomainEntry> entries);
 
 }  // namespace fablock::inspect

@@ -28,7 +28,7 @@ void add_holder(const Region& region, const OfficeMap& map, std::span<const Seat
   office.holder =
       is_office_seat(seat)
           ? Who{seat, life, decode_occupant(region.layout, read_line(*region.fabric, map.occupant()))}
-          : seats[seat].who(life);
+          : seats[seat].who(next_life(life - 1).value_or(life));  // A stand-in may be its peer's repair life.
   AccessBatch batch(region.pool->spec(), map.stripe());
   const ReadSlot load = batch.read_volatile(map.load(), kLineBytes);
   const BatchTicket asked = open_stream(*region.fabric, map.stripe())->post(batch);

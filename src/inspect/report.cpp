@@ -49,7 +49,7 @@ void summarize(Report& report) {
         office.columns += office.map.covers(domain.entry.index) ? 1 : 0;
     }
     totals.waiters += domain.waiters.size();
-    totals.dirty += domain.dirty ? 1 : 0;
+    totals.dirty += domain.awaits_repair() ? 1 : 0;
     totals.row_bytes += domain.row_bytes;
     totals.allocated_bytes += domain.entry.extent.size;
     totals.grants_per_s += domain.grants_per_s;

@@ -17,7 +17,8 @@ struct PeerReport {
   bool heard = false;  // If not, `silence` is only a lower bound.
   ThreadQueue queue{};
   std::string obstacle{};         // Why its revocation is held up, if one is.
-  bool unfreezable_work = false;  // See JobRecord.
+  bool unfreezable_work = false;  // See JobRecord, for both.
+  bool stray_work = false;
   std::size_t holds = 0;
   std::size_t waits = 0;
   ProgramVersion version = 0;
@@ -45,6 +46,8 @@ struct DomainReport {
     return row_bytes == 0 ? 0 : static_cast<double>(row_bytes) / static_cast<double>(entry.extent.size);
   }
   bool orphaned() const { return holder && !holder->age; }
+  // A live holder has been told, and its mark_clean() is stored only at its unlock.
+  bool awaits_repair() const { return dirty && (!holder || orphaned()); }
   bool notable() const { return damaged || dirty || holder || !waiters.empty(); }
   // "free", "held", "delegated", "orphaned" or "damaged".
   std::string_view state() const;

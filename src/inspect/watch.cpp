@@ -77,6 +77,7 @@ void Watch::add_seats(Report& report) const {
                               .queue = pulse.beat.life == seat.state.life ? pulse.beat.queue : ThreadQueue{},
                               .obstacle = std::move(obstacle),
                               .unfreezable_work = job.record && job.record->unfreezable,
+                              .stray_work = job.record && job.record->strayed,
                               .version = seat.version});
     }
     const Revocation& revocation = seat.revocation;

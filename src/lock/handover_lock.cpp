@@ -19,6 +19,9 @@
 //           record = owned by the heir;  with none, open the door, and then record = free
 //           slot = idle
 //
+// This file has the way in, handover_stalls.cpp the repairs on that way, and handover_release.cpp the way
+// out.
+//
 // A peer sits in a `seat`, and one stay there is a `life`. A revoked life can write no more, and is `swept`
 // once the survivors have freed all that it held. A holder that is `serving` commits other peers' rows too.
 // A comment in [brackets] marks a step that tests/sim/removal takes out, to see that a test notices.
@@ -36,8 +39,6 @@
 // I9  A torn record is replaced only while nobody is inside on the write that it may hide.
 #include "lock/handover_lock.hpp"
 
-#include "lock/office/asker.hpp"
-#include "lock/repair.hpp"
 #include "platform/fail.hpp"
 
 namespace fablock::detail {
@@ -46,8 +47,6 @@ HandoverLock::HandoverLock(Member& member, DomainIndex index)
     : view_(member, index),
       record_(view_.inherit_slot()),
       turned_away_(view_.tuning().network() && view_.load_door() != Sign::open_door(record_)) {}
-
-// ---- Getting in ----
 
 Visit HandoverLock::visit(const Call& call) {
   const ScopedDeadline bounded(member_.fabric, call.deadline);
@@ -121,28 +120,6 @@ bool HandoverLock::leave_queue() {
   return false;
 }
 
-// False unless the office is in the way. The first request goes alone, since a steward is most often there.
-bool HandoverLock::ask_office(const Call& call) {
-  if (!record_.delegated() && !(view_.met_the_office() && view_.read_office_slot_later()())) return false;
-  attempt_.hurried = 0;
-  const bool again = attempt_.asking.begun();
-  if (!attempt_.asking.due(view_.now(), member_.pool.costs().access) || call.office == nullptr) return true;
-  const DomainIndex index = view_.index();
-  call.office->request(index);                    // [office-request]
-  if (again) call.office->stand_in({&index, 1});  // [office-stand-in]
-  return true;
-}
-
-// The office leaves its waiters to repair, so after it they need no patience.
-bool HandoverLock::needs_repair(Manner manner) {
-  if (record_.delegated() || view_.met_the_office()) return false;
-  if (record_.let_go() && std::exchange(attempt_.hurried, record_.holder_epoch()) != record_.holder_epoch())
-    return attempt_.asking.begun() || stuck();
-  if (!out_of_patience(manner)) return false;
-  if (view_.record_torn()) say_outside(true);  // [outside]
-  return stuck();
-}
-
 // The caller hears of that epoch only once the record has it, since a repair goes past nothing else. There
 // are two writes, because damage can turn a record back by one if its writer has just died.
 void HandoverLock::skip_to(Epoch floor) {
@@ -178,59 +155,6 @@ bool HandoverLock::first_try() {
   const bool busy =
       tuning.is_busy(record_.epoch - last.epoch, view_.now() - hold_.since, member_.roster.live_count());
   return try_enter(tuning.reads_ahead() || record_.cursor != 0 || busy);
-}
-
-// Even a call with no time gets a dead holder's domain, and passes on a grant that crossed its withdrawal.
-//
-// Such calls can spoil each other's claims and repairs. Each gives up only for a rival that it sees after it
-// has withdrawn. That rival will look later and no longer see it, so the last of them goes on until it is
-// inside.
-bool HandoverLock::last_try(const Call& call) {
-  const bool had_no_time = call.deadline <= attempt_.visit.since;
-  withdraw();
-  std::optional<Time> until;
-  for (int round = 0;; ++round) {
-    if (poll_twice() && try_enter()) return true;
-    withdraw();
-    if (round == Tuning::kRoundsOfALastTry) break;
-    if (ask_office(call)) {
-      if (outwait_office(call)) continue;
-      break;
-    }
-    const Duration a_repair = view_.tuning().brief_repair(member_.roster.live_count());
-    if (const std::optional<Slot> rival = find_rival()) {
-      if (!until) until = view_.now() + view_.tuning().longest_repair(member_.roster.live_count());
-      if (had_no_time && rival->repairer() && outwait_repairer(*until)) continue;
-      break;
-    }
-    // If callers with no time all gave way to each other, a crowd of them would never get a repair done.
-    // [brief-repair]
-    Pace brief(member_, view_.now() + a_repair);
-    if (view_.load_record() == record_) repair(brief);
-  }
-  view_.mark("lock.gave_up");
-  return false;
-}
-
-// The office is no rival: it lets go of whatever it is asked for. False if that takes too long.
-bool HandoverLock::outwait_office(const Call& call) {
-  const Time until = attempt_.asking.since() + view_.tuning().longest_lending();
-  for (Pace pace(member_, {.deadline = until, .cancel = call.cancel}); pace.pause();) {
-    poll();
-    if (!ask_office(call)) return true;
-  }
-  attempt_.visit.kept_by_office = true;
-  return false;
-}
-
-// Nor is a sweeper a rival: it leaves the domain free. False if a holder is in the way, or the repair lasts.
-bool HandoverLock::outwait_repairer(Time until) {
-  for (Pace pace(member_, until);;) {
-    const Slot slot = view_.read_slot(attempt_.obstacle);
-    if (!slot.repairing) return !slot.may_hold(attempt_.obstacle, record_) && !slot.repairer();
-    view_.mark("lock.awaited_repair");
-    if (!pace.pause()) return false;
-  }
 }
 
 // False if the record is in the middle of a write, or the caller stays outside. A waiter also asks for the
@@ -354,217 +278,10 @@ bool HandoverLock::served_by_the_living() {
   return slot.life == state.life && slot.may_hold(record->seat, *record);
 }
 
-// False if the record has just moved.
-bool HandoverLock::note_stillness() {
-  if (record_ == still_.record) return true;
-  still_ = {record_, view_.now(), splitter_.claimed(record_) ? Tuning::kClaimersQuestions : 0};
-  return false;
-}
-
-// A submitter leaves a dead holder to the sweep, or every one of them would repair at once.
-bool HandoverLock::out_of_patience(Manner manner) {
-  if (!note_stillness()) return false;
-  const Time now = view_.now();
-  const bool early = still_.early_questions > 0;
-  const bool hasty = manner == Manner::wait || urged_ == record_.holder_epoch();
-  const Duration patience = hasty ? view_.patience(record_) : view_.tuning().patience();
-  if (now - still_.asked_at < (early ? view_.tuning().claimers_patience() : patience)) return false;
-  still_.asked_at = now;
-  if (!early) return true;
-  --still_.early_questions;
-  return view_.read_claim().seat() == view_.me();
-}
-
-bool HandoverLock::stuck() { return !find_rival() && view_.load_record() == record_; }
-
-// It may be cut off from this stripe, and not know that it holds the domain.
-std::optional<Slot> HandoverLock::find_rival() {
-  const std::optional<Slot> rival = accounted_for(view_, record_, attempt_.obstacle);
-  if (rival && rival->may_hold(attempt_.obstacle, record_))
-    member_.obstacles.add(attempt_.obstacle, member_.layout.stripe_of(view_.index()));
-  return rival;
-}
-
-bool HandoverLock::repair(Pace& pace) {
-  splitter_.abandon();  // [repair-abandons]
-  Repair repair(view_, record_, attempt_.obstacle, attempt_.deadline);
-  const bool repaired = repair.scan(&pace) && repair.finish() && Repair::confirm(std::array{&repair}) == 1;
-  attempt_.obstacle = repair.obstacle();
-  return repaired;
-}
-
 void HandoverLock::require_room() const {
   if (record_.epoch >= kLastEpoch) fail(Errc::exhausted, "the domain's epochs are used up");
   if (attempt_.request >= low_bits(kRequestBits) - 8)
     fail(Errc::exhausted, "this seat's request numbers for the domain are used up");
-}
-
-// ---- Holding ----
-
-void HandoverLock::commit(Cargo cargo) {
-  post_commit(cargo);
-  view_.complete();
-}
-
-void HandoverLock::post_commit(Cargo cargo) { post_own_record(record_.holder_epoch(), cargo); }
-
-void HandoverLock::post_own_record(Epoch epoch, Cargo cargo) {
-  unrecorded_.store(0, std::memory_order_relaxed);
-  record_.epoch = epoch;
-  record_.owned = true;
-  record_.biased = hold_.serving;
-  record_.seat = view_.me();
-  record_.request = view_.mine().request;
-  record_.cargo = cargo;
-  view_.write_record(record_);
-}
-
-// It moves the cursor as a release would, but stops short of a waiter (I5).
-bool HandoverLock::wanted() {
-  const Bell bell = view_.load_bell();
-  if (const std::optional<Heir> ringer = view_.live_ringer(bell)) {
-    view_.request_slot(ringer->seat);
-    view_.fence();
-    if (waiter_in(ringer->seat)) return true;
-  }
-  const bool rests = cursor_rests();
-  if (rests && !bell.rung()) return false;
-  splitter_.doubt_door();
-  attempt_.turns_end = 0;
-  const std::optional<Heir> waiter = take_turns(/*new_round=*/rests);
-  if (!waiter) return false;
-  record_.cursor = waiter->seat;
-  view_.write_bell({record_.holder_epoch(), *waiter});
-  return true;
-}
-
-// ---- Getting out ----
-
-void HandoverLock::release(const Grant& outcome) {
-  // A dash has read the bell, unless a favourite's slot came after.
-  const bool dashed = view_.mine().entry == Entry::dashing && !record_.owned && !record_.favours();
-  if (!hold_.released) unlock(outcome, dashed && !held_for(view_.tuning().prompt_hold()));  // [prompt]
-  view_.complete();
-}
-
-void HandoverLock::unlock(const Grant& outcome, bool has_bell) {
-  // [outcome]
-  Record next{.epoch = outcome.epoch, .seat = view_.me(), .dirty = outcome.dirty, .cargo = outcome.cargo};
-  const Seat cursor = record_.cursor;
-  std::optional<Heir> heir;
-  const Result<> chosen = attempt([&] {
-    heir = choose_heir(has_bell);
-    if (heir) view_.grant(next, *heir);
-  });
-  if (chosen.is(Errc::timeout)) {
-    // The next try starts where this one did, but the bell may have been cleared (I5).
-    record_.cursor = cursor;
-    view_.write_bell(Bell::knock(record_.holder_epoch()));
-  }
-  chosen.value();
-  next.cursor = record_.cursor;  // [cursor-moves]
-  if (heir) {
-    next.epoch += 1;  // [next-epoch]
-  } else {
-    // The door goes first: once the record is free, this life has no right to open it (I1).
-    if (!splitter_.left_door_ready(outcome.epoch)) view_.write_door(Sign::open_door(next));  // [door-first]
-    next.biased = splitter_.won_epoch(last_epoch_) && view_.tuning().favours(streak_);
-  }
-  record_ = next;
-  hold_.released = true;
-  unrecorded_.store(0, std::memory_order_relaxed);
-  revoked_before_rings_ = member_.roster.lives_revoked();
-  view_.write_record(next);
-
-  // Only now, since the slot is what keeps repairers out (I2). A claim is for an epoch that is now past.
-  view_.change_slot([](Slot& slot) {
-    if (slot.waiting() || slot.entry == Entry::dashing) slot.entry = Entry::none;  // [dash-ends]
-    slot.queue = Queue::none;
-  });
-  view_.remember_heir(heir);
-}
-
-// The cursor gives the bound, and the bell gives speed.
-std::optional<Heir> HandoverLock::choose_heir(bool has_bell) {
-  const Tuning tuning = view_.tuning();
-  // [turns-ahead]
-  if (record_.owned && record_.cursor == view_.me() + 1 && !held_for(tuning.prompt_hold())) {
-    if (const auto waiter = move_cursor(attempt_.turns_end)) return waiter;
-  }
-
-  const bool rests = cursor_rests();
-  std::optional<Bell> bell;
-  if (!rests || !has_bell) view_.request_bell();
-  if (rests) {
-    view_.fence();
-    bell = view_.load_bell();
-    if (!bell->rung()) return std::nullopt;
-  }
-  if (const auto waiter = take_turns(/*new_round=*/rests)) return waiter;
-
-  if (!bell) bell = tuning.reads_ahead() ? view_.load_bell() : view_.read_bell();
-  if (bell->rung_lately(record_.holder_epoch()) || held_for(tuning.long_hold())) splitter_.doubt_door();
-  return answer(*bell);
-}
-
-// The cursor rests at 0 until the bell has rung. Then it makes one whole round, at least a seat a release
-// (I5).
-bool HandoverLock::cursor_rests() {
-  if (record_.cursor != 0 && !view_.turn_from(record_.cursor)) record_.cursor = 0;
-  return record_.cursor == 0;
-}
-
-// Reads the slots at the cursor. Over a network the clearing of the bell travels with these reads, and may be
-// late enough to erase the ring of a peer that has joined since the roster was consulted (I5).
-std::optional<Heir> HandoverLock::take_turns(bool new_round) {
-  if (new_round) view_.write_bell(Bell());
-  const std::uint32_t ticket = member_.roster.changed.ticket();
-  const Seat end = view_.request_turns(record_.cursor, view_.tuning().cursor_stride());
-  view_.fence();
-  if (!new_round) return move_cursor(end);
-  view_.complete();
-  if (!member_.keep_roster_recent()) return take_turns(false);
-  return member_.roster.changed.ticket() != ticket ? take_turns(false) : move_cursor(end);  // [joiners]
-}
-
-// Takes the cursor to just past the first waiter, or else to `end`. The slots must have been requested.
-std::optional<Heir> HandoverLock::move_cursor(Seat end) {
-  Seat& cursor = record_.cursor;
-  while (cursor < end) {
-    const Seat turn = view_.turn_from(cursor).value_or(end);
-    cursor = std::min(turn + 1, end);  // [one-turn]
-    if (const auto waiter = turn < end ? waiter_in(turn) : std::nullopt) return waiter;
-  }
-  return std::nullopt;
-}
-
-// A grant to a ringer that has gone is safe, but costs a repair. So a ring in doubt is checked against its
-// slot. A ring names no life: after a death it may be from a seat's last one, and nobody would follow up the
-// grant.
-std::optional<Heir> HandoverLock::answer(const Bell& bell) {
-  const Epoch epoch = record_.holder_epoch();
-  const std::optional<Heir> ringer = bell.rung_lately(epoch) ? view_.live_ringer(bell) : std::nullopt;
-  const bool trusted = bell.rung_for(epoch) && !held_for(view_.tuning().long_hold()) &&
-                       member_.roster.lives_revoked() == revoked_before_rings_;
-  if (!ringer || trusted) return ringer;
-  view_.request_slot(ringer->seat);
-  view_.fence();
-  return waiter_in(ringer->seat);
-}
-
-// The slot must have been requested. A damaged one is its own seat's trouble, and must not stop a release.
-std::optional<Heir> HandoverLock::waiter_in(Seat seat) {
-  const Result<Slot> slot = attempt([&] { return view_.load_slot(seat); });
-  if (slot.is(Errc::corrupt) || !slot->waiting()) return std::nullopt;
-  const auto dead = attempt([&] {
-    return held_for(view_.tuning().long_hold()) ? member_.ask_revoked(seat, slot->life)
-                                                : member_.roster.known_revoked(seat, slot->life);
-  });
-  if (dead && *dead) {
-    view_.mark("unlock.skipped_dead_waiter");
-    return std::nullopt;
-  }
-  return Heir{seat, slot->request, slot->life};
 }
 
 }  // namespace fablock::detail

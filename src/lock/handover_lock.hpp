@@ -94,6 +94,7 @@ class HandoverLock final : public DomainLock {
   bool repair(Pace& pace);
   void require_room() const;
 
+  void post_new_tail(Cargo cargo);
   void post_own_record(Epoch epoch, Cargo cargo);
   void unlock(const Grant& outcome, bool has_bell);
   std::optional<Heir> choose_heir(bool has_bell);

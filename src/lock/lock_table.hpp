@@ -175,7 +175,7 @@ class LockTable {
 
   Member& member_;
   const Protocol& protocol_;
-  Candidate candidate_{member_.platform, member_.pool, member_.fabric, member_.seat, member_.life};
+  Candidate candidate_{member_};
   const std::unique_ptr<OfficeAsker> office_asker_;
   const std::unique_ptr<FootprintWriter> footprint_;
   const std::unique_ptr<OfficeDrain> office_drain_;

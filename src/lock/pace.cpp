@@ -23,6 +23,7 @@ Duration long_nap(Duration still) {
 // On memory the cursor passes one seat at each grant. Over a network it goes straight to the next waiter.
 void Pace::moved(Epoch epoch, std::uint32_t seats_ahead) {
   moved();
+  if (call_.renewed_deadline) call_.deadline = call_.renewed_deadline();
   const std::int64_t seats_passed = std::int64_t{std::exchange(seats_ahead_, seats_ahead)} - seats_ahead;
   const auto grants = static_cast<std::int64_t>(epoch - std::exchange(epoch_, epoch));
   grants_ahead_ = seats_ahead;

@@ -32,7 +32,7 @@ class Pace {
   Duration pause_at_ease(Duration still, Time now);
 
   Member& member_;
-  const Call call_;
+  Call call_;
   const bool network_ = member_.pool.costs().network;
   const Time began_ = member_.platform.now();
   Time spinning_since_ = began_;

@@ -40,6 +40,8 @@ struct Call {
   OfficeAsker* office = nullptr;  // Without one it can only wait for an office to let go.
   // Asked when a grant has passed the caller. It leaves if its rows need not wait for the lock after all.
   std::function<bool()> has_another_way{};
+  // For a caller that keeps its place in a queue that moves. At each grant it gives a new deadline.
+  std::function<Time()> renewed_deadline{};
 
   bool is_stranger(const Record& record) const {
     return stamps && std::ranges::count(*stamps, record.cargo.stamp) == 0;

@@ -17,9 +17,10 @@ inline constexpr Epoch kLastEpoch = low_bits(kEpochBits) - Epoch{4} * kMaxPeers;
 // No call has this number. It stands for the office, which has no seat.
 inline constexpr Request kOfficesRequest = low_bits(kRequestBits);
 
-// What the layers above send along with the lock. The lock never reads it.
+// What the layers above send along with the lock. The lock only looks at whether the tail has moved.
 struct Cargo {
   static constexpr unsigned kValueBits = 54;
+  static constexpr unsigned kTailBits = kValueBits - 3;  // The low bits of `value`.
   static constexpr unsigned kStampBits = 12;
   // Set in `value` when a holder has died inside a user's domain. Only the layers above clear it.
   static constexpr std::uint64_t kCutShort = std::uint64_t{1} << (kValueBits - 1);

@@ -1,6 +1,7 @@
 #include "membership/assistant.hpp"
 
 #include "platform/fail.hpp"
+#include "platform/memory.hpp"
 
 namespace fablock::detail {
 
@@ -33,7 +34,7 @@ void Assistant::run() {
     const std::uint32_t ticket = posted_.ticket();
     const bool last_round = finishing_;
     while (const std::function<void()> job = take_job()) {
-      if (const Result<> done = attempt(job); !done && !failed_) {
+      if (const Result<> done = attempt_in_memory(job); !done && !failed_) {
         failure_ = done.error();
         failed_ = true;
       }

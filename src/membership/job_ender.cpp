@@ -17,7 +17,11 @@ JobEnder::Attempt::Attempt(Platform& platform, const JobName& job, const JobNews
     : had_record_(news.record.has_value()) {
   const auto end = [this, job, news, deadline = platform.now() + kTimeToGo] {
     const bool too_soon = news.record && !news.doubt && job.includes_this_process();
-    fate_ = too_soon ? JobFate::inside : end_job(job, news.record, deadline, stopping_);
+    if (is_vouched_for(job)) {
+      fate_ = news.record ? JobFate::out_of_reach : JobFate::gone;
+    } else {
+      fate_ = too_soon ? JobFate::inside : end_job(job, news.record, deadline, stopping_);
+    }
     over_ = true;
   };
   auto thread = attempt([&] { return platform.start_thread("fablock-job", end); });

@@ -4,6 +4,7 @@
 
 #include "fabric/access.hpp"
 #include "membership/evictor.hpp"
+#include "membership/lineage.hpp"
 #include "membership/patience.hpp"
 #include "membership/revocations.hpp"
 #include "membership/splitter.hpp"
@@ -144,6 +145,7 @@ std::unique_ptr<Member> contend(const Applicant& applicant, std::unique_ptr<Fabr
   platform.mark("join.won_seat", seat);
   or_give_up(*member, [&] {
     mark_lives_that_nobody_won(*member);
+    if (!applicant.migrator) post_lineage(*member);
     Occupant me = applicant.who;
     me.life = life;
     write_occupant(member->fabric, applicant.layout, seat, me);

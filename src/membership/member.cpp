@@ -2,6 +2,7 @@
 
 #include "fabric/access.hpp"
 #include "fabric/crowd.hpp"
+#include "fabric/silence_limit.hpp"
 #include "membership/seats.hpp"
 
 namespace fablock::detail {
@@ -29,6 +30,9 @@ bool Member::keep_roster_recent() {
   if (now < heard_at_.load() + notice() && revoked_when_heard_ == roster.lives_revoked()) return true;
   // The seats' stripe may be out, and that must not hold up a release on another.
   if (fabric.heartbeat_unanswered()) return false;
+  // Memory is never silent, and there a turn for each empty seat would cost a waiter one more grant.
+  std::optional<UnlessSilent> briefly;
+  if (pool.costs().network) briefly.emplace(platform, fabric);
   const Result<> heard = attempt([&] { meet_joiners(read_word(fabric, Layout::roster_bell())); });
   if (heard.is(Errc::timeout) || heard.is(Errc::unavailable)) return false;
   heard.value();
@@ -37,7 +41,7 @@ bool Member::keep_roster_recent() {
 }
 
 bool Member::ask_revoked(Seat other, Life life) {
-  const ScopedDeadline unless_silent(fabric, platform.now());
+  const UnlessSilent briefly(platform, fabric);
   const Result<bool> revoked = attempt([&] { return roster.ask_revoked(other, life); });
   return !revoked.is(Errc::timeout) && revoked.value();
 }

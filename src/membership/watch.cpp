@@ -153,9 +153,11 @@ void SilenceWatch::revoke_the_dead() {
 void SilenceWatch::note_absences() {
   const Duration busy = 4 * member_.pool.costs().access;
   const Duration two_prompt_beats = 2 * beat_interval(Duration::max()) * member_.crowd_factor();
+  // Those round trips overlap with the wait for the next beat.
+  const Duration longest_gap = std::max(two_prompt_beats + busy / 2, busy + two_prompt_beats / 2);
   for (const auto& [seat, silence] : silences_) {
     Absence absence = Absence::none;
-    if (silence.interval() > two_prompt_beats || silence.length() >= two_prompt_beats + busy)
+    if (silence.interval() > two_prompt_beats || silence.length() >= longest_gap)
       absence = Absence::unheeding;
     if (silence.late_by(busy)) absence = Absence::late;
     member_.roster.note_absence({seat, silence.life()}, absence);

@@ -149,10 +149,13 @@ class Migration {
 
   // Null if another was quicker.
   std::unique_ptr<Member> take_a_seat(std::span<const Revocation> revocations) {
+    // In a region of format 2, only the end of a second life tells the other stripes that stripe 0 has been
+    // used. See WordPool::stage_of().
+    const Life passed_over = layout_.geometry().stripes > 1 ? kLifeStep : 0;
     const auto first = static_cast<Seat>(platform_.random() % layout_.seats());
     for (Seat step = 0; step < layout_.seats(); ++step) {
       const Seat seat = (first + step) % layout_.seats();
-      const std::optional<Life> life = next_life(revocations[seat].life);
+      const std::optional<Life> life = next_life(std::max(revocations[seat].life, passed_over));
       std::unique_ptr<Fabric> fabric = life ? pool_.attach(seat, *life) : nullptr;
       if (!fabric) continue;
       revoke({{seat, *life - 1}});  // Or an old joiner's late write could open the door again.

@@ -1,6 +1,7 @@
 #include "migrate/steps.hpp"
 
 #include "catalogue/deeds.hpp"
+#include "catalogue/foreign_jumps.hpp"
 #include "reclaim/baton.hpp"
 
 namespace fablock::detail {
@@ -24,10 +25,11 @@ constexpr auto kConversions = std::to_array<Conversion>({
     {2, copy_extents},
     {2, clear_mailboxes},
     {3, complete_rulings, true},
-    {3, post_missing_deeds, true},
     {3, settle_office_spaces},
     {3, find_room_for_offices, true},
     {3, furnish_offices, true, true},
+    {4, post_no_foreign_jumps},
+    {4, post_missing_deeds, true},
 });
 
 }  // namespace

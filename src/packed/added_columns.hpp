@@ -1,8 +1,8 @@
 // The columns that were added to a dataset after it was made. They lie in its annex, as a list that only
 // grows, in two copies. A tag in the dataset's heads says how many there are, and writing that commits one.
 //
-// No row is rewritten. A block has the columns that its writer knew, and a loose row names each added one
-// that it has.
+// No row is rewritten. A block has the columns up to the last that it has values for, and a loose row names
+// each added one that it has.
 #pragma once
 
 #include "column/annex.hpp"

@@ -71,7 +71,13 @@ std::optional<Bytes> ArrayView::at(const Type& type, std::size_t row) const {
   return Bytes(values + (offset + row) * type.width, type.width);
 }
 
+std::size_t ArrayView::count_nulls(std::size_t from, std::size_t count) const {
+  if (unfilled) return count;
+  return validity == nullptr ? 0 : count_zeros(validity, offset + from, count);
+}
+
 std::uint64_t ArrayView::bytes(const Type& type, std::size_t from, std::size_t count) const {
+  if (unfilled) return 0;
   if (type.varies() && count != 0) return count * sizeof(Array::Offset) + (start(from + count) - start(from));
   return type.kind == Type::boolean ? bytes_for_bits(count) : count * type.width;
 }
@@ -83,6 +89,8 @@ void Array::clear() {
 }
 
 void Array::add(std::optional<Bytes> value) {
+  if (!value && only_counts_nulls()) return add_nulls(1);
+  fill();
   if (type->kind == Type::boolean) {
     values.add_bit(rows, value && value->front() != std::byte{0});
   } else if (value) {
@@ -98,6 +106,9 @@ void Array::add(std::optional<Bytes> value) {
 
 void Array::add(const ArrayView& source, std::size_t from, std::size_t count) {
   if (count == 0) return;
+  const std::size_t null_count = source.count_nulls(from, count);
+  if (source.unfilled || (null_count == count && only_counts_nulls())) return add_nulls(count);
+  fill();
   const std::size_t first = source.offset + from;
   if (type->kind == Type::boolean) {
     values.add_bits(rows, source.values, first, count);
@@ -111,11 +122,22 @@ void Array::add(const ArrayView& source, std::size_t from, std::size_t count) {
   } else {
     values.add({source.values + first * type->width, count * type->width});
   }
-  add_rows(count, source.validity == nullptr ? 0 : count_zeros(source.validity, first, count),
-           source.validity, first);
+  add_rows(count, null_count, source.validity, first);
 }
 
 void Array::add_nulls(std::size_t count) {
+  if (!only_counts_nulls()) return store_nulls(count);
+  rows += count;
+  nulls += count;
+}
+
+void Array::fill() {
+  if (!is_unfilled()) return;
+  nulls = 0;
+  store_nulls(std::exchange(rows, 0));
+}
+
+void Array::store_nulls(std::size_t count) {
   const std::vector<std::byte> zeros(bytes_for_bits(count));
   if (type->kind == Type::boolean) values.add_bits(rows, zeros.data(), 0, count);
   std::ranges::fill(values.grow(count * type->width), std::byte{0});

@@ -65,7 +65,9 @@ class Buffer {
 
 // Somebody else's values. Its calls count rows from `offset`.
 struct ArrayView {
-  bool is_null(std::size_t row) const { return validity != nullptr && !bit_at(validity, offset + row); }
+  bool is_null(std::size_t row) const {
+    return unfilled || (validity != nullptr && !bit_at(validity, offset + row));
+  }
   // Where a row's bytes start in `values`, if its type varies.
   std::int64_t start(std::size_t row) const {
     return large ? load_as<std::int64_t>(offsets + (offset + row) * sizeof(std::int64_t))
@@ -73,6 +75,7 @@ struct ArrayView {
   }
   // Empty for a null. A boolean is one byte.
   std::optional<Bytes> at(const Type& type, std::size_t row) const;
+  std::size_t count_nulls(std::size_t from, std::size_t count) const;
   // What those rows take in Arrow, leaving out which are null.
   std::uint64_t bytes(const Type& type, std::size_t from, std::size_t count) const;
 
@@ -81,6 +84,7 @@ struct ArrayView {
   const std::byte* values = nullptr;
   std::size_t offset = 0;
   bool large = false;
+  bool unfilled = false;  // Every row is null, and there are no buffers.
 };
 
 // A view of each of a dataset's columns.
@@ -91,6 +95,9 @@ struct Slice {
 };
 
 // Values of its own. Those that vary take less than 2 GiB.
+//
+// An added column must cost nothing to rows that do not use it. So its array only counts nulls, and is called
+// "unfilled", until it gets a first value.
 struct Array {
   using Offset = std::int32_t;
 
@@ -101,9 +108,15 @@ struct Array {
   void add(std::optional<Bytes> value);
   void add(const ArrayView& source, std::size_t from, std::size_t count);
   void add_nulls(std::size_t count);
+  bool is_unfilled() const { return nulls != 0 && validity.size() == 0; }
+  // Gives the nulls of an unfilled array their room in the buffers.
+  void fill();
   // The last step of adding rows. `bits` has their validity, and is looked at only if some are null.
   void add_rows(std::size_t count, std::size_t null_count, const std::byte* bits, std::size_t from);
-  ArrayView view() const { return {nulls == 0 ? nullptr : validity.data(), offsets.data(), values.data()}; }
+  ArrayView view() const {
+    if (is_unfilled()) return {.unfilled = true};
+    return {nulls == 0 ? nullptr : validity.data(), offsets.data(), values.data()};
+  }
 
   const Type* type;
   std::size_t rows = 0;
@@ -111,6 +124,10 @@ struct Array {
   Buffer validity;        // Empty while there are no nulls.
   Buffer offsets;
   Buffer values;
+
+ private:
+  bool only_counts_nulls() const { return type->added && nulls == rows && type->kind != Type::null; }
+  void store_nulls(std::size_t count);
 };
 
 // An array for each of these types.

@@ -55,7 +55,7 @@ std::array<std::size_t, 3> sizes_of(const Type& type, std::size_t rows, const Ch
 }
 
 std::uint64_t chunk_bytes(const Shape& shape, const Block& block, std::size_t column) {
-  if (column >= block.chunks.size()) return 0;
+  if (!block.stores(column)) return 0;
   std::uint64_t bytes = 0;
   for (const std::size_t size : sizes_of(shape.types[column], block.rows, block.chunks[column]))
     bytes += padded(size);
@@ -110,7 +110,8 @@ class LineWriter {
 
 void load_chunk(const Store& store, const Block& block, std::size_t column, std::uint64_t place, Array& into,
                 Buffer& scratch) {
-  if (column >= block.chunks.size()) return into.add_nulls(block.rows);
+  if (!block.stores(column)) return into.add_nulls(block.rows);
+  into.fill();
   const Chunk& chunk = block.chunks[column];
   const auto [end_bytes, validity_bytes, value_bytes] = sizes_of(*into.type, block.rows, chunk);
   const bool bits = into.type->kind == Type::boolean;
@@ -134,6 +135,7 @@ void load_chunk(const Store& store, const Block& block, std::size_t column, std:
 
 bool has_intact_last_chunk(const Store& store, const Block& block) {
   const std::size_t last = block.chunks.size() - 1;
+  if (!block.stores(last)) return block.chunks[last].checksum == chunk_checksum(store, block, {});
   Array values(store.shape.types[last]);
   if (end_of_chunks(store.shape, block) - block.position > store.capacity()) return false;
   const Result<> read = attempt([&] { read_chunks(store, {&block, 1}, {&last, 1}, {&values, 1}); });
@@ -214,8 +216,8 @@ BlockHeader post_block(const Store& store, const BlockHeader& header, std::span<
   LineWriter writer(store, block.position + header_bytes(columns.size()) / kLineBytes);
   for (const Array& column : columns) {
     const Parts parts = parts_of(column);
-    block.chunks.push_back({narrow(store, column.values.size()), narrow(store, column.nulls),
-                            chunk_checksum(store, block, parts)});
+    const std::uint32_t nulls = column.is_unfilled() ? Chunk::kUnfilled : narrow(store, column.nulls);
+    block.chunks.push_back({narrow(store, column.values.size()), nulls, chunk_checksum(store, block, parts)});
     for (const Bytes part : parts) {
       writer.add(part);
       writer.pad_to(sizeof(std::uint64_t));

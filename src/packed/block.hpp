@@ -36,14 +36,21 @@ struct BlockHeader {
 static_assert(sizeof(BlockHeader) == kLineBytes);
 
 // A chunk has up to three parts, each padded to 8 bytes: where each row ends, the validity bits, and the
-// values.
+// values. The chunk of an unfilled array has none of them.
 struct Chunk {
+  // It stands in `nulls`. A reader of format 4 then expects validity bits, and so fails the checksum.
+  static constexpr std::uint32_t kUnfilled = 0xFFFF'FFFF;
+
   std::uint32_t value_bytes = 0;
   std::uint32_t nulls = 0;
   std::uint32_t checksum = 0;
 };
 
 struct Block : BlockHeader {
+  bool stores(std::size_t column) const {
+    return column < chunks.size() && chunks[column].nulls != Chunk::kUnfilled;
+  }
+
   std::vector<Chunk> chunks;  // It lacks those of columns that were added later.
 };
 

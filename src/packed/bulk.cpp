@@ -10,7 +10,7 @@ constexpr std::uint64_t kCopiedPartBytes = 64 << 20;
 
 std::uint64_t bytes_in(const Shape& shape, const Slice& slice, std::size_t from, std::size_t count) {
   std::uint64_t bytes = 0;
-  for (std::size_t column = 0; column < shape.size(); ++column)
+  for (std::size_t column = 0; column < slice.columns.size(); ++column)
     bytes += slice.columns[column].bytes(shape.types[column], from, count);
   return bytes;
 }
@@ -25,13 +25,37 @@ std::size_t rows_within(const Shape& shape, const Slice& slice, std::size_t from
   return count;
 }
 
+bool is_all_null(const Type& type, const ArrayView& view, std::size_t rows) {
+  return rows == 0 || type.kind == Type::null || view.count_nulls(0, rows) == rows;
+}
+
+// Up to the last added column that has a value.
+std::span<const Type> types_in(const Shape& shape, std::span<const Slice> slices) {
+  std::size_t most = shape.original();
+  for (const Slice& slice : slices) {
+    std::size_t count = slice.columns.size();
+    while (count > most && is_all_null(shape.types[count - 1], slice.columns[count - 1], slice.rows)) --count;
+    most = std::max(most, count);
+  }
+  return std::span(shape.types).first(most);
+}
+
 }  // namespace
 
 Bulk::Bulk(std::shared_ptr<const Shape> shape, std::vector<Slice> slices)
-    : shape(std::move(shape)), slices(std::move(slices)) {
-  for (const Slice& slice : this->slices) {
+    : shape(std::move(shape)), slices(std::move(slices)), types(types_in(*this->shape, this->slices)) {
+  for (Slice& slice : this->slices) {
+    slice.columns.resize(types.size(), {.unfilled = true});
+    for (std::size_t column = 0; column < types.size(); ++column) {
+      ArrayView& view = slice.columns[column];
+      const bool is_added = column >= this->shape->original();
+      const std::size_t added_nulls = is_added ? view.count_nulls(0, slice.rows) : 0;
+      if (is_added && added_nulls == slice.rows) view = {.unfilled = true};
+      const std::uint64_t size = view.bytes(types[column], 0, slice.rows);
+      bytes += size;
+      if (added_nulls == 0) least_bytes += size;
+    }
     rows += slice.rows;
-    bytes += bytes_in(*this->shape, slice, 0, slice.rows);
   }
 }
 
@@ -40,7 +64,7 @@ Bulk Bulk::copy() const {
   std::vector<std::vector<Array>> parts;
   for_each_part(kCopiedPartBytes, [&](std::vector<Array>& columns, bool) {
     views.push_back(slice_of(columns));
-    parts.push_back(std::exchange(columns, arrays_for(shape->types)));
+    parts.push_back(std::exchange(columns, arrays_for(types)));
   });
   Bulk copied(shape, std::move(views));
   copied.owned = std::move(parts);
@@ -48,7 +72,7 @@ Bulk Bulk::copy() const {
 }
 
 void Bulk::for_each_part(std::uint64_t most_bytes, const Visitor& visit) const {
-  std::vector<Array> columns = arrays_for(shape->types);
+  std::vector<Array> columns = arrays_for(types);
   std::uint64_t held = 0;
   std::uint64_t left = rows;
   for (const Slice& slice : slices) {

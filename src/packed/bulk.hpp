@@ -8,6 +8,7 @@
 namespace fablock::detail {
 
 struct Bulk {
+  // A slice's columns may stop short of added ones.
   Bulk(std::shared_ptr<const Shape> shape, std::vector<Slice> slices);
 
   // One that needs nobody else's memory.
@@ -18,8 +19,11 @@ struct Bulk {
 
   std::shared_ptr<const Shape> shape;
   std::vector<Slice> slices;
+  std::span<const Type> types;  // Of its columns. They end at the last added one that has a value.
   std::uint64_t rows = 0;
   std::uint64_t bytes = 0;  // In Arrow, leaving out which rows are null.
+  // Its blocks take no less. A block in which an added column has only nulls stores nothing of that column.
+  std::uint64_t least_bytes = 0;
   std::vector<std::vector<Array>> owned;
 };
 

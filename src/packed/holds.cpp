@@ -7,15 +7,37 @@
 namespace fablock::detail {
 namespace {
 
+// The second note of a hold's line has its holder's kernel, its end on that kernel's clock, and its length.
+// So no two holds of one life are alike, and a release that is tried again cannot clear the next.
+RetentionLines::Note note_of_time(Platform& platform, const RetentionLines& lines, Address line, Time until) {
+  const Duration length = std::max(until - platform.now(), Duration{});
+  return lines.seal(line + sizeof(RetentionLines::Note),
+                    {platform.process().kernel, static_cast<std::uint64_t>(until.time_since_epoch().count()),
+                     static_cast<std::uint64_t>(length.count())});
+}
+
+bool is_over(Peer& peer, const RetentionLines& lines, Address line, const RetentionLines::Note& note) {
+  const auto words = lines.unseal(line + sizeof note, note);
+  if (!words) return false;
+  const auto [kernel, end, length] = *words;
+  const Time now = peer.platform().now();
+  const Time latest =
+      kernel == peer.platform().process().kernel ? Time(Duration(end)) : Deadline(Duration(length)).from(now);
+  return now >= peer.timekeeping.holds.note_end(line, note.checksum, latest);
+}
+
 // One for each line.
-std::vector<std::optional<RowHold>> read_holds(Member& member, const RetentionLines& lines) {
+std::vector<std::optional<RowHold>> read_holds(Holding& holding, const RetentionLines& lines) {
+  Member& member = *holding.tenure().member;
   const std::vector<RetentionLines::Note> notes = read_notes(member.fabric, lines.holds());
   std::vector<std::optional<RowHold>> holds(notes.size() / 2);
   for (std::size_t line = 0; line < holds.size(); ++line) {
-    const auto words = lines.unseal(lines.holds().begin + line * kLineBytes, notes[2 * line]);
+    const Address address = lines.holds().begin + line * kLineBytes;
+    const auto words = lines.unseal(address, notes[2 * line]);
     if (!words || (*words)[1] >= member.layout.seats()) continue;
     const SeatedLife holder{static_cast<Seat>((*words)[1]), static_cast<Life>((*words)[2])};
     if (member.roster.ask_revoked(holder.seat, holder.life)) continue;  // [dead-hold-nothing]
+    if (is_over(holding.peer(), lines, address, notes[2 * line + 1])) continue;
     holds[line] = RowHold{(*words)[0], holder};
   }
   return holds;
@@ -27,7 +49,7 @@ std::vector<std::optional<RowHold>> read_holds(Member& member, const RetentionLi
 std::optional<RowHold> earliest_hold(Holding& holding) {
   const std::optional<RetentionLines> lines = retention_lines(Owner(holding).ring);
   if (!lines) return std::nullopt;
-  const auto holds = attempt([&] { return read_holds(*holding.tenure().member, *lines); });
+  const auto holds = attempt([&] { return read_holds(holding, *lines); });
   if (holds.is(Errc::no_space)) return std::nullopt;
   return std::ranges::min(*holds, {}, [](const auto& hold) { return hold ? hold->from : kNoLimit; });
 }
@@ -38,19 +60,26 @@ std::string describe(Holding& holding, const RowHold& hold) {
               hold.from);
 }
 
-PlacedHold place_hold(Holding& holding, RowNumber from) {
+PlacedHold place_hold(Holding& holding, RowNumber from, Time until) {
   Member& member = *holding.tenure().member;
   const RetentionLines lines(member.layout, holding.entry(), Owner(holding).make_annex());
-  const std::vector<std::optional<RowHold>> holds = read_holds(member, lines);
+  const std::vector<std::optional<RowHold>> holds = read_holds(holding, lines);
   const auto free = std::ranges::find_if(holds, [](const auto& hold) { return !hold; });
   if (free == holds.end()) {
     fail(Errc::busy, "the dataset '", holding.entry().name, "' has all its ", holds.size(),
          " held snapshots: release one, or try again later");
   }
   const Address address = lines.holds().begin + (free - holds.begin()) * kLineBytes;
-  const auto line = std::bit_cast<Line>(NoteLine{lines.seal(address, {from, member.seat, member.life})});
+  const RetentionLines::Note time = note_of_time(member.platform, lines, address, until);
+  holding.peer().timekeeping.holds.note_end(address, time.checksum, until);
+  const auto line =
+      std::bit_cast<Line>(NoteLine{lines.seal(address, {from, member.seat, member.life}), time});
   write_line(member.fabric, address, line);
   return {address, line};
+}
+
+void note_release(Peer& peer, const PlacedHold& hold) {
+  peer.timekeeping.holds.note_release(hold.address, std::bit_cast<NoteLine>(hold.line).back().checksum);
 }
 
 void clear_hold(Fabric& fabric, const PlacedHold& hold) {

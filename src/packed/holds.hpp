@@ -1,7 +1,9 @@
 // Held snapshots. Each has a line in its dataset's annex, which names a life and the first row that it needs.
 //
-// A hold is placed under the dataset's lock, so no drop can pass it unseen. Its own life clears it with no
-// lock, and it counts for nothing once that life has been revoked. So no two clocks are ever compared.
+// A hold is placed under the dataset's lock, so no drop can pass it unseen. Its own life clears it under that
+// lock, and it counts for nothing once that life has been revoked, or its time is up. A peer that shares the
+// holder's steady clock can tell that at once. Any other counts the hold's length from when it first saw the
+// hold, so no two clocks are ever compared.
 #pragma once
 
 #include "column/owner.hpp"
@@ -27,9 +29,10 @@ std::optional<RowHold> earliest_hold(Holding& holding);
 // Such as "pid 7 on ann, in seat 2, holds a snapshot of the dataset 'events' from row 40".
 std::string describe(Holding& holding, const RowHold& hold);
 // Fails with Errc::busy if every line is in use.
-PlacedHold place_hold(Holding& holding, RowNumber from);
-
-// It leaves a line that has since gone to another dataset.
+PlacedHold place_hold(Holding& holding, RowNumber from, Time until);
 void clear_hold(Fabric& fabric, const PlacedHold& hold);
+
+// For the holder, with no lock. Its own drops pass over the hold from then on, before the line is cleared.
+void note_release(Peer& peer, const PlacedHold& hold);
 
 }  // namespace fablock::detail

@@ -17,7 +17,9 @@ void request_signs(const Ring& ring) {
 bool has_leftovers(const Ring& ring) {
   if (ring.entry.dataset) {
     const Heads heads = load_heads(ring);
-    return heads.erased != heads.first_block;
+    if (heads.erased != heads.first_block) return true;
+    // A drop may have ended before it moved the first block, or may have been of loose rows alone.
+    return heads.first_row != heads.cleared && heads.first_row != ring.entry.origin;
   }
   const HeadLine line = decode_head_line(ring.layout, ring.entry,
                                          load_line(ring.fabric, head_line(ring.layout, ring.entry.index)));
@@ -65,7 +67,7 @@ bool is_held_up(Peer& peer, const std::shared_ptr<Tenure>& tenure, const DomainE
   return !hold_for_chore(peer, tenure, entry, peer.platform().now() + Holding::kChoresPatience,
                          [&](Holding& holding) {
                            peer.platform().mark("chore.inherited", entry.index);
-                           entry.dataset ? Packer().resume_erasure(holding) : Owner(holding).resume_erasure();
+                           entry.dataset ? Packer().finish_drop(holding) : Owner(holding).resume_erasure();
                          });
 }
 

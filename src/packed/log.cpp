@@ -9,8 +9,6 @@ namespace {
 constexpr RowCount kManifestMark = 0xFFFF;
 constexpr RowCount kPatchMark = 0xFFFE;
 constexpr std::size_t kUsualFrameBytes = 96;
-// No log is larger, so only nulls or a gap split one.
-constexpr std::uint64_t kMostRunBytes = 1 << 20;
 
 using ValueSize = std::uint32_t;
 
@@ -109,16 +107,18 @@ std::vector<std::byte> encode_rows(const Shape& shape, std::span<const Array> co
   return frame;
 }
 
-void unpack_frame(const Shape& shape, Bytes frame, std::span<Array* const> into) {
+std::vector<std::size_t> unpack_frame(const Shape& shape, Bytes frame, std::span<Array* const> into) {
   const auto rows = take<RowCount>(frame);
   if (rows == 1) unpack_row(shape, frame, into);
   for (std::size_t column = 0; rows != 1 && column < shape.original(); ++column) {
     const ArrayView view = take_column(frame, shape.types[column], rows);
     if (into[column] != nullptr) into[column]->add(view, 0, rows);
   }
+  std::vector<std::size_t> added;
   for (std::size_t column = shape.original(); column < shape.size(); ++column) {
     std::optional<Bytes> part = take_added(frame, shape.id_of_first(column + 1));
-    if (into[column] == nullptr) continue;
+    if (part) added.push_back(column);
+    if (column >= into.size() || into[column] == nullptr) continue;
     if (rows == 1) {
       into[column]->add(part);
     } else if (part) {
@@ -127,6 +127,7 @@ void unpack_frame(const Shape& shape, Bytes frame, std::span<Array* const> into)
       into[column]->add_nulls(rows);
     }
   }
+  return added;
 }
 
 std::vector<std::byte> encode_manifest(const Manifest& manifest) {
@@ -135,6 +136,8 @@ std::vector<std::byte> encode_manifest(const Manifest& manifest) {
   std::memcpy(&frame[sizeof kManifestMark], &manifest, sizeof manifest);
   return frame;
 }
+
+bool is_manifest(Bytes frame) { return take<RowCount>(frame) == kManifestMark; }
 
 std::vector<std::byte> encode_patch(std::uint64_t lines, RowNumber next_row) {
   std::vector<std::byte> frame(lines * kLineBytes - kHeaderBytes - kTrailerBytes);
@@ -154,6 +157,7 @@ void Log::note(const DomainEntry& entry, std::size_t index) {
     manifest = take<Manifest>(rest);
     manifest_at = frames.rows[index].position;
     end = manifest.next_row;
+    has_packed_rows |= !loose.empty();
     loose.clear();
   } else if (count == kPatchMark) {
     end = std::max(end, take<RowNumber>(rest));
@@ -179,10 +183,28 @@ void Log::unpack(const Shape& shape, std::size_t first, std::size_t count,
     unpack_frame(shape, frames[frame.index], into);
 }
 
+FrameVisitor Log::stamp_visitor() {
+  return [this](Position at, const FrameHeader&, const FrameBody& body) {
+    stamps.note(at, body.stamp);
+    if (body.stamp.offset != 0) every_stamp.push_back({body.stamp, at});
+  };
+}
+
+LastStamps Log::stamps_within(const Bounds& positions) const {
+  LastStamps within;
+  auto stamp = std::ranges::lower_bound(every_stamp, positions.head, {}, &LastStamps::Placed::at);
+  for (; stamp != every_stamp.end() && stamp->at < positions.tail; ++stamp) within.note(stamp->at, *stamp);
+  return within;
+}
+
+Position Log::position_of_loose(std::size_t index) const {
+  return index < loose.size() ? frames.rows[loose[index].index].position : kNoLimit;
+}
+
 Log read_log(const Ring& log, const Bounds& bounds, const LogCursor& known) {
   const bool goes_on = known.manifest_at && known.next >= bounds.head && known.next <= bounds.tail;
   Log read{goes_on ? known : LogCursor{.next = bounds.head}};
-  const FrameVisitor note_stamps = known.manifest_at ? nullptr : read.stamps.visitor();
+  const FrameVisitor note_stamps = known.manifest_at ? nullptr : read.stamp_visitor();
   for (read.frames.next = read.next; read.frames.next < bounds.tail;)
     add_rows(read.frames, read_owned(log, bounds, {.from = read.frames.next}, note_stamps));
   read.loose.reserve(read.frames.rows.size());

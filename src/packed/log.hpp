@@ -23,6 +23,9 @@ inline std::uint64_t most_loose_lines(const DomainEntry& entry) {
 // A log is packed once more of its lines are in use.
 inline std::uint64_t lines_before_packing(std::uint64_t capacity) { return capacity / 4 * 3; }
 
+// The most that loose rows take when they are unpacked together. No log is larger, so only nulls reach it.
+inline constexpr std::uint64_t kMostRunBytes = 1 << 20;
+
 // Builds the frame of one row, a value at a time. Each is given as ArrayView::at() does.
 class RowWriter {
  public:
@@ -40,11 +43,14 @@ class RowWriter {
 // Fewer than 2^16 - 2 of them.
 std::vector<std::byte> encode_rows(const Shape& shape, std::span<const Array> columns);
 std::vector<std::byte> encode_manifest(const Manifest& manifest);
+bool is_manifest(Bytes frame);
 // A frame of that many lines, after which no row has a number below `next_row`.
 std::vector<std::byte> encode_patch(std::uint64_t lines, RowNumber next_row);
 
-// Adds a frame's rows to an array for each column, or passes over a column whose array is null.
-void unpack_frame(const Shape& shape, Bytes frame, std::span<Array* const> into);
+// Adds a frame's rows to an array for each column, or passes over a column whose array is null. The
+// arrays may stop short of added columns. It gives the added columns for which the frame has values, in
+// order.
+std::vector<std::size_t> unpack_frame(const Shape& shape, Bytes frame, std::span<Array* const> into);
 
 // What is known of a log once it has been read up to `next`.
 struct LogCursor {
@@ -70,10 +76,19 @@ struct Log : LogCursor {
   std::size_t run_from(const Shape& shape, std::size_t first) const;
   // unpack_frame() for so many of `loose`.
   void unpack(const Shape& shape, std::size_t first, std::size_t count, std::span<Array* const> into) const;
+  // It fills both kinds of stamps below, and borrows this object.
+  FrameVisitor stamp_visitor();
+  // The last stamps of the frames between those positions.
+  LastStamps stamps_within(const Bounds& positions) const;
+  // Where that one of `loose` lies. With none it is past every frame.
+  Position position_of_loose(std::size_t index) const;
+
+  bool has_packed_rows = false;  // Some that were read come before the last manifest.
 
   Rows frames{};
-  std::vector<LooseFrame> loose{};  // Those that were read, and come after the last manifest.
-  LastStamps stamps{};              // Only if it was read with no cursor.
+  std::vector<LooseFrame> loose{};                // Those that were read, and come after the last manifest.
+  LastStamps stamps{};                            // Only if it was read with no cursor.
+  std::vector<LastStamps::Placed> every_stamp{};  // The same. They are in order.
 };
 
 // A restore makes the log's positions jump past a multiple of kGapGrid that is above every row's number. Rows

@@ -3,7 +3,9 @@
 #include "catalogue/erase.hpp"
 #include "column/gaps.hpp"
 #include "packed/block_stamps.hpp"
+#include "packed/dropped_offsets.hpp"
 #include "packed/holds.hpp"
+#include "packed/loose_runs.hpp"
 #include "packed/seek.hpp"
 #include "packed/surplus.hpp"
 
@@ -14,9 +16,6 @@ namespace {
 constexpr std::uint64_t kBlockBytes = 512 << 10;
 // Space comes back a block at a time, so a small dataset has smaller ones.
 constexpr std::uint64_t kFewestBlocks = 16;
-// A batch of over this share of its dataset is measured first, so that retention drops nothing for one that
-// can never fit.
-constexpr std::uint64_t kMeasuredShare = 4;
 // Waiters for the lock have their turns between these. Over a network any amount is one access.
 constexpr std::uint64_t kErasedAtOnce = 512 << 10;
 // A run of large appends moves the log's head only now and then.
@@ -71,6 +70,7 @@ Position commit_manifest(Holding& holding, const Manifest& manifest) {
 Heads pass_dropped_blocks(const Store& store, Heads heads, const Manifest& manifest) {
   const Position kept = seek(store, manifest, heads, heads.first_row).block;
   if (kept <= heads.first_block) return heads;
+  keep_offsets_of_blocks(store, manifest, {heads.first_block, kept});  // [offsets-before-blocks]
   heads.first_block = kept;
   store.write_heads(heads);
   return heads;
@@ -113,68 +113,110 @@ Heads erase_past_tail(Holding& holding, const Store& store, const Manifest& mani
   return heads;
 }
 
-// Drops the blocks that retention has no room for beside those up to `end`.
-Heads drop_for_room(Holding& holding, const Store& store, Heads heads, const Manifest& manifest,
-                    Position end) {
+// By path, it waits until the disk has the dataset as it stands. The record comes last, since it commits the
+// rest.
+void persist(const Ring& log) {
+  if (log.pool->costs().network) return;
+  log.fabric.complete();
+  persist_extent(log);
+  for (const Address line :
+       {log.layout.domain(log.entry.index).record(), head_line(log.layout, log.entry.index)})
+    log.pool->persist_part({line, line + kLineBytes});
+}
+
+// The disk may have no other copy of the rows that were packed, and a hole reaches it sooner than a block
+// does. A log is small, so none of this is left to a chore, which could be lost or replaced.
+void erase_before_log(Holding& holding) {
   Owner owner(holding);
-  if (owner.kept_lines() == kNoLimit ||
-      end - heads.first_block <= std::min(store.capacity(), owner.kept_lines()) ||
-      end - manifest.tail > store.capacity() || owner.read_kept_lines() == kNoLimit)
-    return heads;
-  const RowNumber surplus = end_of_surplus(store, heads, manifest, end, owner.kept_lines());
-  const std::optional<RowHold> hold = surplus > heads.first_row ? earliest_hold(holding) : std::nullopt;
-  const RowNumber row = hold ? std::min(surplus, hold->from) : surplus;  // [room-spares-holds]
+  const Owner::Eraser erase = owner.drop(owner.ring.read_head());
+  if (!erase) return;
+  persist(owner.ring);
+  erase();
+  if (holding.chore) holding.work_until_wanted(kNever);
+}
+
+// Packed rows stay in the log until its next lap overwrites them.
+void erase_packed_rows(Holding& holding, const Log& log) {
+  Owner owner(holding);
+  if (log.has_packed_rows) move_log_head(owner, log, *log.manifest_at);
+  erase_before_log(holding);
+}
+
+// Whether the rows before the first block were packed over a lap of the log ago.
+bool log_has_lapped(const Owner& owner, const Store& store, const Heads& heads, const Manifest& manifest) {
+  const auto first = heads.first_block < manifest.tail ? find_block(store, heads.first_block) : std::nullopt;
+  return first && first->commit + owner.ring.capacity() <= owner.tail() &&
+         !may_have_gaps(first->commit, owner.tail());
+}
+
+Heads note_cleared(const Store& store, Heads heads) {
+  if (std::exchange(heads.cleared, heads.first_row) != heads.first_row) store.write_heads(heads);
+  return heads;
+}
+
+// Drops the rows before that one for a limit of bytes, and finishes any drop that was cut short.
+Heads drop_blocks(Holding& holding, const Store& store, Heads heads, const Log& log, RowNumber row) {
+  Owner owner(holding);
+  const bool was_cleared = heads.cleared == heads.first_row || heads.first_row == store.first_number();
   if (row > heads.first_row) {
     heads.first_row = row;
     store.write_heads(heads);
     holding.peer().platform().mark("retention.dropped_blocks", owner.ring.entry.index);
   }
-  heads = pass_dropped_blocks(store, heads, manifest);
-  heads = erase_up_to(holding, store, heads, heads.first_block);
-  if (hold && end - heads.erased > store.capacity())
-    fail(Errc::column_full, "there is no room for more rows while ", describe(holding, *hold));
-  return heads;
+  heads = pass_dropped_blocks(store, heads, log.manifest);
+  if (heads.erased != heads.first_block && !log_has_lapped(owner, store, heads, log.manifest))
+    erase_packed_rows(holding, log);
+  if (was_cleared && heads.first_row <= log.manifest.next_row) heads = note_cleared(store, heads);
+  return erase_up_to(holding, store, heads, heads.first_block);
 }
 
-// Nulls are short in the log, so its rows may be too many even for an empty ring. Retention then drops the
-// oldest of them. False if it may drop none.
-bool drop_from_log(Holding& holding, const Store& store, const Log& log) {
-  Owner owner(holding);
-  if (log.loose.empty() || owner.kept_lines() == kNoLimit || owner.read_kept_lines() == kNoLimit)
-    return false;
-  Heads heads = store.read_heads();
-  std::uint64_t rows = 0;
-  const auto first = std::ranges::upper_bound(log.loose, heads.first_row, {}, &LooseFrame::end_row);
-  for (auto frame = first; frame != log.loose.end(); ++frame) rows += frame->rows;
-  const std::uint64_t most = store.capacity() * kLineBytes / (store.shape.least_row_bytes + 1);
-  const std::uint64_t kept = std::min(rows, most) * 7 / 8;
-  RowNumber row = heads.first_row;
-  for (auto frame = first; rows > kept; ++frame) {
-    rows -= frame->rows;
-    row = frame->end_row();
-  }
+RowNumber first_held_row(Holding& holding) {
   const std::optional<RowHold> hold = earliest_hold(holding);
-  if (row == heads.first_row || (hold && hold->from < row)) return false;
-  heads.first_row = row;
-  store.write_heads(heads);
-  return true;
+  return hold ? hold->from : kNoLimit;
 }
 
-// Runs `body(writer)`. If there is no room, a drop may have been cut short, so it finishes that and tries
-// again.
-template <class Body>
-Manifest write_blocks(Holding& holding, const Store& store, const Log& log, Body&& body) {
+using Writing = std::function<void(BlockWriter&)>;
+
+// The first row that can stay if the ring is to take those blocks, whatever the limit of bytes. It writes
+// nothing, and fails if no drop would do.
+RowNumber first_row_beside(const Store& store, const Heads& heads, const Log& log, const Writing& writing) {
+  const auto end_from = [&](RowNumber first_row) {
+    BlockWriter rehearsal = BlockWriter::rehearsal(store, first_row, log.manifest);
+    return attempt([&] { return writing(rehearsal), rehearsal.manifest().tail; });
+  };
+  const Result<Position> end = end_from(heads.first_row);
+  if (!end.is(Errc::column_full)) return end_of_surplus(store, heads, log.manifest, *end, kNoLimit);
+  // Nulls are short in the log, so its rows may be too many even for an empty ring.
+  end_from(log.end).value();
+  const auto last_to_go = std::ranges::partition_point(
+      log.loose, [&](const LooseFrame& frame) { return !end_from(frame.end_row()); });
+  return last_to_go == log.loose.end() ? log.end : last_to_go->end_row();
+}
+
+// For blocks that the ring has no room for. Retention drops rows before their commit only here, and only
+// once it is known that they will then fit.
+Heads make_ring_room(Holding& holding, const Store& store, const Log& log, const Writing& writing) {
+  Owner owner(holding);
+  const Heads heads = store.read_heads();
+  const RowNumber row = first_row_beside(store, heads, log, writing);
+  if (row <= heads.first_row || owner.kept_lines() == kNoLimit || owner.read_kept_lines() == kNoLimit)
+    return drop_blocks(holding, store, heads, log, heads.first_row);
+  const std::optional<RowHold> hold = earliest_hold(holding);
+  if (hold && hold->from < row)  // [room-spares-holds]
+    fail(Errc::column_full, "there is no room for more rows while ", describe(holding, *hold));
+  return drop_blocks(holding, store, heads, log, row);
+}
+
+Manifest write_blocks(Holding& holding, const Store& store, const Log& log, const Writing& writing) {
   const auto write = [&](Heads heads) {
     Result<Manifest> written = attempt([&] {
       const auto announce = [&](Position end) {
         heads.written = end;
         store.write_heads(heads);
       };
-      const auto make_room = [&](Position end) {
-        return (heads = drop_for_room(holding, store, heads, log.manifest, end)).erased;
-      };
-      BlockWriter writer(store, heads, log.manifest, Owner(holding).tail(), announce, make_room);
-      body(writer);
+      BlockWriter writer(store, heads, log.manifest, Owner(holding).tail(), announce);
+      writing(writer);
+      keep_offsets_left_out(store, log, writer.manifest());  // [offsets-left-out]
       return writer.manifest();
     });
     store.log.fabric.fence();
@@ -183,35 +225,43 @@ Manifest write_blocks(Holding& holding, const Store& store, const Log& log, Body
   };
   const Heads heads = erase_past_tail(holding, store, log.manifest);
   Result<Manifest> written = write(heads);
-  if (!written.is(Errc::column_full)) return *written;
-  const Heads passed = pass_dropped_blocks(store, store.read_heads(), log.manifest);
-  const Heads reclaimed = erase_up_to(holding, store, passed, passed.first_block);
-  if (reclaimed.erased != heads.erased) written = write(reclaimed);
-  while (written.is(Errc::column_full) && drop_from_log(holding, store, log))
-    written = write(store.read_heads());
+  if (written.is(Errc::column_full)) {
+    const Heads freed = make_ring_room(holding, store, log, writing);
+    if (freed.erased != heads.erased || freed.first_row != heads.first_row) written = write(freed);
+  }
   return *written;
 }
 
 }  // namespace
 
+void persist_extent(const Ring& log) {
+  log.pool->persist_part(first_pages(log.entry.extent, log.entry.extent.size));
+}
+
+BlockWriter BlockWriter::rehearsal(const Store& store, RowNumber first_row, const Manifest& manifest) {
+  return {store, {.first_row = first_row, .erased = manifest.tail}, manifest, 0, nullptr};
+}
+
 void BlockWriter::add(const Log& log) {
-  std::vector<Array> columns = arrays_for(store_.shape.types);
   std::size_t first = 0;
   while (first < log.loose.size() && log.loose[first].end_row() <= heads_.first_row) ++first;
-  std::uint64_t rows = 0;
-  for (const LooseFrame& frame : std::span(log.loose).subspan(first)) rows += frame.rows;
-  require_room(rows * store_.shape.least_row_bytes / kLineBytes);
-  for (bool continues = false; first < log.loose.size();) {
-    const std::size_t count = log.run_from(store_.shape, first);
-    for (Array& column : columns) column.clear();
-    log.unpack(store_.shape, first, count, pointers_to(columns));
+  has_left_out_rows_ = first != 0;
+  const std::vector<LooseRun> runs = runs_to_pack(store_.shape, log, first);
+  std::uint64_t least_bytes = 0;
+  for (const LooseRun& run : runs) least_bytes += run.least_bytes;
+  require_room(least_bytes / kLineBytes);
+  Position stamps_from = log.manifest_at ? *log.manifest_at + 1 : 0;
+  for (bool continues = false; const LooseRun& run : runs) {
+    std::vector<Array> columns = arrays_for(std::span(store_.shape.types).first(run.columns(store_.shape)));
+    log.unpack(store_.shape, first, run.frames, pointers_to(columns));
     const RowNumber first_row = log.loose[first].first_row;
-    first += count;
+    first += run.frames;
     // As one append, so that a restore never takes the first blocks of a packing that failed for all of it.
     const bool continued =
         first < log.loose.size() && log.loose[first].first_row == log.loose[first - 1].end_row();
+    const Position stamps_to = continued ? stamps_from : log.position_of_loose(first);
     add(columns, first_row, std::exchange(continues, continued), continued,
-        first < log.loose.size() ? LastStamps() : log.stamps);
+        log.stamps_within({std::exchange(stamps_from, stamps_to), stamps_to}));
   }
   manifest_.next_row = log.end;
 }
@@ -223,20 +273,16 @@ void BlockWriter::add(const Bulk& bulk, const LastStamps& stamps) {
          store_.name(), "' has only ", store_.capacity() * kLineBytes,
          " even when it is empty: grow it, or send less at once");
   };
-  require_size(bulk.bytes / kLineBytes);
+  require_size(bulk.least_bytes / kLineBytes);
   const std::uint64_t part_bytes = std::min(kBlockBytes, store_.capacity() * kLineBytes / kFewestBlocks);
-  if (bulk.bytes / kLineBytes > store_.capacity() / kMeasuredShare) {
-    std::uint64_t lines = encode_stamps(store_, manifest_.tail, stamps).size() / kLineBytes;
-    bulk.for_each_part(part_bytes,
-                       [&](std::vector<Array>& columns, bool) { require_size(lines += lines_for(columns)); });
-  }
-  require_room(bulk.bytes / kLineBytes);
+  const std::uint64_t stamp_lines = encode_stamps(store_, manifest_.tail, stamps).size() / kLineBytes;
+  require_room(bulk.least_bytes / kLineBytes);
   if (manifest_.next_row + bulk.rows > kMaxPosition)
     fail(Errc::exhausted, "the dataset '", store_.name(), "' has used all its row numbers");
   const Position start = manifest_.tail;
   bool continues = false;
   bulk.for_each_part(part_bytes, [&](std::vector<Array>& columns, bool last) {
-    require_size(manifest_.tail - start + lines_for(columns));
+    require_size(manifest_.tail - start + lines_for(columns) + stamp_lines);
     add(columns, manifest_.next_row, std::exchange(continues, true), !last, stamps);
   });
 }
@@ -246,21 +292,23 @@ void BlockWriter::add(std::span<const Array> columns, RowNumber first_row, bool 
   const auto encoded = continued ? std::vector<std::byte>() : encode_stamps(store_, manifest_.tail, stamps);
   const std::uint64_t lines = lines_for(columns) + encoded.size() / kLineBytes;
   require_room(lines);
-  announce_(manifest_.tail + lines);
-  extend(manifest_, post_block(store_,
-                               {.position = manifest_.tail,
-                                .first_row = first_row,
-                                .commit = commit_,
-                                .continued = continued,
-                                .continues = continues,
-                                .links = manifest_.links},
-                               columns, encoded));
+  const BlockHeader header{.position = manifest_.tail,
+                           .first_row = first_row,
+                           .commit = commit_,
+                           .continued = continued,
+                           .continues = continues,
+                           .links = manifest_.links};
+  if (announce_) {
+    announce_(manifest_.tail + lines);
+    extend(manifest_, post_block(store_, header, columns, encoded));
+  } else {
+    manifest_.tail += lines;
+  }
 }
 
 void BlockWriter::require_room(std::uint64_t lines) {
   if (manifest_.tail + lines > kMaxPosition)
     fail(Errc::exhausted, "the dataset '", store_.name(), "' has used all its positions");
-  if (make_room_) heads_.erased = make_room_(manifest_.tail + lines);
   const std::uint64_t free = store_.capacity() - std::min(store_.capacity(), manifest_.tail - heads_.erased);
   if (lines <= free) return;
   fail(Errc::column_full, "the dataset '", store_.name(), "' is full: its next rows need ",
@@ -302,6 +350,7 @@ std::uint64_t Packer::make_room(Holding& holding) {
         obstacle_->extent_bytes == owner.ring.entry.extent.size && owner.kept_lines() == kNoLimit)
       return;
     pack(holding, store, read_log(owner.ring, owner.bounds()));
+    if (has_drop_to_make(holding)) drop_surplus(holding);
     used = lines_in_log(owner, limit);
     obstacle_.reset();
   });
@@ -320,8 +369,32 @@ void Packer::pack(Holding& holding, const Store& store, const Log& log) {
   move_log_head(owner, log, *log.manifest_at);
   if (*log.manifest_at + kManifestLines == owner.tail()) return;
   holding.peer().platform().mark("dataset.pack", owner.ring.entry.index);
-  const Manifest manifest = write_blocks(holding, store, log, [&](BlockWriter& writer) { writer.add(log); });
+  const Manifest manifest =
+      write_blocks(holding, store, log, [&](BlockWriter& writer) { add_log(writer, log); });
   move_log_head(owner, log, commit_manifest(holding, manifest));
+}
+
+void Packer::add_log(BlockWriter& writer, const Log& log) {
+  writer.add(log);
+  log_has_dropped_rows_ = writer.has_left_out_rows();
+}
+
+bool Packer::has_drop_to_make(Holding& holding) const {
+  return log_has_dropped_rows_ || Owner(holding).kept_lines() != kNoLimit;
+}
+
+void Packer::drop_surplus(Holding& holding) {
+  Owner owner(holding);
+  const Store store = store_of(owner);
+  const Heads heads = store.read_heads();
+  if (!log_has_dropped_rows_ && heads.written - heads.first_block <= owner.kept_lines()) return;
+  const Log log = read_log(owner.ring, owner.bounds());
+  const RowNumber held_from = first_held_row(holding);  // [limit-spares-holds]
+  const RowNumber row =
+      std::min(held_from, end_of_surplus(store, heads, log.manifest, log.manifest.tail,
+                                         owner.read_kept_lines(), held_from, *log.manifest_at));
+  if (std::exchange(log_has_dropped_rows_, false)) erase_packed_rows(holding, log);
+  drop_blocks(holding, store, heads, log, row);
 }
 
 void Packer::require_room(Owner& owner, Position at, std::uint64_t lines) const {
@@ -334,15 +407,17 @@ void Packer::require_room(Owner& owner, Position at, std::uint64_t lines) const 
 void Packer::store(Holding& holding, const Bulk& bulk, const SourceStamp& stamp) {
   Owner owner(holding);
   attempt_as_owner(owner, [&] {
+    owner.kept_lines();  // So that has_drop_to_make() need read nothing.
     const Store store = store_of(owner);
     const Bounds bounds = owner.bounds();
     const Log log = read_log(owner.ring, bounds);
     if (*log.manifest_at - bounds.head >= kStaleLines) move_log_head(owner, log, *log.manifest_at);
     holding.peer().platform().mark("dataset.bulk", owner.ring.entry.index);
-    LastStamps stamps = log.loose.empty() ? log.stamps : LastStamps();
+    LastStamps stamps =
+        log.loose.empty() ? log.stamps_within({*log.manifest_at + 1, kNoLimit}) : LastStamps();
     stamps.note(owner.tail(), stamp);
     const Manifest manifest = write_blocks(holding, store, log, [&](BlockWriter& writer) {
-      writer.add(log);
+      add_log(writer, log);
       writer.add(bulk, stamps);
     });
     std::vector<std::byte> frame = encode_manifest(manifest);
@@ -375,16 +450,22 @@ void Packer::resume_erasure(Holding& holding) {
   holding.work_until_wanted();
 }
 
+void Packer::finish_drop(Holding& holding) {
+  CallDoubt doubt;
+  drop_before(holding, 0, doubt);
+}
+
 bool Packer::trim(Holding& holding, RowNumber expired) {
   Owner owner(holding);
   const Store store = store_of(owner);
   const Heads heads = store.read_heads();
+  const RowNumber held_from = first_held_row(holding);
   if (owner.read_kept_lines() != kNoLimit) {
     const Manifest manifest = read_log(owner.ring, owner.bounds()).manifest;
-    expired = std::max(expired, end_of_surplus(store, heads, manifest, manifest.tail, owner.kept_lines()));
+    expired = std::max(expired,
+                       end_of_surplus(store, heads, manifest, manifest.tail, owner.kept_lines(), held_from));
   }
-  const std::optional<RowHold> hold = earliest_hold(holding);
-  const RowNumber row = hold ? std::min(expired, hold->from) : expired;
+  const RowNumber row = std::min(expired, held_from);
   CallDoubt doubt;
   if (row > heads.first_row) drop_before(holding, row, doubt);
   return row == expired;
@@ -403,7 +484,7 @@ void Packer::drop_before(Holding& holding, RowNumber row, CallDoubt& doubt) {
     if (const std::optional<RowHold> hold = earliest_hold(holding); hold && row > hold->from)
       fail(Errc::busy, "no rows were dropped, because ", describe(holding, *hold));
     // It stops short of a restore's gap, so that a reader who waits there is not told of a loss.
-    if (row > heads.first_row && may_have_gaps(heads.first_row, row)) {
+    if (row > heads.first_row && may_have_gaps(heads.first_row, log.end)) {
       const Result<RowNumber> end = attempt([&] { return end_of_rows_before(store, log, heads, row); });
       if (!end.is(Errc::corrupt)) row = end.value();
     }
@@ -416,15 +497,21 @@ void Packer::drop_before(Holding& holding, RowNumber row, CallDoubt& doubt) {
     pass_dropped_blocks(store, heads, log.manifest);
     erase_past_tail(holding, store, log.manifest);
     move_log_head(owner, log, *log.manifest_at);
+    Result<> packed;
     if (!log.loose.empty() && log.loose.front().end_row() <= heads.first_row) {
       resume_erasure(holding);  // On a full disk, the packing needs their pages.
       // It only clears the log of dropped rows. If the others do not fit yet, a later drop or append does
       // that.
-      const Result<> packed = attempt_as_owner(owner, [&] { pack(holding, store, log); });
+      packed = attempt_as_owner(owner, [&] { pack(holding, store, log); });
       if (!packed.is(Errc::column_full) && !packed.is(Errc::no_space) && !packed.is(Errc::exhausted))
         packed.value();
     }
-    owner.drop_and_erase(owner.ring.read_head());
+    erase_before_log(holding);
+    if (packed) {
+      note_cleared(store, store.read_heads());
+    } else {
+      persist(owner.ring);  // The sources' offsets are still in the log.
+    }
     resume_erasure(holding);
   }).value();
 }

@@ -14,22 +14,18 @@ class BlockWriter {
  public:
   // Hears where each block will end, before it is written.
   using Announce = std::function<void(Position)>;
-  // May drop rows, so that blocks can end there. It gives the position before which the space is free.
-  using MakeRoom = std::function<Position(Position)>;
 
   BlockWriter(const Store& store, const Heads& heads, const Manifest& manifest, Position commit,
-              Announce announce, MakeRoom make_room = {})
-      : store_(store),
-        heads_(heads),
-        manifest_(manifest),
-        commit_(commit),
-        announce_(std::move(announce)),
-        make_room_(std::move(make_room)) {}
+              Announce announce)
+      : store_(store), heads_(heads), manifest_(manifest), commit_(commit), announce_(std::move(announce)) {}
+  // One that writes nothing. It finds where the blocks would end, or how they would fail in an empty ring.
+  static BlockWriter rehearsal(const Store& store, RowNumber first_row, const Manifest& manifest);
 
   // The log's loose rows, but for frames that have been dropped. Later rows are numbered from the log's end.
   void add(const Log& log);
   void add(const Bulk& bulk, const LastStamps& stamps = {});
   const Manifest& manifest() const { return manifest_; }
+  bool has_left_out_rows() const { return has_left_out_rows_; }
 
  private:
   // The stamps go with the last block of an append.
@@ -41,9 +37,12 @@ class BlockWriter {
   Heads heads_;
   Manifest manifest_;
   Position commit_;
-  Announce announce_;
-  MakeRoom make_room_;
+  Announce announce_;  // Null in a rehearsal.
+  bool has_left_out_rows_ = false;
 };
+
+// By path, it waits until the disk has the dataset's pages. It needs no lock.
+void persist_extent(const Ring& log);
 
 // One peer's way of writing a dataset. Only the thread that holds the lock uses it.
 class Packer {
@@ -60,13 +59,17 @@ class Packer {
   void require_room(Owner& owner, Position at, std::uint64_t lines) const;
   // Writes the blocks, and stores their manifest at the tail without flushing it. That carries any stamp.
   void store(Holding& holding, const Bulk& bulk, const SourceStamp& stamp = {});
+  // For once the blocks are committed. The second drops the earlier blocks that the limit of bytes has no
+  // room for, and need not be called unless the first says so.
+  bool has_drop_to_make(Holding& holding) const;
+  void drop_surplus(Holding& holding);
   void drop_before(Holding& holding, RowNumber row, CallDoubt& doubt);
   // It does nothing if the dataset has a column of that name.
   void add_column(Holding& holding, const Field& field, CallDoubt& doubt);
   // Drops the rows before that one and those beyond its limit of bytes. False if a hold has kept some.
   bool trim(Holding& holding, RowNumber expired);
-  // Erases the blocks that a drop has left, all in this hold.
-  void resume_erasure(Holding& holding);
+  // Erases whatever a drop that was cut short has left.
+  void finish_drop(Holding& holding);
 
  private:
   // Why the log could not be packed, and what must change before another try.
@@ -77,10 +80,14 @@ class Packer {
   };
 
   Store store_of(const Owner& owner);
+  // Erases the blocks that a drop has left, all in this hold.
+  void resume_erasure(Holding& holding);
   void pack(Holding& holding, const Store& store, const Log& log);
+  void add_log(BlockWriter& writer, const Log& log);
 
   std::shared_ptr<const StoredShape> stored_;
   std::optional<Obstacle> obstacle_;
+  bool log_has_dropped_rows_ = false;  // The last packing left them out.
 };
 
 }  // namespace fablock::detail

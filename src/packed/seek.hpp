@@ -14,6 +14,15 @@ struct Place {
   Links links{};       // To blocks before that one. They may all be 0.
 };
 
+// Where the blocks are divided by a question whose answer is yes only for the first so many.
+struct Division {
+  std::optional<Block> last_before{};
+  Position after = 0;  // These two are as in Place.
+  Links links{};
+};
+Division divide_blocks(const Store& store, const Manifest& manifest, const Heads& heads,
+                       const std::function<bool(const Block&)>& comes_before);
+
 // It follows links back from the manifest, so it reads few headers, and none of earlier rows but the nearest.
 Place seek(const Store& store, const Manifest& manifest, const Heads& heads, RowNumber row);
 

@@ -11,6 +11,7 @@ namespace {
 constexpr std::array kHeadFields{&Heads::first_row, &Heads::first_block, &Heads::erased, &Heads::written};
 // The tag is in both of these, and the higher counts. They are plain zeros until a column is added.
 constexpr std::array kTagWords{kHeadFields.size(), kHeadFields.size() + 1};
+constexpr std::size_t kClearedWord = kTagWords.back() + 1;
 
 // Each copy of the schema starts with this. Then come each column's name, type and '0' or '1', ended by
 // zeros.
@@ -86,7 +87,7 @@ void request_heads(const Ring& log) { request_line(log.fabric, heads_line(log.en
 Heads load_heads(const Ring& log) {
   const Line line = load_line(log.fabric, heads_line(log.entry));
   const std::optional<std::uint64_t> tag = shape_tag_in(log, line);
-  Heads heads{.shape_tag = tag.value_or(0)};
+  Heads heads{.shape_tag = tag.value_or(0), .cleared = head_word(log, kClearedWord).get(line).value_or(0)};
   for (std::size_t word = 0; word < kHeadFields.size(); ++word) {
     const auto value = head_word(log, word).get(line);
     if (!value || !tag) fail(Errc::corrupt, "the heads of the dataset '", log.entry.name, "' are damaged");
@@ -128,8 +129,7 @@ std::shared_ptr<const StoredShape> StoredShape::read(const Ring& log) {
 }
 
 std::shared_ptr<const StoredShape> StoredShape::salvage(const Ring& log) {
-  return read_original(log)->with(has_labelled_annex(log) ? AddedColumns(log, seed_of(log)).read()
-                                                          : Schema());
+  return read_original(log)->with(uses_annex(log) ? AddedColumns(log, seed_of(log)).read() : Schema());
 }
 
 std::shared_ptr<const StoredShape> StoredShape::with(std::span<const Field> added) const {
@@ -176,6 +176,7 @@ void Store::write_heads(const Heads& heads) const {
   if (const std::uint64_t tag = std::max(heads.shape_tag, stored_.tag()); tag != 0) {
     for (const std::size_t word : kTagWords) head_word(log, word).put(line, tag);
   }
+  if (heads.cleared != 0) head_word(log, kClearedWord).put(line, heads.cleared);
   write_line(log.fabric, heads_line(log.entry), line);
 }
 

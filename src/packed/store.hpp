@@ -23,6 +23,9 @@ struct Heads {
   Position erased = 0;          // The space before it is free.
   Position written = 0;         // No block ends later, committed or not. It tells the space in use.
   std::uint64_t shape_tag = 0;  // See StoredShape::tag().
+  // It equals `first_row` once that drop has moved `first_block` and has cleared the log of its rows. It is
+  // only a hint for the search for leftovers, so damage makes it 0.
+  RowNumber cleared = 0;
 
   bool same_rows(const Heads& other) const {
     return first_row == other.first_row && first_block == other.first_block;

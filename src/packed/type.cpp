@@ -39,6 +39,15 @@ constexpr std::array<Plain, 19> kPlain{{{"null", "n", Type::null, 0},
                                         {"binary", "z", Type::binary, 0},
                                         {"large_binary", "Z", Type::binary, 0}}};
 
+// The names that pyarrow prints, where they differ.
+constexpr std::array<std::pair<std::string_view, std::string_view>, 5> kOtherSpellings{{
+    {"halffloat", "float16"},
+    {"float", "float32"},
+    {"double", "float64"},
+    {"date32[day]", "date32"},
+    {"date64[ms]", "date64"},
+}};
+
 // How the formats of Arrow's other types begin.
 constexpr std::array<std::pair<std::string_view, std::string_view>, 12> kRefused{{{"tt", "time"},
                                                                                   {"tD", "duration"},
@@ -169,6 +178,10 @@ void refuse_type(std::string_view column, std::string_view type) {
 
 Type Type::named(std::string_view column, std::string_view name) {
   if (std::optional<Type> type = parse_name(name)) return *std::move(type);
+  for (const auto& [theirs, ours] : kOtherSpellings) {
+    if (name == theirs)
+      fail(Errc::invalid_argument, "column '", column, "' has the type ", name, ": write ", ours);
+  }
   refuse_type(column, name);
 }
 
@@ -193,7 +206,8 @@ Shape::Shape(Schema fields, std::size_t added) : schema(std::move(fields)) {
       fail(Errc::invalid_argument, "two columns are named '", field.name, "'");
     field.type = types.emplace_back(Type::named(field.name, field.type)).name;
     if (types.back().kind == Type::null) field.nullable = true;
-    least_row_bytes += types.back().varies() ? sizeof(std::int32_t) : types.back().width;
+    types.back().added = types.size() + added > schema.size();
+    least_row_bytes += types.back().null_bytes();
   }
   // The low bits are its place, so no two of one dataset are equal.
   for (std::uint64_t sum = 0; const Field& field : std::span(schema).last(added)) {

@@ -25,6 +25,8 @@ struct Type {
 
   // Its values have lengths of their own.
   bool varies() const { return width == 0 && (kind == string || kind == binary); }
+  // What a null takes beside other values, leaving out single bits.
+  std::uint32_t null_bytes() const { return varies() ? sizeof(std::int32_t) : width; }
   // A time in a zone. The zone says only how to show it.
   bool is_instant() const { return kind == timestamp && !format.ends_with(':'); }
   // Values of that type are stored as its own are, and mean the same.
@@ -38,6 +40,7 @@ struct Type {
   Kind kind = null;
   std::uint32_t width = 0;  // Of a value in bytes, or 0 if that is not a fixed number of them.
   bool large = false;       // Arrow gives it offsets of 64 bits.
+  bool added = false;       // Its column came after the dataset was made.
   int precision = 0;
   int scale = 0;  // A decimal's digits after the point, or a timestamp's after the second.
 };
@@ -61,8 +64,7 @@ struct Shape {
   Schema schema;
   std::vector<Type> types;
   std::vector<std::uint32_t> added_ids;  // Each is a hash of that added column and those before it.
-  // What a row takes in a block even if it is all null, leaving out single bits.
-  std::uint64_t least_row_bytes = 0;
+  std::uint64_t least_row_bytes = 0;     // The sum of Type::null_bytes().
 };
 
 [[noreturn]] void refuse_type(std::string_view column, std::string_view type);

@@ -2,6 +2,7 @@
 
 #include <numeric>
 
+#include "column/ring_copy.hpp"
 #include "column/scan.hpp"
 
 namespace fablock::detail {
@@ -11,13 +12,22 @@ constexpr std::uint64_t kLinesPerCopy = 4096;
 
 bool has_schema(const Ring& log) { return tail_of(log.read_cargo()) != log.entry.origin; }
 
+// Empty if a writer has spoiled what it read. `seen` is the log itself, or a copy of it.
+std::optional<Log> try_to_read(const Ring& seen, const Ring& log, const LogCursor& known) {
+  const Bounds bounds = bounds_unlocked(seen);
+  Result<Log> read = attempt([&] { return read_log(seen, bounds, known); });
+  if (!read && log.read_head() > bounds.head) return std::nullopt;
+  return *std::move(read);
+}
+
 }  // namespace
 
-Log read_live_log(const Ring& log, const LogCursor& known) {
-  for (;;) {
-    const Bounds bounds = bounds_unlocked(log);
-    Result<Log> read = attempt([&] { return read_log(log, bounds, known); });
-    if (read || log.read_head() <= bounds.head) return *std::move(read);
+Log read_live_log(const Ring& log, const LogCursor& known, bool busy) {
+  const bool is_distant = log.pool != nullptr && log.pool->costs().network;
+  for (;; busy = true) {
+    std::optional<Log> read = busy && is_distant ? try_to_read(RingCopy::of_log(log).ring(), log, known)
+                                                 : try_to_read(log, log, known);
+    if (read) return *std::move(read);
   }
 }
 

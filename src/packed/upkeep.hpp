@@ -13,8 +13,8 @@ struct DatasetTotals {
 
 // Reads all of it, with no lock, and fails with Errc::corrupt at the first damage.
 DatasetTotals verify_dataset(const Ring& log);
-// As read_log(), with no lock.
-Log read_live_log(const Ring& log, const LogCursor& known = {});
+// As read_log(), with no lock. If it is known to be `busy`, no time goes on a look that a writer would spoil.
+Log read_live_log(const Ring& log, const LogCursor& known = {}, bool busy = false);
 // For its owner. No row has had that number, or a higher one. It fails with Errc::corrupt if the log is
 // damaged.
 RowNumber end_of_numbers(const Ring& log, const Bounds& bounds);

@@ -8,10 +8,23 @@
 
 namespace fablock::detail {
 
+// A thread of the program. The callers that run on it, such as the tasks of one event loop, share it.
+struct Worker {
+  static inline constinit std::atomic<std::uint64_t> made{0};
+
+  explicit Worker(std::uint64_t thread) : thread(thread) {}
+
+  const std::uint64_t thread;  // Platform::thread_number().
+  const std::uint64_t serial = ++made;
+  std::atomic<bool> has_own_work{false};  // See table/strays.hpp.
+};
+
 // Several threads may act for one caller at once.
 class Caller {
  public:
   using Pointer = std::shared_ptr<Caller>;
+
+  explicit Caller(std::shared_ptr<Worker> worker) : worker(std::move(worker)) {}
 
   // Never null.
   static const Pointer& current(Platform& platform);
@@ -24,6 +37,7 @@ class Caller {
   }
 
   const std::uint64_t serial = ++made;  // No other caller of this process has it, ever.
+  const std::shared_ptr<Worker> worker;
 
  private:
   static inline constinit std::atomic<std::uint64_t> made{0};

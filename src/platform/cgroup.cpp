@@ -48,16 +48,23 @@ std::optional<std::vector<Folder>> children_of(const std::string& path) {
 
 struct Place {
   Folder top;
-  std::string own;  // The path of this process's group.
+  std::string own;  // The path of the process's group.
+  std::string name;
 };
 
-// A mount may show only a part of the hierarchy. Both files name groups from the cgroup namespace's root.
-std::optional<Place> place_of_this_process() {
-  const std::string groups = '\n' + file_contents("/proc/self/cgroup");
+// It ends with a slash. It is empty if the process does not show.
+std::string name_of_group(const std::string& process) {
+  const std::string groups = '\n' + file_contents("/proc/" + process + "/cgroup");
   const std::size_t line = groups.find("\n0::/");
-  if (line == std::string::npos) return std::nullopt;
-  const std::string own = groups.substr(line + 4, groups.find('\n', line + 1) - line - 4) + '/';
-  if (own.starts_with("/../")) return std::nullopt;
+  if (line == std::string::npos) return {};
+  const std::string name = groups.substr(line + 4, groups.find('\n', line + 1) - line - 4);
+  return name == "/" ? name : name + '/';
+}
+
+// A mount may show only a part of the hierarchy. Both files name groups from the cgroup namespace's root.
+std::optional<Place> place_of(const std::string& process) {
+  const std::string own = name_of_group(process);
+  if (own.empty() || own.starts_with("/../")) return std::nullopt;
   std::istringstream mounts(file_contents("/proc/self/mountinfo"));
   for (std::string mount; std::getline(mounts, mount);) {
     if (mount.find(" - cgroup2 ") == std::string::npos) continue;
@@ -70,7 +77,7 @@ std::optional<Place> place_of_this_process() {
         system.f_type == CGROUP2_SUPER_MAGIC) {
       std::string below = own.substr(root.size());
       while (below.ends_with('/')) below.pop_back();
-      return Place{{path, top.st_ino}, path + below};
+      return Place{{path, top.st_ino}, path + below, own};
     }
   }
   return std::nullopt;
@@ -84,16 +91,24 @@ void remove_tree(const std::string& path) {
 
 }  // namespace
 
-Cgroup::Cgroup(std::string path, std::uint64_t top)
-    : path_(std::move(path)), top_(top), folder_(open(path_.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC)) {}
+Cgroup::Cgroup(std::string path, std::uint64_t top, std::string name)
+    : path_(std::move(path)),
+      name_(std::move(name)),
+      top_(top),
+      folder_(open(path_.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC)) {}
 
 Cgroup Cgroup::of_this_process() {
-  const std::optional<Place> place = place_of_this_process();
-  return place ? Cgroup(place->own, place->top.id) : Cgroup();
+  const std::optional<Place> place = place_of("self");
+  return place ? Cgroup(place->own, place->top.id, place->name) : Cgroup();
+}
+
+Cgroup Cgroup::of_process(pid_t process) {
+  const std::optional<Place> place = place_of(std::to_string(process));
+  return place ? Cgroup(place->own, place->top.id, place->name) : Cgroup();
 }
 
 Cgroup::Search Cgroup::find(CgroupId id) {
-  const std::optional<Place> place = id.group != 0 ? place_of_this_process() : std::nullopt;
+  const std::optional<Place> place = id.group != 0 ? place_of("self") : std::nullopt;
   if (!place) return {};
   bool in_sight = place->top.id == kRootId;
   bool whole = true;
@@ -121,9 +136,10 @@ Cgroup Cgroup::make_child() const {
   constexpr int kMostTries = 8;
   constexpr mode_t kAnyoneMayLook = 0755;
   for (int tries = 0; folder_ && tries < kMostTries; ++tries) {
-    const std::string path = text(path_, '/', kChildPrefix, std::hex, system_platform().random());
+    const std::string leaf = text(kChildPrefix, std::hex, system_platform().random());
+    const std::string path = text(path_, '/', leaf);
     if (mkdir(path.c_str(), kAnyoneMayLook) != 0) break;
-    Cgroup child(path, top_);
+    Cgroup child(path, top_, text(name_, leaf, '/'));
     if (flock(child.descriptor(), LOCK_EX | LOCK_NB) == 0 && chmod(path.c_str(), kAnyoneMayLook) == 0)
       return child;
     rmdir(path.c_str());
@@ -159,10 +175,9 @@ bool Cgroup::is_within_label(std::uint64_t label) const {
   return id().group != top_ && Cgroup(path_.substr(0, slash), top_).is_within_label(label);
 }
 
-// Its name is random, and so no other group's.
-bool Cgroup::includes(pid_t process) const {
-  return folder_ && file_contents(text("/proc/", process, "/cgroup")).find(path_.substr(path_.rfind('/'))) !=
-                        std::string::npos;
+std::optional<bool> Cgroup::includes(pid_t process) const {
+  const std::string name = name_.empty() ? "" : name_of_group(std::to_string(process));
+  return name.empty() ? std::nullopt : std::optional(name.starts_with(name_));
 }
 
 // The root has no such file, and nor has a group that has been removed.
@@ -173,6 +188,10 @@ bool Cgroup::has_ended() const {
   if (!events || read(events.get(), said.data(), said.size() - 1) < 0)
     return errno == ENOENT || errno == ENODEV;
   return std::string_view(said.data()).find("populated 0\n") != std::string_view::npos;
+}
+
+bool Cgroup::is_frozen() const {
+  return folder_ && file_contents(path_ + "/cgroup.events").find("frozen 1\n") != std::string::npos;
 }
 
 bool Cgroup::write(const char* file, char value) const {

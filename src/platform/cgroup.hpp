@@ -24,6 +24,7 @@ class Cgroup {
 
   Cgroup() = default;
   static Cgroup of_this_process();
+  static Cgroup of_process(pid_t process);
   static Search find(CgroupId id);
 
   explicit operator bool() const { return bool(folder_); }
@@ -42,19 +43,22 @@ class Cgroup {
   bool has_label(std::uint64_t label) const;
   bool is_within_label(std::uint64_t label) const;
 
-  // For a group from make_child(): whether that process is seen in it, or in a group inside it.
-  bool includes(pid_t process) const;
+  // Whether that process is in it, or in a group inside it. Empty if /proc does not show that, or the group
+  // is from find().
+  std::optional<bool> includes(pid_t process) const;
   // True only on the kernel's word that no process is in it, or in a group inside it.
   bool has_ended() const;
+  bool is_frozen() const;
   // These reach the processes of every user. Each is false if the kernel refuses.
   bool kill() const { return write("cgroup.kill", '1'); }
   bool freeze(bool frozen) const { return write("cgroup.freeze", frozen ? '1' : '0'); }
 
  private:
-  Cgroup(std::string path, std::uint64_t top);
+  Cgroup(std::string path, std::uint64_t top, std::string name = {});
   bool write(const char* file, char value) const;
 
   std::string path_;
+  std::string name_;  // As /proc shows it, with a slash at its end.
   std::uint64_t top_ = 0;
   Descriptor folder_;
 };

@@ -2,6 +2,8 @@
 
 #include <sys/mman.h>
 
+#include <algorithm>
+#include <array>
 #include <cerrno>
 #include <csetjmp>
 #include <csignal>
@@ -20,7 +22,13 @@ struct Reading {
 
 constinit std::atomic<Range*> ranges{nullptr};
 thread_local constinit Reading* reading = nullptr;
-constinit struct sigaction replaced {};
+
+// A program's handler may pass a signal on to the one of ours that it replaced. So each time that ours is put
+// in front, it is another function, with its own note of what it has replaced.
+constexpr std::size_t kHandlers = 8;
+constinit std::array<struct sigaction, kHandlers> replaced_by{};
+constinit std::size_t handlers_in_use = 0;
+constinit std::atomic_flag is_installing;
 
 Range& take_a_range() {
   for (Range* range = ranges; range != nullptr; range = range->next) {
@@ -75,7 +83,7 @@ bool give_up(Range& range) {
   return done;
 }
 
-void pass_on(int signal, siginfo_t* cause, void* context) {
+void pass_on(const struct sigaction& replaced, int signal, siginfo_t* cause, void* context) {
   if (replaced.sa_handler == SIG_IGN && cause->si_code <= 0) return;
   const bool handled = replaced.sa_handler != SIG_DFL && replaced.sa_handler != SIG_IGN;
   if (!handled || (replaced.sa_flags & SA_RESETHAND) != 0) std::signal(signal, SIG_DFL);
@@ -88,32 +96,69 @@ void pass_on(int signal, siginfo_t* cause, void* context) {
   }
 }
 
-void on_fault(int signal, siginfo_t* cause, void* context) {
+void on_fault(const struct sigaction& replaced, int signal, siginfo_t* cause, void* context) {
   Range* const range =
       cause->si_code == BUS_ADRERR ? range_of(static_cast<std::byte*>(cause->si_addr)) : nullptr;
   if (range != nullptr && reading != nullptr && reading->range == range) {
     pthread_sigmask(SIG_SETMASK, &static_cast<ucontext_t*>(context)->uc_sigmask, nullptr);
     siglongjmp(reading->way_out, 1);
   }
-  if (range == nullptr || !give_up(*range)) pass_on(signal, cause, context);
+  if (range == nullptr || !give_up(*range)) pass_on(replaced, signal, cause, context);
+}
+
+template <std::size_t Number>
+void numbered_handler(int signal, siginfo_t* cause, void* context) {
+  on_fault(replaced_by[Number], signal, cause, context);
+}
+
+constexpr auto kHandler = []<std::size_t... Number>(std::index_sequence<Number...>) {
+  return std::array{&numbered_handler<Number>...};
+}
+(std::make_index_sequence<kHandlers>());
+
+// It is kHandlers for another's.
+std::size_t number_of(const struct sigaction& action) {
+  return std::ranges::find(kHandler, action.sa_sigaction) - kHandler.begin();
 }
 
 void install_handler() {
-  sigaction(SIGBUS, nullptr, &replaced);
-  struct sigaction ours = replaced;
-  ours.sa_sigaction = on_fault;
-  ours.sa_flags = SA_SIGINFO | SA_ONSTACK | (replaced.sa_flags & (SA_RESTART | SA_NODEFER));
-  sigaction(SIGBUS, &ours, nullptr);
+  struct sigaction present {};
+  sigaction(SIGBUS, nullptr, &present);
+  if (number_of(present) < kHandlers) {
+    handlers_in_use = number_of(present) + 1;
+  } else if (handlers_in_use < kHandlers) {
+    replaced_by[handlers_in_use] = present;
+    struct sigaction ours = present;
+    ours.sa_sigaction = kHandler[handlers_in_use++];
+    ours.sa_flags = SA_SIGINFO | SA_ONSTACK | (present.sa_flags & (SA_RESTART | SA_NODEFER));
+    sigaction(SIGBUS, &ours, nullptr);
+  }
 }
 
 // This code may be about to be unloaded.
 [[gnu::destructor]] void remove_handler() {
   struct sigaction present {};
   sigaction(SIGBUS, nullptr, &present);
-  if (present.sa_sigaction == on_fault) sigaction(SIGBUS, &replaced, nullptr);
+  if (number_of(present) < kHandlers) sigaction(SIGBUS, &replaced_by[number_of(present)], nullptr);
 }
 
 }  // namespace
+
+void FaultWatch::cover_this_thread() {
+  thread_local constinit timespec last{};
+  if (ranges.load(std::memory_order_acquire) == nullptr) return;
+  timespec tick{};
+  clock_gettime(CLOCK_MONOTONIC_COARSE, &tick);
+  if (tick.tv_nsec == last.tv_nsec && tick.tv_sec == last.tv_sec) return;
+  last = tick;
+  sigset_t faults;
+  sigemptyset(&faults);
+  sigaddset(&faults, SIGBUS);
+  pthread_sigmask(SIG_UNBLOCK, &faults, nullptr);
+  if (is_installing.test_and_set()) return;
+  install_handler();
+  is_installing.clear();
+}
 
 FaultWatch::FaultWatch(std::span<std::byte> mapping) : range_(take_a_range()) {
   static constinit std::once_flag installed;

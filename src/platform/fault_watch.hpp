@@ -30,6 +30,10 @@ class FaultWatch {
   FaultWatch(const FaultWatch&) = delete;
   ~FaultWatch();
 
+  // For the start of a call. The program may have blocked SIGBUS, or put its own handler first, and this
+  // undoes both. It takes two system calls, so it looks only once in a tick of the kernel's clock.
+  static void cover_this_thread();
+
   bool lost() const { return range_.lost.load(); }
 
   // False if it was called off. So `read` must be fit to repeat, and have nothing to destroy.

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "platform/fail.hpp"
+#include "platform/fault_watch.hpp"
 #include "platform/interruption.hpp"
 
 namespace fablock::detail {
@@ -26,6 +27,7 @@ class Maker {
   auto call(Body&& body) const -> Result<std::invoke_result_t<Body>> {
     if (forked())
       return Error(Errc::forked, "this handle belongs to the parent process; open the table anew");
+    FaultWatch::cover_this_thread();
     return attempt_call(body);
   }
 

@@ -17,7 +17,8 @@ inline constexpr Time kFarOff(std::chrono::years(200));
 // Once the innermost has happened, every deadline but kNever has expired for its thread or task.
 class Interruption {
  public:
-  static constexpr Duration kPeriod = std::chrono::milliseconds(50);
+  // A wait is to end within 50 ms, and needs some of them to leave a lock's queue.
+  static constexpr Duration kPeriod = std::chrono::milliseconds(40);
 
   // It happens when `asked`, which is called every so often during waits, returns true. It hides outer ones.
   explicit Interruption(std::function<bool()> asked);

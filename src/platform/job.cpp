@@ -43,6 +43,20 @@ struct flock lock_on_byte(short type, std::uint64_t byte) {
   return {.l_type = type, .l_whence = SEEK_SET, .l_start = static_cast<off_t>(byte), .l_len = 1, .l_pid = 0};
 }
 
+// A program may be started with an empty environment. So the innermost lock is also in a soft RLIMIT_RSS,
+// which Linux ignores: this tag, then the low bits of the table's id, then the domain.
+constexpr rlim_t kLockTag = rlim_t{1} << 61;
+constexpr std::uint64_t kTableMask = (1U << 29) - 1;
+
+rlim_t limit_for(const JobLock& lock) { return kLockTag | (lock.table & kTableMask) << 32 | lock.domain; }
+
+std::optional<JobLock> lock_in_limit() {
+  rlimit limit{};
+  getrlimit(RLIMIT_RSS, &limit);
+  const JobLock lock{limit.rlim_cur >> 32 & kTableMask, limit.rlim_cur & 0xFFFF'FFFF};
+  return limit_for(lock) == limit.rlim_cur ? std::optional(lock) : std::nullopt;
+}
+
 std::string listed_locks() {
   const char* list = secure_getenv(kLocksVariable);
   return list == nullptr ? "" : list;
@@ -190,11 +204,21 @@ std::vector<JobLock> inherited_job_locks() {
   list.imbue(std::locale::classic());
   std::vector<JobLock> locks;
   for (JobLock lock; list >> lock.table >> lock.domain >> lock.epoch;) locks.push_back(lock);
+  if (const std::optional<JobLock> lock = locks.empty() ? lock_in_limit() : std::nullopt)
+    locks.push_back(*lock);
   return locks;
+}
+
+bool may_be_of_table(const JobLock& lock, std::uint64_t table) {
+  return (lock.table & kTableMask) == (table & kTableMask);
 }
 
 void hand_down_job_lock(const JobLock& lock) {
   setenv(kLocksVariable, text(listed_locks(), ' ', lock.table, ' ', lock.domain, ' ', lock.epoch).c_str(), 1);
+  if (rlimit limit{}; getrlimit(RLIMIT_RSS, &limit) == 0 && limit.rlim_cur >= kLockTag) {
+    limit.rlim_cur = limit_for(lock);
+    setrlimit(RLIMIT_RSS, &limit);
+  }
 }
 
 }  // namespace fablock::detail

@@ -83,8 +83,10 @@ class JobName {
   std::uint32_t lifeline_ = 0;
 };
 
-// A job's environment lists the locks that it runs under.
+// A job's environment lists the locks that it runs under, and one of its limits names the innermost.
 std::vector<JobLock> inherited_job_locks();
+// A lock that is known only from the limit has no epoch, and only a part of its table's id.
+bool may_be_of_table(const JobLock& lock, std::uint64_t table);
 void hand_down_job_lock(const JobLock& lock);
 
 }  // namespace fablock::detail

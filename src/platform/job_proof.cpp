@@ -5,9 +5,11 @@
 #include <algorithm>
 #include <filesystem>
 #include <fstream>
+#include <thread>
 
 #include "platform/fail.hpp"
 #include "platform/proc.hpp"
+#include "platform/run_names.hpp"
 #include "platform/state_folder.hpp"
 #include "platform/system.hpp"
 
@@ -67,6 +69,18 @@ fs::path word_of(std::uint64_t kernel, std::uint32_t token) {
   return kStateFolder.empty() ? fs::path() : kStateFolder / "ended-jobs" / text(std::hex, kernel, '-', token);
 }
 
+// A reaper has adopted even work that left the cgroup too lately for the keeper to tell of it. It collects
+// its dead keeper only once all of that has ended, which usually takes a moment.
+bool is_left_to_its_reaper(const JobName& job, Time deadline) {
+  constexpr std::chrono::milliseconds kPause{1}, kLongestWait{100};
+  deadline = std::min(deadline, Time::clock::now() + kLongestWait);
+  for (;; std::this_thread::sleep_for(kPause)) {
+    const std::optional<ProcessStat> keeper = read_stat(job.keeper());
+    if (!keeper || !keeper->exiting || !has_thread_named(keeper->parent, kReaperName)) return false;
+    if (Time::clock::now() >= deadline) return true;
+  }
+}
+
 // A look that lacked a descriptor has seen nothing.
 template <class Look>
 bool surely(const Look& look) {
@@ -103,9 +117,20 @@ JobFate end_job(const JobName& job, const std::optional<JobRecord>& record, Time
   if (!record) return JobFate::gone;
   if (record->init > 1)
     return JobFate::unproven;  // The job has a namespace of its own, which is still there.
-  if (found.removed || found.group.has_ended()) return proven();
-  if (job.owns(found.group)) return JobFate::out_of_reach;
-  return has_left_word(job, *record) ? JobFate::gone : JobFate::unproven;
+  if (is_left_to_its_reaper(job, deadline)) return JobFate::unproven;
+  const bool emptied = found.removed || found.group.has_ended();
+  if (!emptied && job.owns(found.group)) return JobFate::out_of_reach;
+  return (emptied && !record->strayed) || has_left_word(job, *record) ? proven() : JobFate::unproven;
+}
+
+bool is_vouched_for(const JobName& job) {
+  if (job.kernel() != this_kernel() || !has_own_proc()) return false;
+  const auto vouches = [](const NamedThread& thread) {
+    const ProcessStat& stat = thread.stat;
+    return thread.name == kConfirmedName && !stat.exiting && (stat.state == 'S' || stat.state == 'R');
+  };
+  return std::ranges::any_of(threads_of(job.keeper()), vouches) &&
+         !Cgroup::of_process(job.keeper()).is_frozen();
 }
 
 void leave_word_of_ended_job(std::uint32_t token) {

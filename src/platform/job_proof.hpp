@@ -1,9 +1,11 @@
 // A job has ended only when the kernel says so, in one of these ways:
 //
 //   - The cgroup in which the command started is empty or removed, and the job's descriptor is free. That is
-//     the job's own cgroup or, where `run` could make none, the one in which `run` itself started.
+//     the job's own cgroup or, where `run` could make none, the one in which `run` itself started. It
+//     does not count once the keeper has seen work leave it.
 //   - The first process of the command's PID namespace has exited, which it cannot before all the others.
-//   - The keeper or the front, which adopt the job's orphans, had no child left, and left word of that. So
+//   - The keeper, the reaper or the front, which adopt the job's orphans, had no child left, and left word of
+//   that. So
 //     may those of an enclosing `fablock run`.
 //
 // Another boot proves nothing, since a machine that has started again looks just like a clone of it.
@@ -24,6 +26,8 @@ struct JobRecord {
   // The keeper has seen work that it can neither signal nor freeze. So its silence is no sign that the job
   // has stopped.
   bool unfreezable = false;
+  // The keeper has seen work outside the cgroup, so the end of that is no proof.
+  bool strayed = false;
 
   static JobRecord of(CgroupId cgroup, pid_t init, std::uint32_t token);
   bool operator==(const JobRecord&) const = default;
@@ -33,6 +37,11 @@ struct JobRecord {
 // no record no command is known to have started, and it is enough that nothing of one shows.
 JobFate end_job(const JobName& job, const std::optional<JobRecord>& record, Time deadline = kNever,
                 const std::atomic<bool>& stop = false);
+
+// Whether the job's keeper runs on this kernel, and shows that its lock was confirmed within half a lease. A
+// seat in which that keeper is silent has one of its earlier lives, or is a copy that a reader has put into
+// another region.
+bool is_vouched_for(const JobName& job);
 
 // For a keeper or a front that has seen the whole job end, and cannot tell the region. The word is a file in
 // the user's state folder.

@@ -2,6 +2,7 @@
 
 #include <netdb.h>
 
+#include <algorithm>
 #include <asio/post.hpp>
 #include <cstring>
 #include <map>
@@ -28,6 +29,7 @@ Endpoints endpoints_of(const Name& name) {
   Endpoints found;
   for (const addrinfo* one = list; one != nullptr; one = one->ai_next)
     std::memcpy(found.emplace_back().data(), one->ai_addr, one->ai_addrlen);
+  std::ranges::stable_sort(found, {}, [](const auto& one) { return one.address().is_v6(); });
   return found;
 }
 

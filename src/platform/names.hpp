@@ -12,7 +12,8 @@ namespace fablock::detail {
 
 using Endpoints = std::vector<asio::ip::tcp::endpoint>;
 
-// Posts `then` to the context, with no endpoints if the name was not found. Those who ask for one name at
+// Posts `then` to the context, with no endpoints if the name was not found. IPv4 comes first, since a server
+// listens there if it can. Those who ask for one name at
 // once share a look-up. Nothing waits for one: it is dropped with the context. Fails with Errc::unavailable
 // if no thread can be started.
 void look_up(asio::io_context& context, const std::string& host, const std::string& port,

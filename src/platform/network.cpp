@@ -4,13 +4,16 @@
 #include <asio/generic/stream_protocol.hpp>
 #include <asio/ip/tcp.hpp>
 #include <asio/post.hpp>
+#include <asio/read.hpp>
 #include <asio/steady_timer.hpp>
+#include <cstring>
 
 #include "platform/fail.hpp"
 #include "platform/fork.hpp"
 #include "platform/names.hpp"
 #include "platform/no_cancel.hpp"
 #include "platform/relay_socket.hpp"
+#include "platform/socket_owner.hpp"
 #include "platform/system.hpp"
 #include "platform/tasks.hpp"
 
@@ -20,7 +23,7 @@ namespace {
 using asio::ip::tcp;
 using AnyStream = asio::generic::stream_protocol;
 
-constexpr std::chrono::milliseconds kWaitForRelay{100};
+constexpr std::chrono::milliseconds kWaitForRelay{100}, kWaitForRelayedGreeting{1000};
 
 // In place of code.message(). A loop may still run while the process exits, when Asio's error categories have
 // been destroyed.
@@ -39,24 +42,26 @@ class TcpStream : public std::enable_shared_from_this<TcpStream> {
       const std::shared_ptr<TcpStream> self = stream.lock();
       if (!self) return;
       if (found.empty()) return self->break_off("its name cannot be looked up");
-      std::ranges::stable_sort(found, {}, [](const auto& one) { return one.address().is_v6(); });
       self->connect(found[choice % found.size()]);
     });
   }
 
   void connect_by_relay(const HostAndPort& address, std::size_t choice) {
     if (!reach_relay(address)) return connect(address, choice);
-    const auto timer = std::make_shared<asio::steady_timer>(io_, kWaitForRelay);
-    timer->async_wait([self = shared_from_this(), waiting = std::weak_ptr(timer)](std::error_code code) {
-      if (!waiting.expired()) self->socket_.cancel(code);
+    const auto go_direct = [this, address, choice] {
+      const Result<> begun = attempt([&] { connect(address, choice); });
+      if (!begun) break_off(begun.error().what());
+    };
+    hear_relay(1, kWaitForRelay, go_direct, [this, go_direct] {
+      hear_relay(sizeof(RelayNews), kWaitForRelayedGreeting, go_direct, [this] {
+        std::memcpy(&relay_news_.emplace(), buffer_->data(), sizeof(RelayNews));
+        begin();
+      });
     });
-    socket_.async_read_some(asio::buffer(*buffer_, 1), [self = shared_from_this(), timer, address, choice](
-                                                           const std::error_code& code, std::size_t) {
-      if (self->ready_ == nullptr) return;
-      if (!code) return self->begin();
-      const Result<> begun = attempt([&] { self->connect(address, choice); });
-      if (!begun) self->break_off(begun.error().what());
-    });
+  }
+
+  std::optional<uid_t> servers_user() {
+    return relay_news_ ? relay_news_->servers_user() : owner_of_other_end(socket_.native_handle());
   }
 
   // Asio's own calls on a socket are for one thread. A failure shows in receive().
@@ -110,6 +115,19 @@ class TcpStream : public std::enable_shared_from_this<TcpStream> {
            leads_to_own_user(socket_.native_handle());
   }
 
+  // Reads so many bytes into the buffer, and then takes one of the two steps, unless it is closed first.
+  void hear_relay(std::size_t size, Duration patience, auto otherwise, auto then) {
+    const auto timer = std::make_shared<asio::steady_timer>(io_, patience);
+    timer->async_wait([self = shared_from_this(), waiting = std::weak_ptr(timer)](std::error_code code) {
+      if (!waiting.expired()) self->socket_.cancel(code);
+    });
+    asio::async_read(
+        socket_, asio::buffer(*buffer_, size),
+        [self = shared_from_this(), timer, otherwise, then](const std::error_code& code, std::size_t) {
+          if (self->ready_ != nullptr) code ? otherwise() : then();
+        });
+  }
+
   void begin() {
     connected_ = socket_.native_handle();
     tell();
@@ -156,6 +174,7 @@ class TcpStream : public std::enable_shared_from_this<TcpStream> {
   bool reading_ = false;
   const std::unique_ptr<Buffer> buffer_ = std::make_unique_for_overwrite<Buffer>();
   std::size_t arrived_ = 0;
+  std::optional<RelayNews> relay_news_;  // If it goes through a relay.
   std::optional<std::string> failure_;
 };
 
@@ -166,6 +185,7 @@ class TcpSocket final : public Socket {
 
   std::size_t send(std::span<const std::byte> bytes) override { return stream_->send(bytes); }
   std::span<const std::byte> receive() override { return stream_->receive(); }
+  std::optional<uid_t> servers_user() override { return stream_->servers_user(); }
 
  private:
   const std::shared_ptr<TcpStream> stream_;

@@ -1,6 +1,9 @@
 // Outgoing connections, as the word client sees them. No call blocks. The simulator swaps in its own.
 #pragma once
 
+#include <sys/types.h>
+
+#include <optional>
 #include <span>
 
 #include "platform/signal.hpp"
@@ -17,6 +20,8 @@ class Socket {
   // Some of what has arrived, valid until the next call. Fails with Errc::unavailable once there will be no
   // more.
   virtual std::span<const std::byte> receive() = 0;
+  // As owner_of_other_end(), for the server. Some bytes must have arrived.
+  virtual std::optional<uid_t> servers_user() { return std::nullopt; }
 };
 
 struct HostAndPort {
@@ -32,8 +37,8 @@ class Network {
   // repeating.
   virtual std::unique_ptr<Socket> connect(const HostAndPort& address, std::size_t choice, Signal& ready) = 0;
 
-  // The same network, through this host's relay if it has one that answers. That may hold bytes back for a
-  // few milliseconds, so that they share a packet with other processes'.
+  // The same network, through this host's relay if it has one that gets through. That may hold bytes back for
+  // a few milliseconds, so that they share a packet with other processes'.
   virtual Network& relayed() { return *this; }
 };
 

@@ -89,6 +89,10 @@ class Platform {
   virtual bool in_task() = 0;
   // Those of the calling thread or task.
   virtual Locals& locals() = 0;
+  // Tells the calling thread from the others that exist now. It is 0 in a task.
+  virtual std::uint64_t thread_number() = 0;
+  // Gives a test of whether a thread, named by its number, had been started by the time of this call.
+  virtual std::function<bool(std::uint64_t)> threads_so_far() = 0;
   // A number by which other processes of this kernel can hear of the calling thread's end, or 0.
   virtual std::uint32_t lifeline() { return 0; }
   // Calls `on_exit`, on any thread, once that peer of this kernel has exited, or sooner if the thread that

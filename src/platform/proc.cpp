@@ -152,6 +152,8 @@ std::vector<NamedThread> threads_of(pid_t process) {
   return threads;
 }
 
+std::vector<pid_t> thread_numbers_of(pid_t process) { return numbers_in(text("/proc/", process, "/task")); }
+
 bool has_thread_named(pid_t process, const std::string& name) {
   const std::string threads = text("/proc/", process, "/task/");
   return std::ranges::any_of(numbers_in(threads), [&](pid_t thread) {
@@ -191,6 +193,15 @@ std::vector<pid_t> every_process() { return numbers_in("/proc"); }
 pid_t newest_process() {
   const std::string load = file_contents("/proc/loadavg");
   return number_at<pid_t>(load, load.rfind(' ')).value_or(0);
+}
+
+std::vector<Process> own_threads() {
+  std::vector<Process> threads;
+  for (const pid_t id : numbers_in("/proc/self/task")) {
+    if (const auto stat = parse_stat(file_contents(text("/proc/self/task/", id, "/stat"))))
+      threads.push_back({id, *stat});
+  }
+  return threads;
 }
 
 std::vector<pid_t> own_children() { return children_in("/proc/self/task", numbers_in("/proc/self/task")); }

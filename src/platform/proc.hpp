@@ -54,6 +54,8 @@ struct NamedThread {
 };
 
 std::vector<NamedThread> threads_of(pid_t process);
+std::vector<Process> own_threads();
+std::vector<pid_t> thread_numbers_of(pid_t process);
 
 // False if that is unknown, or its number has gone to another.
 bool has_exited(pid_t process);

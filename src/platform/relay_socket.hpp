@@ -12,10 +12,21 @@
 
 namespace fablock::detail {
 
-// An abstract name, which goes when its relay does. The relay sends one byte to each caller that it takes.
+// A relay sends one byte to each caller that it takes, and this ahead of the server's first bytes.
+struct RelayNews {
+  std::uint32_t is_local;
+  uid_t user;
+
+  static RelayNews of(std::optional<uid_t> servers_user) {
+    return {servers_user.has_value(), servers_user.value_or(0)};
+  }
+  std::optional<uid_t> servers_user() const { return is_local != 0 ? std::optional(user) : std::nullopt; }
+};
+
+// An abstract name, which goes when its relay does. A relay that sends no RelayNews has another.
 inline asio::local::stream_protocol::endpoint relay_socket_for(const HostAndPort& server) {
   const std::string address = text(server.host, ":", server.port);
-  return '\0' + text("fablock-relay-", geteuid(), "-", hash(std::span(address)));
+  return '\0' + text("fablock-relay-v2-", geteuid(), "-", hash(std::span(address)));
 }
 
 // Anybody may take or call such a name, and a server with no secret trusts whoever owns a connection.

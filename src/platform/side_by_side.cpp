@@ -14,13 +14,18 @@ void side_by_side(Platform& platform, std::size_t count, Time deadline,
   // Tasks share one thread.
   std::size_t next = 0;
   std::optional<Error> failure;
+  bool lacked_memory = false;
   std::stop_source stop;
   Signal finished(platform);
   const auto work = [&] {
     const Interruption passed_on(stop.get_token(), "the call was interrupted");
-    while (next < count && !failure) {
-      const Result<> done = attempt([&] { job(next++); });
-      if (!done && !failure) failure = done.error();
+    try {
+      while (next < count && !failure && !lacked_memory) {
+        const Result<> done = attempt([&] { job(next++); });
+        if (!done && !failure) failure = done.error();
+      }
+    } catch (const std::bad_alloc&) {
+      lacked_memory = true;
     }
     finished.raise();
   };
@@ -32,6 +37,7 @@ void side_by_side(Platform& platform, std::size_t count, Time deadline,
   const bool interrupted = Interruption::current() != nullptr && Interruption::current()->happened();
   if (interrupted) stop.request_stop();
   tasks.clear();
+  if (lacked_memory) throw std::bad_alloc();
   if (!failure) return;
   throw interrupted && failure->code() == Errc::cancelled
       ? Interruption::explain({Errc::timeout, failure->what()})

@@ -8,8 +8,13 @@
 #include "platform/fail.hpp"
 
 namespace fablock::detail {
+namespace {
 
 namespace fs = std::filesystem;
+
+std::string memory_prefix(std::string_view purpose) { return text("/dev/shm/fablock-", purpose, '-'); }
+
+}  // namespace
 
 fs::path state_folder() {
   if (const char* state = secure_getenv("XDG_STATE_HOME"); state != nullptr && *state != '\0')
@@ -19,11 +24,22 @@ fs::path state_folder() {
 }
 
 fs::path memory_folder(std::string_view purpose) {
-  const fs::path folder = text("/dev/shm/fablock-", purpose, '-', geteuid());
+  const fs::path folder = text(memory_prefix(purpose), geteuid());
   mkdir(folder.c_str(), S_IRWXU);
   struct stat found {};
   const bool own = lstat(folder.c_str(), &found) == 0 && S_ISDIR(found.st_mode) && found.st_uid == geteuid();
   return own ? folder : fs::path();
+}
+
+std::vector<fs::path> others_memory_folders(std::string_view purpose) {
+  const std::string prefix = memory_prefix(purpose), own = text(prefix, geteuid());
+  std::vector<fs::path> folders;
+  std::error_code unreadable;
+  for (fs::directory_iterator next(fs::path(prefix).parent_path(), unreadable), end; next != end;
+       next.increment(unreadable)) {
+    if (next->path().native().starts_with(prefix) && next->path() != own) folders.push_back(next->path());
+  }
+  return folders;
 }
 
 }  // namespace fablock::detail

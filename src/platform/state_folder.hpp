@@ -1,6 +1,7 @@
 #pragma once
 
 #include <filesystem>
+#include <vector>
 
 namespace fablock::detail {
 
@@ -10,5 +11,7 @@ std::filesystem::path state_folder();
 // /dev/shm/fablock-PURPOSE-UID, for what must outlast a process and wait for no disk. It is made if need be.
 // Empty if that fails, or another user has taken the name.
 std::filesystem::path memory_folder(std::string_view purpose);
+// Those of the machine's other users. Anybody can have made one of such a name.
+std::vector<std::filesystem::path> others_memory_folders(std::string_view purpose);
 
 }  // namespace fablock::detail

@@ -19,6 +19,7 @@
 #include "platform/job.hpp"
 #include "platform/lifeline.hpp"
 #include "platform/no_cancel.hpp"
+#include "platform/proc.hpp"
 #include "platform/tasks.hpp"
 #include "platform/this_process.hpp"
 #include "platform/threads.hpp"
@@ -135,6 +136,21 @@ Locals& SystemPlatform::locals() {
   locals = new Locals;
   pthread_setspecific(key, locals);
   return *locals;
+}
+
+std::uint64_t SystemPlatform::thread_number() { return in_task() ? 0 : gettid(); }
+
+// A later thread may get an earlier one's number, but not its start too. What /proc cannot show counts as
+// early.
+std::function<bool(std::uint64_t)> SystemPlatform::threads_so_far() {
+  const unsigned shortages = looks_that_fell_short();
+  std::vector<Process> threads = has_own_proc() ? own_threads() : std::vector<Process>();
+  if (threads.empty() || shortages != looks_that_fell_short()) return [](std::uint64_t) { return true; };
+  return [threads = std::move(threads)](std::uint64_t number) {
+    const auto early = std::ranges::find(threads, static_cast<pid_t>(number), &Process::id);
+    return early != threads.end() &&
+           read_stat(early->id).value_or(early->stat).started == early->stat.started;
+  };
 }
 
 std::uint32_t SystemPlatform::lifeline() { return hold_lifeline(); }

@@ -23,6 +23,8 @@ class SystemPlatform : public Platform {
   void run_beside_sockets(const std::function<void()>& body) override;
   bool in_task() override;
   Locals& locals() override;
+  std::uint64_t thread_number() override;
+  std::function<bool(std::uint64_t)> threads_so_far() override;
   std::uint32_t lifeline() override;
   std::unique_ptr<Activity> watch_exit(const PeerName& peer, std::function<void()> on_exit) override;
   std::vector<JobLock> job_locks() override;

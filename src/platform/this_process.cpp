@@ -28,7 +28,7 @@ const std::string& boot_id() {
 std::uint64_t name_of_kernel() {
   struct stat space {};
   if (stat("/proc/thread-self/ns/pid", &space) == 0 && !boot_id().empty())
-    return hash(std::span(boot_id()), space.st_ino);
+    return kernel_of_namespace(space.st_ino);
   std::uint64_t own = 0;
   if (getentropy(&own, sizeof own) == 0) return own;
   const Time now = Time::clock::now();
@@ -63,6 +63,8 @@ const ThisProcess::Page& ThisProcess::find_out() {
   page.generation.compare_exchange_strong(unknown, ++generations);
   return page;
 }
+
+std::uint64_t kernel_of_namespace(std::uint64_t inode) { return hash(std::span(boot_id()), inode); }
 
 std::uint64_t this_boot() {
   if (boot_id().empty()) fail(Errc::system, "cannot read the boot id from /proc");

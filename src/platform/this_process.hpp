@@ -5,6 +5,9 @@
 
 namespace fablock::detail {
 
+// What ProcessId::kernel is in the PID namespace whose file in /proc has that inode.
+std::uint64_t kernel_of_namespace(std::uint64_t inode);
+
 class ThisProcess {
  public:
   static ProcessId id() {

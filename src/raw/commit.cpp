@@ -5,8 +5,10 @@
 #include "column/commit.hpp"
 #include "column/redo.hpp"
 #include "fabric/order.hpp"
+#include "platform/memory.hpp"
 #include "raw/plain.hpp"
 #include "table/guard_call.hpp"
+#include "table/guards_change.hpp"
 
 namespace fablock::detail {
 namespace {
@@ -23,6 +25,7 @@ struct Party {
   Holding* holding;
   Redo redo{};
   Owner::Eraser erase{};
+  Position first_row = 0;
   bool has_redo = false;  // A column that only gains rows needs none, unless it decides for others.
 };
 
@@ -31,14 +34,17 @@ class Commit {
   explicit Commit(std::span<Share> shares) : shares_(shares) {}
 
   Receipt run() {
-    const Result<> done = attempt([&] {
+    const Result<> done = attempt_in_memory([&] {
       require_sound_guards();
       as_guard_call(*shares_.front().guard, [&](Holding& holding) {
         plan();
         if (!parties_.empty()) does_without_redos() ? truncate() : write();
         holding.fabric().complete();
+        receipt_.outcome = Outcome::committed;
+        for (const Party* column : columns_) column->owner().drop_surplus(column->first_row);
       }).value();
     });
+    change_.end();
     if (done) receipt_.outcome = Outcome::committed;
     if (!receipt_) receipt_.error = done.error();
     if (!done && in_doubt_ && !done.is(Errc::revoked)) abandon();
@@ -65,7 +71,7 @@ class Commit {
     return only_truncates() && (parties_.size() == 1 || std::ranges::any_of(parties_, has_no_room));
   }
 
-  void require_sound_guards() const {
+  void require_sound_guards() {
     if (shares_.size() > kMaxColumnsPerRow)
       fail(Errc::invalid_argument, "a transaction has at most ", kMaxColumnsPerRow, " guards, not ",
            shares_.size());
@@ -73,7 +79,7 @@ class Commit {
     if (std::ranges::any_of(shares_, &Share::ties)) return;
     std::vector<std::reference_wrapper<Guard>> guards;
     for (const Share& share : shares_) guards.emplace_back(*share.guard);
-    confirm_process_fence(guards);
+    change_ = GuardsChange(guards, OnSilence::give_up);
   }
 
   // The commit may still be on its way. The guards that it changes are given up behind it, and the others'
@@ -101,12 +107,17 @@ class Commit {
     for (Party& party : parties_) {
       if (!party.share->rows.empty()) columns_.push_back(&party);
     }
-    for (Party* column : columns_) column->redo.bounds.tail = end_of_rows(*column);
+    for (Party* column : columns_) {
+      column->first_row = column->owner().tail();
+      column->redo.bounds.tail = end_of_rows(*column);
+    }
     for (Party& follower : followers()) promise(follower);
     for (Party& party : parties_) {
       if (party.has_redo) require_redo_room(party);
     }
-    for (const Party* column : columns_) column->owner().make_room(column->redo.bounds.tail);
+    std::vector<RoomWanted> wanted;
+    for (const Party* column : columns_) wanted.push_back({column->holding, column->redo.bounds.tail});
+    make_room(wanted);
   }
 
   // False if nothing would change.
@@ -193,7 +204,7 @@ class Commit {
     }
     note_first_row();
     CallDoubt doubt;
-    const Result<> dropped = attempt([&] { drop_together(columns, heads, kNever, doubt); });
+    const Result<> dropped = attempt_in_memory([&] { drop_together(columns, heads, kNever, doubt); });
     in_doubt_ = doubt.begun();
     if (in_doubt_) receipt_.outcome = Outcome::unknown;
     dropped.value();
@@ -214,7 +225,7 @@ class Commit {
 
     for (const Party& follower : followers()) {
       const bool is_far = stripe_of(*follower.share->guard) != stripe_of(*decider().share->guard);
-      if (!follower.has_redo && !is_far) continue;
+      if (!follower.has_redo && !is_far && follower.redo.bounds.tail == 0) continue;
       follower.catch_up();
       in_doubt_ = true;
       follower.owner().post_phase(follower.has_redo ? Phase::redo : Phase::writing);  // (R2)
@@ -288,6 +299,7 @@ class Commit {
   }
 
   std::span<Share> shares_;
+  GuardsChange change_;
   std::vector<Party> parties_;
   std::vector<Party*> columns_;  // Those that gain rows.
   bool in_doubt_ = false;        // Records have changed, so a failure leaves the rest to the next owners.

@@ -1,7 +1,8 @@
 #include "raw/glance.hpp"
 
 #include "fabric/access.hpp"
-#include "lock/slot.hpp"
+#include "lock/dead_holder.hpp"
+#include "lock/signs.hpp"
 #include "raw/plain.hpp"
 
 namespace fablock::detail {
@@ -26,24 +27,6 @@ void require_current(const Ring& ring) {
   if (!ring.exists()) fail(Errc::deleted, "domain '", ring.entry.name, "' was deleted");
 }
 
-// The record names no life, but the slot that has its request does. A later life of the seat overwrites that
-// slot, and then says that the holder died (I4).
-bool owner_is_revoked(const Ring& ring, const Record& record) {
-  if (ring.pool == nullptr) return false;
-  request_line(ring.fabric, ring.layout.domain(ring.entry.index).slot(record.seat));
-  ring.fabric.fence();
-  const Result<bool> revoked = attempt([&] {
-    const Slot slot = load_slot(ring.fabric, ring.layout, ring.entry.index, record.seat, 0);
-    if (slot.torn) return false;
-    if (!slot.may_hold(record.seat, record)) return slot.reports_death(record);
-    // Another stripe may have the answer, and is waited for only while it speaks.
-    const ScopedDeadline bounded(ring.fabric, Time{});
-    const Result<Life> ended = attempt([&] { return ring.pool->revoked_through(record.seat); });
-    return !ended.is(Errc::timeout) && ended.value() >= slot.life;
-  });
-  return !revoked.is(Errc::corrupt) && !revoked.is(Errc::unavailable) && revoked.value();
-}
-
 // 0 unless an earlier owner left the redo that is in force. Only a hold that was cut short leaves one.
 Epoch epoch_of_inherited_redo(const Ring& ring, const Record& record) {
   const bool cut_short = record.dirty || (record.cargo.value & Cargo::kCutShort) != 0;
@@ -62,33 +45,35 @@ void lay_over(const Read& read, const Write& write) {
 
 }  // namespace
 
-bool Glance::read(const Ring& ring, const Costs& costs, std::span<const Read> reads) {
+bool Glance::read(const Ring& ring, const Costs& costs, std::span<const Read> reads, Deaths deaths) {
   const Result<> inside = attempt([&] {
     for (const Read& read : reads) require_inside(ring.entry, read.offset, read.into.size());
   });
   if (!inside && !begun_) require_current(ring);
   inside.value();
-  if (!(begun_ ? read_more(ring, reads) : read_first(ring, costs, reads))) return false;
+  if (!(begun_ ? read_more(ring, reads) : read_first(ring, costs, reads, deaths))) return false;
   begun_ = true;
   complete(reads);
   return true;
 }
 
-bool Glance::read_first(const Ring& ring, const Costs& costs, std::span<const Read> reads) {
+bool Glance::read_first(const Ring& ring, const Costs& costs, std::span<const Read> reads, Deaths deaths) {
   *this = {};  // A look that found the domain grown may have left what it had learnt.
   const Address second_line = delivery_line(ring.layout, ring.entry.index);
   if (!costs.network) {
     line_ = read_line(ring.fabric, record_line(ring));
-    return admit_record(ring) && admit_domain(ring, read_line(ring.fabric, second_line)) &&
+    return admit_record(ring, deaths) && admit_domain(ring, read_line(ring.fabric, second_line)) &&
            read_more(ring, reads);
   }
   // Whatever lies in the blank part is fetched too, since it is too early to know where that starts.
-  Line deliveries, last;
-  const std::array lines{copy_of(record_line(ring), line_), copy_of(second_line, deliveries),
-                         copy_of(record_line(ring), last)};
+  Line deliveries, door{}, last;
+  const Copy first = copy_of(record_line(ring), line_), again = copy_of(record_line(ring), last);
+  const std::array between{copy_of(second_line, deliveries),
+                           copy_of(ring.layout.domain(ring.entry.index).door(), door)};
   const std::vector<Copy> bytes = copies_of(ring, reads, ring.entry.extent.size);
-  ring.fabric.read_in_order(std::array<Copies, 4>{{{&lines[0], 1}, {&lines[1], 1}, bytes, {&lines[2], 1}}});
-  if (last != line_ || !admit_record(ring) || !admit_domain(ring, deliveries)) return false;
+  ring.fabric.read_in_order(std::array<Copies, 4>{
+      {{&first, 1}, {between.data(), deaths.may_be_unswept ? 2U : 1U}, bytes, {&again, 1}}});
+  if (last != line_ || !admit_record(ring, deaths, door) || !admit_domain(ring, deliveries)) return false;
   if (abandoned_) return read_more(ring, reads);  // Those bytes may be from before the revocation.
   return phase_of(record_.cargo) == Phase::none || read_more(ring, {});
 }
@@ -101,18 +86,21 @@ bool Glance::read_more(const Ring& ring, std::span<const Read> reads) {
   return last == line_ && (inherited_from_ == 0 || is_still_inherited(ring));
 }
 
-bool Glance::admit_record(const Ring& ring) {
+bool Glance::admit_record(const Ring& ring, Deaths deaths, const Line& door) {
   Cell cell(record_line(ring), ring.layout.salt());
   const auto bits = cell.look_at(line_);
   if (!bits) return false;
   record_ = unpack<Record>(*bits);
-  const bool busy =
-      phase_of(record_.cargo) != Phase::none || record_.cargo.stamp == ring.entry.growing_stamp();
-  if (!record_.owned || !busy) return true;
-  if (cell.torn()) return false;
-  abandoned_ = owner_is_revoked(ring, record_);
-  if (!abandoned_) inherited_from_ = epoch_of_inherited_redo(ring, record_);
-  return abandoned_ || inherited_from_ != 0;
+  const bool busy = record_.owned && (phase_of(record_.cargo) != Phase::none ||
+                                      record_.cargo.stamp == ring.entry.growing_stamp());
+  if (cell.torn()) return !busy;
+  const bool idle = !record_.owned && !record_.favours() && Sign(door[0]) == Sign::open_door(record_);
+  const bool asks = ring.pool != nullptr && (busy || (deaths.may_be_unswept && !idle));
+  abandoned_ = record_.holder_epoch() == deaths.known ||
+               (asks && holder_is_dead(ring.fabric, *ring.pool, ring.layout, ring.entry.index, record_));
+  if (abandoned_ || !busy) return true;
+  inherited_from_ = epoch_of_inherited_redo(ring, record_);
+  return inherited_from_ != 0;
 }
 
 // The heir may have deleted the domain, or made transactions whose records look the same.

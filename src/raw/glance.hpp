@@ -9,6 +9,8 @@
 //   | owned, in a phase  | changing, or may be. But as in the next row if the owner is revoked, or has |
 //   |                    | yet to finish an earlier owner's redo, which comes before any other change  |
 //   | free, in a phase   | as a crash left them, but for a committed redo, which is laid over the copy |
+//
+// A hold ends with its life's revocation, written or not. So no reader waits for a sweep to hear of it.
 #pragma once
 
 #include "column/redo.hpp"
@@ -20,18 +22,26 @@ inline Error no_peek_at_rows(const DomainEntry& entry) {
           text("domain '", entry.name, "' is a column: read its rows, which needs no lock")};
 }
 
+// What a reader knows of dead holders before it looks.
+struct Deaths {
+  bool may_be_unswept = true;  // If not, it asks only about a holder that keeps it out.
+  Epoch known = 0;             // A hold of this domain that it has found dead before.
+};
+
 class Glance {
  public:
   // False if a writer got in the way, after which the glance is of no use. Otherwise all its reads so far
   // agree. Over a network each call takes one round trip.
-  bool read(const Ring& ring, const Costs& costs, std::span<const Read> reads);
+  bool read(const Ring& ring, const Costs& costs, std::span<const Read> reads, Deaths deaths = {});
   // After a read has succeeded.
   Seen seen() const { return {record_.holder_epoch() - (abandoned_ ? 0 : 1), record_.dirty || abandoned_}; }
+  bool found_holder_dead() const { return abandoned_; }
 
  private:
-  bool read_first(const Ring& ring, const Costs& costs, std::span<const Read> reads);
+  bool read_first(const Ring& ring, const Costs& costs, std::span<const Read> reads, Deaths deaths);
   bool read_more(const Ring& ring, std::span<const Read> reads);
-  bool admit_record(const Ring& ring);
+  // `door` is zeros unless it was read after the record.
+  bool admit_record(const Ring& ring, Deaths deaths, const Line& door = {});
   bool admit_domain(const Ring& ring, const Line& deliveries);
   bool is_still_inherited(const Ring& ring) const;
   void complete(std::span<const Read> reads) const;

@@ -33,6 +33,8 @@ Result<> run_steps(const Steps& steps, Moment& moment) {
 
 class Unlocked : public Moment {
  public:
+  explicit Unlocked(std::atomic<Epoch>& dead_hold) : dead_hold_(dead_hold) {}
+
   // Empty if writers outlasted the tries.
   std::optional<Result<Seen>> run(const Steps& steps) {
     do {
@@ -55,15 +57,21 @@ class Unlocked : public Moment {
     begun_ = true;
     overtaken_ = valid && !*valid;
     if (!valid) status_ = valid.error();
+    if (valid && *valid && glance_.found_holder_dead()) dead_hold_ = glance_.seen().epoch;
     if (overtaken_) status_ = Error(Errc::busy, "a writer came between the steps, so they start again");
     return status_ ? Result(glance_.seen()) : status_.error();
   }
+
+ protected:
+  // A caller that comes to repair the domain hides the proof of the death, and a handle must not unsay it.
+  Epoch dead_hold() const { return dead_hold_; }
 
  private:
   virtual Result<bool> look(Glance& glance, std::span<const Read> reads) = 0;
   // Comes before each try but the first.
   virtual bool again() = 0;
 
+  std::atomic<Epoch>& dead_hold_;
   Glance glance_;
   Result<> status_;
   bool begun_ = false;
@@ -72,13 +80,15 @@ class Unlocked : public Moment {
 
 class Seated final : public Unlocked {
  public:
-  Seated(OpenDomain& domain, Time deadline) : domain_(domain), deadline_(deadline) {}
+  Seated(OpenDomain& domain, Time deadline)
+      : Unlocked(domain.dead_hold), domain_(domain), deadline_(deadline) {}
 
  private:
   Result<bool> look(Glance& glance, std::span<const Read> reads) override {
-    return with_seat(
-        domain_, deadline_, [&](const Ring& ring) { return glance.read(ring, costs_, reads); },
-        /*brief=*/true);
+    const auto read = [&](const Ring& ring, const Roster& roster) {
+      return glance.read(ring, costs_, reads, {roster.lives_swept() != roster.lives_revoked(), dead_hold()});
+    };
+    return with_seat_and_roster(domain_, deadline_, read, /*brief=*/true);
   }
   bool again() override { return ++tries_ < (costs_.network ? kTriesOverNetwork : kTriesOnMemory); }
 
@@ -90,13 +100,14 @@ class Seated final : public Unlocked {
 
 class Seatless final : public Unlocked {
  public:
-  Seatless(const SeatlessDomain& domain, Time deadline) : domain_(domain), deadline_(deadline) {}
+  Seatless(const SeatlessDomain& domain, Time deadline)
+      : Unlocked(domain.dead_hold), domain_(domain), deadline_(deadline) {}
 
  private:
   Result<bool> look(Glance& glance, std::span<const Read> reads) override {
     return domain_.call([&](const Ring& ring) {
       const ScopedDeadline bounded(ring.fabric, deadline_);
-      return glance.read(ring, domain_.costs(), reads);
+      return glance.read(ring, domain_.costs(), reads, {.known = dead_hold()});
     });
   }
   bool again() override {

@@ -5,6 +5,7 @@
 #include "column/owner.hpp"
 #include "column/redo.hpp"
 #include "table/guard_call.hpp"
+#include "table/guards_change.hpp"
 
 namespace fablock {
 namespace detail {
@@ -91,7 +92,8 @@ Result<> Guard::read(std::uint64_t offset, std::span<std::byte> into) {
 }
 
 Result<> Guard::write(std::uint64_t offset, std::span<const std::byte> bytes) {
-  if (Result<> allowed = attempt([&] { confirm_process_fence(*this); }); !allowed) return allowed;
+  const Result<GuardsChange> change = GuardsChange::of(*this, OnSilence::give_up);
+  if (!change) return change.error();
   const bool was_dirty = std::exchange(dirty_, true);  // It stays so if the write fails.
   Result<> done = as_guard_call(*this, [&](Holding& holding) {
     const std::array writes{Write{offset, bytes}};

@@ -26,8 +26,19 @@ Transaction& Transaction::add(Guard& guard, Kind kind, std::uint64_t at, Bytes b
   return *this;
 }
 
+Transaction detail::take_steps(Transaction& transaction) {
+  Transaction whole = std::exchange(transaction, {});
+  transaction.has_lost_steps_ = true;
+  return whole;
+}
+
 Receipt Transaction::commit() {
-  const Transaction whole = std::exchange(*this, {});
+  const Transaction whole = take_steps(*this);
+  const auto changes_nothing = [](const Step& step) { return step.kind == Kind::under; };
+  if (whole.has_lost_steps_ && std::ranges::all_of(whole.steps_, changes_nothing)) {
+    return {.error = Error(Errc::invalid_argument,
+                           "a commit that failed has emptied this transaction: add its steps again")};
+  }
   std::vector<Share> shares;
   Bytes rest = whole.bytes_;
   for (const Step& step : whole.steps_) {
@@ -42,11 +53,19 @@ Receipt Transaction::commit() {
   // The receipt is about the first row, even if another column was named sooner.
   if (const auto row = std::ranges::find(whole.steps_, Kind::append, &Step::kind); row != whole.steps_.end())
     std::swap(shares.front(), *std::ranges::find(shares, row->guard, &Share::guard));
-  return commit_shares(shares);
+  Receipt receipt = commit_shares(shares);
+  has_lost_steps_ = !receipt;
+  return receipt;
 }
 
 Result<> Guard::write_all(std::span<const Write> writes) {
   Share share{this, {writes.begin(), writes.end()}};
+  // One limit covers the unlock that follows a failure too.
+  const std::shared_ptr<Holding> holding = holding_;
+  std::optional<SilenceLimit> limit;
+  if (holding && !holding->peer().forked() && holding->peer().pool().costs().network)
+    limit.emplace(holding->peer().platform(), holding->fabric(),
+                  holding->peer().platform().now() + kLongestSilence);
   const Receipt receipt = commit_shares({&share, 1});
   if (receipt.outcome == Outcome::unknown) return in_doubt(*receipt.error);
   return receipt ? Result<>() : *receipt.error;

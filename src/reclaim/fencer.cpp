@@ -13,7 +13,9 @@ void Fencer::look(const Suspects& found) {
     (length >= patience || member_.roster.absence(who.seat) == Absence::late ? overdue : others)
         .push_back(who);
   fence(overdue);
-  fence(silent_among(others));
+  const auto silent = attempt([&] { return silent_among(others); });
+  if (!silent) in_the_way_since_.clear();  // No flag becomes overdue while the seats' stripe is out.
+  fence(silent.value());
 }
 
 std::map<SeatedLife, Duration> Fencer::note_flags(const Suspects& found) {
@@ -52,7 +54,12 @@ std::vector<SeatedLife> Fencer::silent_among(std::span<const SeatedLife> repaire
   return silent;
 }
 
+// No revocation completes while a stripe is out. One that had begun would stop a repairer that is only slow,
+// and its flag would keep all others out until the outage ended.
 void Fencer::fence(std::span<const SeatedLife> repairers) {
+  for (std::uint32_t stripe = 0; stripe < member_.layout.geometry().stripes; ++stripe) {
+    if (member_.pool.silent_for(stripe, patience::kLostStripe)) return;
+  }
   const ScopedDeadline bounded(member_.fabric, member_.platform.now() + patience::kSweep);
   for (const SeatedLife& who : repairers) {
     member_.platform.mark("sweep.fencing_repairer", who.seat);

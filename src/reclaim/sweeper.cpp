@@ -7,6 +7,7 @@
 #include "membership/patience.hpp"
 #include "membership/seats.hpp"
 #include "platform/fail.hpp"
+#include "platform/memory.hpp"
 #include "platform/side_by_side.hpp"
 
 namespace fablock::detail {
@@ -80,7 +81,7 @@ void Sweeper::repeat(const std::function<Time()>& work) {
   for (;;) {
     const std::uint32_t ticket = member_.roster.changed.ticket();
     if (stopping_ != 0) return;
-    const Result<Time> next = attempt(work);
+    const Result<Time> next = attempt_in_memory(work);
     if (member_.over) return;
     if (any_to_mark()) advanced_.raise();
     member_.roster.changed.wait(ticket, next ? *next : member_.platform.now() + Clearance::kLongestRetry);
@@ -91,7 +92,7 @@ void Sweeper::run_marker() {
   for (;;) {
     const std::uint32_t ticket = advanced_.ticket();
     if (stopping_ != 0) return;
-    const Result<bool> all = attempt([&] {
+    const Result<bool> all = attempt_in_memory([&] {
       return member_.or_end([&] { return record_swept(); }, {Errc::timeout, Errc::corrupt});
     });
     if (member_.over) return;

@@ -26,7 +26,8 @@ std::uint32_t fingerprint() {
 }
 
 // Those of the released versions.
-constexpr std::array<std::uint32_t, kFormatVersion - 1> kFingerprints{0xfc81a02e, 0x1c2adfa5, 0xf8844ebe};
+constexpr std::array<std::uint32_t, kFormatVersion - 1> kFingerprints{0xfc81a02e, 0x1c2adfa5, 0xf8844ebe,
+                                                                      0xc99f8903};
 
 // What a migrator of version `by` writes while it converts the lines of version `from`.
 std::uint64_t leaving_word(std::uint32_t from, std::uint32_t by) {
@@ -57,13 +58,16 @@ Format format_of(const Line& line) {
   }
   if (line[kChecksum] != checksum(line))
     fail(Errc::bad_region, "the region's header is damaged or half written");
-  using enum Format;
-  for (const Format format : {version_1, leaving_1, version_2, leaving_2, version_3, leaving_3, current}) {
-    if (line[kVersion] == version_word(format)) return format;
+  for (int number = 0; number <= static_cast<int>(Format::current); ++number) {
+    if (line[kVersion] == version_word(Format{number})) return Format{number};
   }
   // As the migrators of earlier releases left it. That of version 2 inverted its own fingerprint.
-  if (line[kVersion] == leaving_word(2, 2) || line[kVersion] == leaving_word(1, 3)) return leaving_1;
-  if (line[kVersion] == leaving_word(2, 3)) return leaving_2;
+  if (line[kVersion] == leaving_word(2, 2)) return Format::leaving_1;
+  for (std::uint32_t by = 3; by < kFormatVersion; ++by) {
+    for (std::uint32_t from = 1; from < by; ++from) {
+      if (line[kVersion] == leaving_word(from, by)) return leaving(from);
+    }
+  }
   fail(Errc::bad_region, "the region's header is damaged, or its layout fingerprint is not this build's");
 }
 

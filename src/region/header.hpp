@@ -5,11 +5,21 @@
 
 namespace fablock::detail {
 
-inline constexpr std::uint32_t kFormatVersion = 4;
+inline constexpr std::uint32_t kFormatVersion = 5;
 
 // A region passes through these in order. Their headers differ in one word, so each step is made all at once.
 // Older programs refuse a region that is leaving a version, and any of its lines may be in either form.
-enum class Format { version_1, leaving_1, version_2, leaving_2, version_3, leaving_3, current };
+enum class Format {
+  version_1,
+  leaving_1,
+  version_2,
+  leaving_2,
+  version_3,
+  leaving_3,
+  version_4,
+  leaving_4,
+  current
+};
 
 // The oldest version whose lines such a region may have.
 std::uint32_t version_of(Format format);

@@ -55,6 +55,28 @@ bool has_intact_chunks(const Store& store, const Block& block) {
          is_intact([&] { verify_block(store, block); });
 }
 
+std::vector<Block> whole_appends(const Store& store, std::vector<Block> blocks) {
+  std::vector<Block> kept;
+  std::size_t whole = 0;
+  for (Block& block : blocks) {
+    const Block* last = kept.size() > whole ? &kept.back() : nullptr;
+    const bool follows = last != nullptr && block.continues && block.commit == last->commit &&
+                         block.first_row == last->end_row();
+    if (!follows) {
+      kept.resize(whole);
+      // Only a drop may have taken the start of an append.
+      if (block.continues &&
+          (!kept.empty() || block.first_row > store.read_first_row_if_intact().value_or(block.first_row)))
+        continue;
+      if (!kept.empty() && (block.commit < kept.back().commit || block.first_row < kept.back().end_row()))
+        continue;
+    }
+    if (!kept.emplace_back(std::move(block)).continued) whole = kept.size();
+  }
+  kept.resize(whole);
+  return kept;
+}
+
 Manifest relink(const Store& store, std::span<Block> blocks) {
   Manifest manifest;
   for (std::size_t i = 0; i < blocks.size(); ++i) {
@@ -101,6 +123,17 @@ void take_blocks(const Store& store, std::span<const Block> blocks, Losses& loss
   if (const std::size_t rows = save_blocks(store, blocks, losses); rows != 0)
     losses.name(store.name(), "took out ", count_of(rows, "row"),
                 " of appends that are not whole or not committed, from row ", blocks.front().first_row);
+}
+
+std::size_t save_loose_rows(const Store& store, const Log& log, Losses& losses) {
+  std::size_t rows = 0;
+  for (const LooseFrame& frame : log.loose) {
+    const Row& row = log.frames.rows[frame.index];
+    const Bytes contents = log.frames[frame.index];
+    losses.take({store.name(), row.position, row.epoch, {contents.begin(), contents.end()}});
+    rows += frame.rows;
+  }
+  return rows;
 }
 
 }  // namespace fablock::detail

@@ -1,7 +1,7 @@
 // A dataset's blocks, as a restore finds them and links them anew.
 #pragma once
 
-#include "packed/block.hpp"
+#include "packed/log.hpp"
 #include "restore/losses.hpp"
 
 namespace fablock::detail {
@@ -14,6 +14,8 @@ struct FoundBlocks {
 FoundBlocks find_blocks(Pool& pool, const Store& store);
 
 bool has_intact_chunks(const Store& store, const Block& block);
+// Those of the intact blocks, in order of position, whose appends have lost no block.
+std::vector<Block> whole_appends(const Store& store, std::vector<Block> blocks);
 
 // Makes each block's length cover whatever was lost after it, and its links pass over that. It writes
 // nothing.
@@ -27,5 +29,7 @@ void rewrite_header(const Store& store, const Block& block);
 std::size_t save_blocks(const Store& store, std::span<const Block> blocks, Losses& losses);
 // The same, and names the loss.
 void take_blocks(const Store& store, std::span<const Block> blocks, Losses& losses);
+// Saves the log's loose frames, and gives the number of their rows.
+std::size_t save_loose_rows(const Store& store, const Log& log, Losses& losses);
 
 }  // namespace fablock::detail

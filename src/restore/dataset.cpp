@@ -6,6 +6,8 @@
 #include "packed/seek.hpp"
 #include "packed/upkeep.hpp"
 #include "restore/blocks.hpp"
+#include "restore/dataset_stamps.hpp"
+#include "restore/lost_packing.hpp"
 #include "restore/mend.hpp"
 
 namespace fablock::detail {
@@ -43,20 +45,31 @@ void commit_manifest(Pool& pool, const Ring& log, Position tail, const Manifest&
 // The heads fail their check from its first write until its last, so a second run comes back to it.
 class Mender {
  public:
-  Mender(Pool& pool, const Store& store, const Bounds& bounds, Losses& losses, const MoveBounds& move)
-      : pool_(pool), store_(store), bounds_(bounds), losses_(losses), move_(move) {}
+  Mender(Pool& pool, const Store& store, const Bounds& bounds, Losses& losses, const MoveBounds& move,
+         const MendSources& mend_sources)
+      : pool_(pool),
+        store_(store),
+        bounds_(bounds),
+        losses_(losses),
+        move_(move),
+        mend_sources_(mend_sources) {}
 
   void run() {
     is_intact([&] { old_heads_ = store_.read_heads(); });
     read_what_is_left_of_log();
     const std::vector<Block> rest = choose_blocks();
     renumber_loose_rows();
+    const KeptStamps stamps =
+        sift_stamps(store_, {log_, bounds_, kept_, rest, damage_,
+                             old_heads_ ? std::optional(first_block()) : std::nullopt, first_row()});
     Manifest manifest = relink(store_, kept_);
     if (kept_.empty()) manifest.tail = first_block();
     const Position first = kept_.empty() ? manifest.tail : kept_.front().position;
     Heads heads{first_row(), first, first};
     report_gaps(heads.first_row);
     losses_.keep();
+    mend_sources_(stamps);
+    make_durable(pool_, store_.log.fabric);
 
     begin();
     spoil(rest);
@@ -72,12 +85,9 @@ class Mender {
 
  private:
   void read_what_is_left_of_log() {
-    const auto note_stamp = [&](Position at, const FrameHeader&, const FrameBody& body) {
-      if (body.stamp.offset != 0) stamps_.push_back({body.stamp, at});
-    };
     for (log_.frames.next = bounds_.head; log_.frames.next < bounds_.tail;) {
-      Rows more =
-          read_owned(store_.log, bounds_, {.from = log_.frames.next, .skip_damage = true}, note_stamp);
+      Rows more = read_owned(store_.log, bounds_, {.from = log_.frames.next, .skip_damage = true},
+                             log_.stamp_visitor());
       damage_.insert(damage_.end(), more.skipped.begin(), more.skipped.end());
       add_rows(log_.frames, std::move(more));
     }
@@ -152,29 +162,7 @@ class Mender {
     std::erase_if(blocks, [&](const Block& block) { return !may_be_committed(block); });
     const Position tail = blocks.empty() ? 0 : blocks.back().end();
     std::erase_if(blocks, [&](const Block& block) { return block.position + store_.capacity() < tail; });
-    return whole_appends(std::move(blocks));
-  }
-
-  std::vector<Block> whole_appends(std::vector<Block> blocks) const {
-    std::vector<Block> kept;
-    std::size_t whole = 0;
-    for (Block& block : blocks) {
-      const Block* last = kept.size() > whole ? &kept.back() : nullptr;
-      const bool follows = last != nullptr && block.continues && block.commit == last->commit &&
-                           block.first_row == last->end_row();
-      if (!follows) {
-        kept.resize(whole);
-        // Only a drop may have taken the start of an append.
-        if (block.continues &&
-            (!kept.empty() || block.first_row > store_.read_first_row_if_intact().value_or(block.first_row)))
-          continue;
-        if (!kept.empty() && (block.commit < kept.back().commit || block.first_row < kept.back().end_row()))
-          continue;
-      }
-      if (!kept.emplace_back(std::move(block)).continued) whole = kept.size();
-    }
-    kept.resize(whole);
-    return kept;
+    return whole_appends(store_, std::move(blocks));
   }
 
   bool may_lack_last_rows() const {
@@ -185,8 +173,7 @@ class Mender {
 
   // A row that may have had another number gets one that nobody has seen.
   void renumber_loose_rows() {
-    std::erase_if(log_.loose,
-                  [&](const LooseFrame& frame) { return row_of(frame).position < last_commit(); });
+    std::erase_if(log_.loose, [&](const LooseFrame& frame) { return was_packed(row_of(frame).position); });
     const Position doubtful_from = !log_.manifest_at ? 0
                                    : damage_.empty() ? bounds_.tail
                                                      : damage_.front().head;
@@ -196,6 +183,11 @@ class Mender {
       if (row_of(frame).position >= doubtful_from)
         frame.first_row = std::exchange(log_.end, log_.end + frame.rows);
     }
+  }
+
+  // A packing has an append for each side of a gap, and only the first of them may be left.
+  bool was_packed(Position at) const {
+    return at < last_commit() && lowest_row_at(store_.log.entry, at) <= kept_.back().first_row;
   }
 
   const Row& row_of(const LooseFrame& frame) const { return log_.frames.rows[frame.index]; }
@@ -239,9 +231,9 @@ class Mender {
 
   // Gives the blocks' new tail, unless there is no room.
   std::optional<Position> pack_loose_rows(const Heads& heads, const Manifest& manifest) {
-    for (const LastStamps::Placed& stamp : stamps_) {
-      if (stamp.at > std::max(log_.manifest_at.value_or(0), last_commit())) log_.stamps.note(stamp.at, stamp);
-    }
+    std::erase_if(log_.every_stamp, [&](const LastStamps::Placed& stamp) {
+      return stamp.at == last_commit() || was_packed(stamp.at);
+    });
     BlockWriter writer(store_, heads, manifest, bounds_.tail, [](Position) {});  // run() writes the heads.
     const Result<> packed = attempt([&] { writer.add(log_); });
     if (packed.is(Errc::column_full)) return {};
@@ -264,9 +256,10 @@ class Mender {
     const bool intact = at == log_.manifest_at;
     manifest.next_row = intact ? log_.manifest.next_row : unseen_;
     // The token of the append that it committed goes by its epoch.
+    const bool has_its_append = intact && at == last_commit();
     if (!intact || encode_manifest(manifest) != encode_manifest(log_.manifest))
       write_frame(*at, encode_manifest(manifest),
-                  intact ? read_header(store_.log, *at).value_or(FrameHeader{}).epoch : 0);
+                  has_its_append ? read_header(store_.log, *at).value_or(FrameHeader{}).epoch : 0);
     for (const Bounds& stretch : damage_) {
       const Position from = std::max(stretch.head, *at + kManifestLines);
       const std::uint64_t lines =
@@ -290,13 +283,11 @@ class Mender {
   }
 
   void take_loose_rows(Manifest manifest) {
-    for (const LooseFrame& frame : log_.loose) {
-      const Bytes contents = log_.frames[frame.index];
-      losses_.take(
-          {store_.name(), row_of(frame).position, row_of(frame).epoch, {contents.begin(), contents.end()}});
-    }
+    save_loose_rows(store_, log_, losses_);
     losses_.name(store_.name(), "took out its latest rows, for want of room to pack them");
     losses_.keep();
+    mend_sources_(
+        sift_stamps(store_, {.log = Log(), .bounds = bounds_, .blocks = kept_, .first_row = first_row()}));
     manifest.next_row = std::max(log_.end, first_new_row(store_, bounds_, /*after_lost_rows=*/true));
     commit_at_tail(manifest);
   }
@@ -310,11 +301,10 @@ class Mender {
   const Bounds bounds_;
   Losses& losses_;
   const MoveBounds& move_;
+  const MendSources& mend_sources_;
   std::optional<Heads> old_heads_;
   Log log_;
   std::vector<Bounds> damage_;  // In the log, after its last intact manifest.
-  std::vector<LastStamps::Placed>
-      stamps_;  // All of the log's. Those up to its manifest may be of lost blocks.
   std::vector<Block> kept_;
   RowNumber unseen_ = 0;  // No row has had this number, or a higher one.
 };
@@ -361,14 +351,29 @@ RowNumber end_of_rows(const Ring& log, const Bounds& bounds) {
   return read ? read->end : 0;
 }
 
-void mend_dataset(Pool& pool, const Ring& log, const Bounds& bounds, Losses& losses, const MoveBounds& move) {
+DatasetState prepare_dataset(Pool& pool, const Ring& log, const Bounds& bounds, Losses& losses) {
   std::shared_ptr<const StoredShape> stored;
-  if (!is_intact([&] { stored = StoredShape::salvage(log); }))
-    return losses.name(log.entry.name, "both copies of its schema are damaged, so it can only be removed");
+  if (!is_intact([&] { stored = StoredShape::salvage(log); })) return {};
   const Store store(log, *stored);
   mend_shape(store, *stored, losses);
-  if (!is_intact([&] { verify_dataset(log); })) return Mender(pool, store, bounds, losses, move).run();
+  if (is_intact([&] { verify_dataset(log); })) return {.sound = true};
+  const std::vector<Block> sealed = find_blocks(pool, store).sealed;
+  redo_lost_packings(pool, store, bounds, sealed, losses);
+  return {.committed_before = sealed.empty() ? 0 : std::ranges::max(sealed, {}, &Block::commit).commit + 1};
+}
+
+void mend_dataset(Pool& pool, const Ring& log, const Bounds& bounds, const DatasetState& state,
+                  Losses& losses, const MoveBounds& move, const MendSources& mend_sources) {
+  std::shared_ptr<const StoredShape> stored;
+  if (!is_intact([&] { stored = StoredShape::salvage(log); })) {
+    losses.name(log.entry.name, "both copies of its schema are damaged, so it can only be removed");
+    return mend_sources({.all_dropped = true});
+  }
+  const Store store(log, *stored);
+  if (!state.sound && !is_intact([&] { verify_dataset(log); }))
+    return Mender(pool, store, bounds, losses, move, mend_sources).run();
   const Log whole = read_log(log, bounds);
+  mend_sources(stamps_of_sound_dataset(store, whole, bounds));
   take_out_blocks_past_tail(pool, store, whole, losses);
   // This restore's gap joins an earlier one's, and must not hide what that one took out.
   Manifest manifest = whole.manifest;

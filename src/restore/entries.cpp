@@ -66,7 +66,7 @@ class Salvager {
       lines.insert(lines.end(), {layout_.domain(index).record(), delivery_line(layout_, index)});
     view_.prefetch(lines);
     for (DomainIndex index = 1; index <= found_.highest; ++index) read_entry(index);
-    choose_extents(pool_, fabric_, layout_, found_.domains, losses_);
+    choose_extents(pool_, fabric_, layout_, found_.domains, deleted_, losses_);
     find_leftovers();
     drop_conflicts();
     keep_sound_offers();
@@ -127,9 +127,10 @@ class Salvager {
 
   void find_leftovers() {
     for (SalvagedDomain& domain : found_.domains) {
-      domain.over_leftovers = !domain.copied && std::ranges::any_of(deleted_, [&](const Extent& extent) {
-        return overlap(extent, domain.entry.extent);
-      });
+      const Extent& extent = domain.entry.extent;
+      // Own lines that are older than a move have the count of written bytes of the extent that it left.
+      const bool has_moved = domain.copied && domain.copied->address != extent.address;
+      domain.over_leftovers = (!domain.copied || has_moved) && overlaps_any(extent, deleted_);
     }
   }
 

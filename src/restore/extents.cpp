@@ -37,7 +37,7 @@ bool is_anothers(const Extent& extent, const SalvagedDomain& domain, std::span<c
 // A domain whose own lines are from before its growth. So is its whole stripe, or else only their page.
 struct Outgrown {
   Outgrown(Pool& pool, Fabric& fabric, const Layout& layout, SalvagedDomain& domain,
-           std::span<const SalvagedDomain> all)
+           std::span<const SalvagedDomain> all, std::span<const Extent> deleted)
       : domain(&domain), old(domain.copied.value()), grown(domain.entry.extent) {
     DomainEntry before = domain.entry;
     before.extent = old;
@@ -51,8 +51,8 @@ struct Outgrown {
                          : old.address != grown.address && !reused && !is_erased(pool, fabric, old);
     may_go_back = !reused && new_rows <= old_rows;
     may_be_plain = !has_rows && tail == before.origin;
-    has_bytes_in_grown =
-        !has_rows && seems_old && !is_anothers(grown, domain, all) && !is_erased(pool, fabric, grown);
+    has_bytes_in_grown = !has_rows && seems_old && !is_anothers(grown, domain, all) &&
+                         !overlaps_any(grown, deleted) && !is_erased(pool, fabric, grown);
   }
 
   Extent& chosen() const { return domain->entry.extent; }
@@ -104,8 +104,12 @@ bool overlap(const Extent& one, const Extent& other) {
   return one.address < other.address + other.size && other.address < one.address + one.size;
 }
 
+bool overlaps_any(const Extent& one, std::span<const Extent> others) {
+  return std::ranges::any_of(others, [&](const Extent& other) { return overlap(one, other); });
+}
+
 void choose_extents(Pool& pool, Fabric& fabric, const Layout& layout, std::span<SalvagedDomain> domains,
-                    Losses& losses) {
+                    std::span<const Extent> deleted, Losses& losses) {
   std::vector<Outgrown> outgrown;
   for (SalvagedDomain& domain : domains) {
     DomainEntry& entry = domain.entry;
@@ -115,7 +119,7 @@ void choose_extents(Pool& pool, Fabric& fabric, const Layout& layout, std::span<
     if (!domain.copied || domain.copied == entry.extent) continue;
     // Extents only grow, so the larger is the newer.
     const bool newer = domain.copied->size > entry.extent.size;
-    if (newer || outgrown.emplace_back(pool, fabric, layout, domain, domains).seems_old)
+    if (newer || outgrown.emplace_back(pool, fabric, layout, domain, domains, deleted).seems_old)
       entry.extent = *domain.copied;
   }
   make_way(outgrown, domains);

@@ -29,18 +29,14 @@ struct Note {
   }
 };
 
+// A note that a restore has made is original only once a region has been used beside it. Until then it names
+// its inode with every bit flipped, and earlier releases take it for a copy.
+enum class Standing : std::uint8_t { copy, staged, original };
+
 struct Found {
   Note note;
-  bool original = false;
+  Standing standing = Standing::copy;
 };
-
-std::uint64_t inode_of(const Descriptor& file) {
-  struct statx found {};
-  statx(file.get(), "", AT_EMPTY_PATH, STATX_INO | STATX_BTIME, &found);
-  const auto birth = std::to_array<std::uint64_t>(
-      {found.stx_ino, static_cast<std::uint64_t>(found.stx_btime.tv_sec), found.stx_btime.tv_nsec});
-  return hash(std::span(birth));
-}
 
 fs::path region_of(fs::path note) { return note.replace_extension(); }
 
@@ -49,12 +45,18 @@ Floors floors_beside(const fs::path& note, const FileAccess& asker) {
   return {floors.epoch, floors.position};
 }
 
+Standing standing_at(const fs::path& note, const FileAccess& asker) {
+  return restores_at(region_of(note), asker).used ? Standing::original : Standing::staged;
+}
+
 // A damaged note is as good as none, and so is a stranger's.
 std::optional<Found> read_note(const fs::path& path, const FileAccess& asker) {
   const Result<Descriptor> file = attempt([&] { return asker.open_companion(path, O_RDONLY); });
   Note note;
   if (!file || read(file->get(), &note, sizeof note) != sizeof note || note.checksum != note.sum()) return {};
-  return Found{note, note.inode == inode_of(*file)};
+  const std::uint64_t inode = identity_of(file->get());
+  if (note.inode != ~inode) return Found{note, note.inode == inode ? Standing::original : Standing::copy};
+  return Found{note, standing_at(path, asker)};
 }
 
 bool sync_folder(const fs::path& folder) {
@@ -63,12 +65,13 @@ bool sync_folder(const fs::path& folder) {
 }
 
 // Each version gets a new inode, so an older one that is written over it is known for a copy.
-bool write_note(const fs::path& path, Note note, bool original) {
+bool write_note(const fs::path& path, Note note, Standing standing) {
   std::string fresh = path.string() + ".XXXXXX";
   const Descriptor file(mkostemp(fresh.data(), O_CLOEXEC));
   if (!file) return false;
   FileAccess(region_of(path)).give_to(file.get());
-  note.inode = original ? inode_of(file) : 0;
+  const std::uint64_t inode = identity_of(file.get());
+  note.inode = standing == Standing::copy ? 0 : standing == Standing::staged ? ~inode : inode;
   note.checksum = note.sum();
   if (write(file.get(), &note, sizeof note) == sizeof note && fsync(file.get()) == 0 &&
       rename(fresh.c_str(), path.c_str()) == 0) {
@@ -78,9 +81,11 @@ bool write_note(const fs::path& path, Note note, bool original) {
   return false;
 }
 
-void raise_note(const fs::path& path, const FileAccess& asker, const Floors& floors, bool original) {
+void raise_note(const fs::path& path, const FileAccess& asker, const Floors& floors, NoteFiles::Vouch vouch) {
   const std::optional<Found> found = read_note(path, asker);
-  if (found && !write_note(path, {found->note.table_id, found->note.floors.raised_to(floors)}, original))
+  if (!found) return;
+  const Standing standing = vouch == NoteFiles::Vouch::yes ? found->standing : Standing::copy;
+  if (!write_note(path, {found->note.table_id, found->note.floors.raised_to(floors)}, standing))
     fail(Errc::system, "cannot replace ", path.string(),
          ", which later restores would trust: free some space, run this as its owner, or delete it");
 }
@@ -124,11 +129,17 @@ std::vector<fs::path> NoteFiles::search() const {
   return {notes.begin(), notes.end()};
 }
 
+std::vector<std::string> NoteFiles::folders() const {
+  std::set<std::string> folders;
+  for (const fs::path& note : search()) folders.insert(note.parent_path());
+  return {folders.begin(), folders.end()};
+}
+
 std::vector<fs::path> NoteFiles::originals(std::uint64_t table_id) const {
   std::vector<fs::path> paths = search();
   std::erase_if(paths, [&](const fs::path& path) {
     const std::optional<Found> found = read_note(path, access_);
-    return !found || !found->original || found->note.table_id != table_id;
+    return !found || found->standing == Standing::copy || found->note.table_id != table_id;
   });
   return paths;
 }
@@ -160,7 +171,8 @@ Recalled NoteFiles::recall(std::uint64_t table_id) const {
     recalled.floors = recalled.floors.raised_to(floors_beside(path, access_));
     // Where copies are only restored, nothing tells of the restores that are made where they are used.
     const bool staged = restores_at(region_of(path), access_).staged;
-    if (found->original && !staged && !file_.empty() && vouch_ == Vouch::yes && may_vouch(path))
+    if (found->standing == Standing::original && !staged && !file_.empty() && vouch_ == Vouch::yes &&
+        may_vouch(path))
       recalled.complete = true;
   }
   return recalled;
@@ -168,30 +180,36 @@ Recalled NoteFiles::recall(std::uint64_t table_id) const {
 
 void NoteFiles::keep(std::uint64_t table_id, const Floors& floors) const {
   const std::vector<fs::path> paths = originals(table_id);
-  for (const fs::path& path : paths) raise_note(path, access_, floors, vouch_ == Vouch::yes);
+  for (const fs::path& path : paths) raise_note(path, access_, floors, vouch_);
   if (std::ranges::count(paths, beside_) == 0) {
     const std::optional<Found> other = read_note(beside_, access_);
     if (other && other->note.table_id != table_id) outdate(other->note.table_id);
-    begin(table_id, floors);
+    if (!beside_.empty())
+      write_note(beside_, {table_id, floors},
+                 vouch_ == Vouch::yes ? standing_at(beside_, access_) : Standing::copy);
   }
+  // Its mark may have been deleted, and the one that this restore leaves must not look like that of a use.
+  if (const std::optional<Found> own = read_note(beside_, access_); own && own->standing == Standing::staged)
+    note_staged_at(file_);
   if (!file_.empty()) note_restore_in(file_, table_id, {floors.epoch, floors.position});
   link();
   if (const fs::path own = own_note(table_id); !own.empty()) {
     std::error_code optional;
     fs::create_directories(own.parent_path(), optional);
-    write_note(own, {table_id, floors}, /*original=*/false);
+    write_note(own, {table_id, floors}, Standing::copy);
   }
 }
 
 void NoteFiles::outdate(std::uint64_t table_id) const {
   const std::optional<Found> beside = read_note(beside_, access_);
   for (const std::uint64_t id : {table_id, beside ? beside->note.table_id : table_id}) {
-    for (const fs::path& path : originals(id)) raise_note(path, access_, {}, /*original=*/false);
+    for (const fs::path& path : originals(id)) raise_note(path, access_, {}, Vouch::no);
   }
 }
 
 void NoteFiles::begin(std::uint64_t table_id, const Floors& floors) const {
-  if (!beside_.empty()) write_note(beside_, {table_id, floors}, vouch_ == Vouch::yes);
+  if (!beside_.empty())
+    write_note(beside_, {table_id, floors}, vouch_ == Vouch::yes ? Standing::original : Standing::copy);
 }
 
 void NoteFiles::link() const {

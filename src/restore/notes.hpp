@@ -40,6 +40,8 @@ class NoteFiles {
   bool has_place() const { return !beside_.empty(); }
   // What the note beside the file says, of whichever table.
   std::optional<Floors> left_beside() const;
+  // Where the notes lie that it can find, and so where the original of a copy may be.
+  std::vector<std::string> folders() const;
   // Lets this user's restores find the note from elsewhere, if there is a state folder.
   void link() const;
 

@@ -1,6 +1,7 @@
 #include "restore/records.hpp"
 
 #include "lock/protocol.hpp"
+#include "lock/signs.hpp"
 #include "lock/slot.hpp"
 #include "restore/mend.hpp"
 
@@ -57,6 +58,16 @@ void put_record(Fabric& fabric, const Layout& layout, DomainIndex index, const R
   fabric.fence();
 }
 
+// Leaves out those that are damaged.
+std::vector<std::pair<Seat, Slot>> read_slots(Fabric& fabric, const Layout& layout, DomainIndex index) {
+  fabric.invalidate(layout.domain(index).slot(0), layout.seats() * kLineBytes);
+  fabric.fence();
+  std::vector<std::pair<Seat, Slot>> slots;
+  for (Seat seat = 0; seat < layout.seats(); ++seat)
+    is_intact([&] { slots.emplace_back(seat, load_slot(fabric, layout, index, seat, /*swept=*/0)); });
+  return slots;
+}
+
 }  // namespace
 
 std::optional<Record> salvage_record(const Layout& layout, DomainIndex index, const Line& stored) {
@@ -65,12 +76,19 @@ std::optional<Record> salvage_record(const Layout& layout, DomainIndex index, co
 }
 
 bool is_held_by_a_slot(Fabric& fabric, const Layout& layout, DomainIndex index, const Record& record) {
-  fabric.invalidate(layout.domain(index).slot(0), layout.seats() * kLineBytes);
-  fabric.fence();
-  bool held = false;
-  for (Seat seat = 0; seat < layout.seats() && !held; ++seat)
-    is_intact([&] { held = load_slot(fabric, layout, index, seat, /*swept=*/0).may_hold(seat, record); });
-  return held;
+  return std::ranges::any_of(read_slots(fabric, layout, index),
+                             [&](const auto& found) { return found.second.may_hold(found.first, record); });
+}
+
+HolderTraces trace_holders(Fabric& fabric, const Layout& layout, DomainIndex index) {
+  HolderTraces traces;
+  for (const Address sign : {layout.domain(index).claim(), layout.domain(index).door()})
+    traces.latest = std::max(traces.latest, Sign(read_line(fabric, sign).front()).epoch());
+  for (const auto& [seat, slot] : read_slots(fabric, layout, index)) {
+    if (slot.entry == Entry::claiming || slot.inherited) traces.latest = std::max(traces.latest, slot.epoch);
+    traces.may_hide_later |= slot.queue == Queue::waiting || slot.entry == Entry::dashing;
+  }
+  return traces;
 }
 
 void replace_record(Fabric& fabric, const Layout& layout, DomainIndex index, Epoch epoch,

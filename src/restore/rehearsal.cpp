@@ -1,7 +1,11 @@
 #include "restore/rehearsal.hpp"
 
+#include <map>
 #include <set>
 
+#include "catalogue/catalogue.hpp"
+#include "migrate/preview.hpp"
+#include "region/header.hpp"
 #include "restore/overlay.hpp"
 
 namespace fablock::detail {
@@ -19,6 +23,24 @@ class ReadOnlyNotes final : public RestoreNotes {
  private:
   RestoreNotes& notes_;
 };
+
+// What a growth or a removal changes before it erases anything: a domain's generation, and its address.
+using Footing = std::pair<std::uint64_t, Address>;
+using Footings = std::map<std::string, Footing>;
+
+// It leaves out whatever damage hides.
+Footings read_footings(Platform& platform, Pool& pool, std::span<const Loss> losses) {
+  Footings footings;
+  for (const Loss& loss : losses) footings[loss.domain];
+  std::ignore = attempt([&] {
+    const std::unique_ptr<Fabric> fabric = observe_as_current(platform, pool);
+    const Layout layout = read_layout(*fabric, pool.spec());
+    for (const DomainEntry& entry : list_domains(*fabric, layout)) {
+      if (footings.contains(entry.name)) footings[entry.name] = {entry.generation, entry.extent.address};
+    }
+  });
+  return footings;
+}
 
 }  // namespace
 
@@ -45,11 +67,18 @@ Restored rehearse_restore_in_service(Platform& platform, Pool& pool, RestoreNote
     }
   };
   Restored agreed = rehearse();
+  if (agreed.losses.empty()) return agreed;
+  Footings before = read_footings(platform, pool, agreed.losses);
+  std::set<std::string> undisturbed;
   for (int made = 1; made < kRehearsalsInService && !agreed.losses.empty(); ++made) {
     const std::vector<Loss> losses = rehearse().losses;
     const std::set<Loss> again(losses.begin(), losses.end());
     std::erase_if(agreed.losses, [&](const Loss& loss) { return !again.contains(loss); });
+    for (const auto& [domain, now] : read_footings(platform, pool, agreed.losses)) {
+      if (std::exchange(before[domain], now) == now) undisturbed.insert(domain);
+    }
   }
+  std::erase_if(agreed.losses, [&](const Loss& loss) { return !undisturbed.contains(loss.domain); });
   return agreed;
 }
 

@@ -11,7 +11,8 @@ Restored rehearse_restore(Platform& platform, Pool& pool, RestoreNotes& notes, c
 
 // The same for a region whose peers are at work, which can look like a loss. But a loss stays as it is, so
 // this gives only those that several rehearsals agree on. So the sentence for a loss that a writer can feign
-// has a position, which moves with that writer.
+// has a position, which moves with that writer. A growth or a removal can feign any loss, so one of those
+// rehearsals must also have met none in that domain.
 Restored rehearse_restore_in_service(Platform& platform, Pool& pool, RestoreNotes& notes,
                                      const RestoreOptions& options);
 

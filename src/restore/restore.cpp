@@ -5,6 +5,7 @@
 //   3. Save the rows that must go, and end the phases.
 //   4. Log the cuts, and withdraw or erase those rows. Erase the pages that no domain has.
 //   5. Move each tail past a gap, by one write of its record. A row that lay at the old tail would now count.
+//   6. Mend the annexes, and then the sources and the datasets.
 //
 // Invariants:
 //   S1  A pass is durable before the next begins. A second run makes the same of any part of it.
@@ -17,6 +18,7 @@
 #include "catalogue/clock_floor.hpp"
 #include "catalogue/deeds.hpp"
 #include "catalogue/erase.hpp"
+#include "catalogue/foreign_jumps.hpp"
 #include "catalogue/offer_space.hpp"
 #include "catalogue/offices.hpp"
 #include "catalogue/rebuild.hpp"
@@ -26,6 +28,7 @@
 #include "migrate/preview.hpp"
 #include "reclaim/baton.hpp"
 #include "region/header.hpp"
+#include "restore/annexes.hpp"
 #include "restore/entries.hpp"
 #include "restore/margins.hpp"
 #include "restore/mend.hpp"
@@ -101,8 +104,8 @@ class Restorer {
     });
     renew_offices();
     jump();
-    pass([&](RestoredColumn& column) { column.mend_if_dataset(floors_.epoch); });
-    pass([&](RestoredColumn& column) { column.close_sources(floors_.epoch); });
+    mend_annexes();
+    pass([&](RestoredColumn& column) { column.mend_contents(floors_.epoch); });
     return {floors_, columns_.size(), std::move(losses_).all(), layout_.salt()};
   }
 
@@ -130,6 +133,9 @@ class Restorer {
       column.salvage(salvage_.root.value_or(Root{}),
                      salvage_.offices[layout_.stripe_of(column.entry().index)]);
     });
+    std::vector<SalvagedParty> parties;
+    for (RestoredColumn& column : columns_) parties.push_back(column.as_party());
+    recover_lost_phases(parties, losses_);
     Floors found;
     for (const RestoredColumn& column : columns_) found = found.raised_to(column.highest());
     found = found.raised_to(read_floors(*fabric_, layout_, salvage_.highest));
@@ -137,10 +143,16 @@ class Restorer {
     floors_ = noted_floors(notes, layout_, found, options_.above);
     for (Vacancy& vacancy : salvage_.vacant) vacancy.tail = std::min(vacancy.tail, floors_.position);
     losses_.keep();
+    post_foreign_jumps(*fabric_, layout_, found.position, floors_.position);
   }
 
   // Afterwards every domain's lines can be read, and say what was made of them.
   void make_lines_sound() {
+    if (std::ranges::any_of(columns_, &RestoredColumn::hides_anothers_bytes)) {
+      pass([&](RestoredColumn& column) {
+        if (column.hides_anothers_bytes()) column.write_deliveries();
+      });
+    }
     pass([&](RestoredColumn& column) {
       column.write_deliveries();
       post_staged_extent(*fabric_, layout_, column.entry());
@@ -231,6 +243,13 @@ class Restorer {
     root.position_floor = floors_.position;
     write_root(*fabric_, layout_, root);
     pass([&](RestoredColumn& column) { column.jump(floors_); });
+  }
+
+  void mend_annexes() {
+    std::vector<DomainIndex> owned;
+    for (const RestoredColumn& column : columns_) owned.push_back(column.entry().index);
+    erase_unowned_annexes(pool_, *fabric_, layout_, owned);
+    pass([&](RestoredColumn& column) { column.mend_any_annex(); });
   }
 
   Platform& platform_;

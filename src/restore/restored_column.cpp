@@ -7,14 +7,12 @@
 #include "column/promise.hpp"
 #include "column/redo.hpp"
 #include "fabric/bulk.hpp"
-#include "restore/dataset.hpp"
+#include "restore/annexes.hpp"
 #include "restore/mend.hpp"
 #include "restore/records.hpp"
 
 namespace fablock::detail {
 namespace {
-
-constexpr std::string_view kHalfDone = "a transaction that a crash cut short may be left half done, since ";
 
 template <class Decode>
 auto decode_if_intact(const Ring& ring, const Line& line, Decode decode) {
@@ -81,9 +79,14 @@ void RestoredColumn::salvage(const Root& root, const OfficeSpace& offices) {
                          decode_if_intact(ring_, second, decode_deliveries);
   // Behind a record that cannot be read may lie this domain's own bytes, so those stay in sight.
   if (has_lines) salvage_blank_start(second);
-  if (!has_lines && (foreign || domain_.over_leftovers)) blank_start_ = 0;
+  hides_anothers_bytes_ = domain_.over_leftovers && !foreign && (!has_lines || domain_.copied);
+  if (hides_anothers_bytes_ || (!has_lines && foreign)) blank_start_ = 0;
 
   StoredBounds said = hear_lines(root, first, second);
+  if (foreign) {
+    // An owner whose record had gone back may have logged a cut before confirmed rows.
+    for (Cut& cut : line_.cuts) line_.horizon = std::max(line_.horizon, std::exchange(cut.epoch, 0));
+  }
   // Even an intact head line may be older than the annex, in a backup or after a loss of power.
   if (!line_.has_annex) line_.has_annex = has_labelled_annex(ring_, offices);
   if (said.plain && shows_rows(ring_, said)) {
@@ -104,6 +107,10 @@ void RestoredColumn::salvage(const Root& root, const OfficeSpace& offices) {
   }
   losses_.name(entry().name, "its record was damaged, so it now ends after its last intact row, at position ",
                found.tail, "; that row may never have been confirmed, and damaged ones after it are lost");
+}
+
+SalvagedParty RestoredColumn::as_party() {
+  return {ring_, cargo_, line_.head, deliveries_.redo, domain_.record.has_value()};
 }
 
 void RestoredColumn::salvage_blank_start(const Line& line) {
@@ -194,11 +201,17 @@ void RestoredColumn::scan(SplitRows& split) {
     split_[at] = {header, {body.contents.begin(), body.contents.end()}};
   };
   const auto visit = [&](Position at, const FrameHeader& header, const FrameBody& body) {
+    if (was_cut_off(at, header)) {
+      if (first) take_cut_off_row(at, header, body, split);
+      return;
+    }
     stamps_.note(at, body.stamp);
+    if (first) torn_.note(at, header, body.stamp);
     if (!body.link) return;
     partners_.insert(header.partner);
     if (body.withdrawn()) return split.add_gone(entry().index, at + frame_lines(header.size));
     if (split.is_gone(header.partner, *body.link)) take_out(at, header, body);
+    if (split.is_in_doubt(header.partner, *body.link)) in_doubt_.insert(at);
   };
   std::vector<Bounds> damaged;
   // A dataset can bear some damage with no loss, and an annex is set right from the rows.
@@ -216,8 +229,25 @@ void RestoredColumn::scan(SplitRows& split) {
     losses_.name(entry().name, "it has damaged rows between positions ", damaged.front().head, " and ",
                  damaged.back().tail, "; `fablock cat --skip-damaged` reads the rest");
   }
+  // An erasure's pages can reach the disk before the head's move does, so these may only have been dropped.
+  for (const Bounds& stretch : damaged) split.add_damage(entry().index, stretch, SplitRows::Fate::in_doubt);
   damaged_ = std::move(damaged);
   take_rows_out_of_bounds();
+}
+
+// Its writer died before the commit, and the disk has lost the rows that a later holder wrote over it.
+bool RestoredColumn::was_cut_off(Position at, const FrameHeader& header) const {
+  const auto ends_its_hold = [&](const Cut& cut) { return header.epoch < cut.epoch && cut.tail <= at; };
+  return header.epoch != 0 && std::ranges::any_of(line_.cuts, ends_its_hold);
+}
+
+void RestoredColumn::take_cut_off_row(Position at, const FrameHeader& header, const FrameBody& body,
+                                      SplitRows& split) {
+  const Bounds& row = cut_off_.emplace_back(Bounds{at, at + frame_lines(header.size)});
+  split.add_damage(entry().index, row, SplitRows::Fate::in_doubt);
+  losses_.take(entry(), {at, header}, body);
+  losses_.name(entry().name, "it has lost its rows from position ", at,
+               ", where a row lay that was never committed; `fablock cat --skip-damaged` reads the rest");
 }
 
 void RestoredColumn::find_half_withdrawn(const Bounds& damaged, const FrameVisitor& visit) const {
@@ -274,6 +304,10 @@ void RestoredColumn::take_rows_out_of_bounds() {
 }
 
 void RestoredColumn::take_split_rows() const {
+  if (!in_doubt_.empty()) {
+    losses_.name(entry().name, "it keeps ", count_of(in_doubt_.size(), "row"), ", from position ",
+                 *in_doubt_.begin(), ", that another column has either lost or dropped its part of");
+  }
   if (split_.empty()) return;
   for (const auto& [at, row] : split_) losses_.take(entry(), {at, row.header}, {row.contents});
   losses_.name(entry().name, "took out ", count_of(split_.size(), "row"),
@@ -291,14 +325,17 @@ void RestoredColumn::end_phase(Epoch epoch) {
   for (const auto& [at, row] : split_) withdraw_trailer(ring_, at, row.header);
 }
 
-void RestoredColumn::take_out_rows(Epoch epoch) const {
-  log_cut(ring_, line_, {epoch, bounds().tail});
-  for (const auto& [at, row] : split_) ring_.publish(at, store_frame(ring_, at, row.header, row.contents, 0));
+void RestoredColumn::take_out_rows(Epoch epoch) {
   const auto erase_lines = [&](Position from, std::uint64_t lines) {
     if (lines == 0) return;
     for (const AddressRange range : ranges_of(ring_, ring_.place(from), lines))
       erase(pool_, ring_.fabric, range);
   };
+  for (const Bounds& row : cut_off_) erase_lines(row.head, row.tail - row.head);
+  if (!cut_off_.empty()) ring_.fabric.fence();
+  if (entry().dataset && has_had_rows()) dataset_ = prepare_dataset(pool_, ring_, bounds(), losses_);
+  log_cut(ring_, line_, {epoch, std::max(bounds().tail, dataset_.committed_before)});
+  for (const auto& [at, row] : split_) ring_.publish(at, store_frame(ring_, at, row.header, row.contents, 0));
   for (const Bounds& stretch : strays_) erase_lines(stretch.head, stretch.tail - stretch.head);
   if (has_had_rows()) erase_lines(bounds().tail, free_lines());
 }
@@ -310,38 +347,57 @@ void RestoredColumn::jump(const Floors& floors) {
   reset(ring_.fabric, ring_.layout, entry().index, floors.epoch, cargo_);
 }
 
-void RestoredColumn::mend_if_dataset(Epoch epoch) {
-  if (!entry().dataset || !has_had_rows()) return;
-  mend_dataset(pool_, ring_, bounds(), losses_, [&](const Bounds& moved) {
-    if (std::exchange(cargo_.value, moved.tail) != moved.tail) {
-      replace_record(ring_.fabric, ring_.layout, entry().index, epoch, cargo_);
-      make_durable(pool_, ring_.fabric);
-    }
-    // The log of cuts knows nothing of the appends that were taken out.
-    line_ = ring_.read_head_line();
-    line_.horizon = epoch;
-    line_.erasing = true;
-    ring_.write_head_line(line_);
-    line_.head = moved.head;
-    ring_.write_head_line(line_);
-    make_durable(pool_, ring_.fabric);
-  });
+void RestoredColumn::mend_any_annex() const {
+  if (line_.has_annex) mend_annex(pool_, ring_, losses_);
 }
 
-void RestoredColumn::close_sources(Epoch epoch) const {
-  const KeptStamps kept = entry().dataset && has_had_rows() ? stamps_of_dataset(ring_, bounds())
-                                                            : KeptStamps{stamps_, line_.head};
+void RestoredColumn::mend_contents(Epoch epoch) {
+  if (entry().dataset && has_had_rows()) {
+    const auto move = [&](const Bounds& moved) { move_log(moved, epoch); };
+    return mend_dataset(pool_, ring_, bounds(), dataset_, losses_, move,
+                        [&](const KeptStamps& kept) { close_sources(kept, epoch); });
+  }
+  // Each stamp of a column is on a row, so any that is past the head and not among those left was lost.
+  const KeptStamps kept{.last = stamps_,
+                        .lost = {{line_.head, kNoLimit}},
+                        .from = line_.head,
+                        .none_dropped = line_.head == entry().origin};
+  if (!torn_.take(ring_, close_sources(kept, epoch), losses_)) return;
+  // The log of cuts knows nothing of withdrawn rows.
+  line_ = ring_.read_head_line();
+  line_.horizon = epoch;
+  ring_.write_head_line(line_);
+  make_durable(pool_, ring_.fabric);
+  torn_.withdraw(ring_);
+}
+
+void RestoredColumn::move_log(const Bounds& moved, Epoch epoch) {
+  if (std::exchange(cargo_.value, moved.tail) != moved.tail) {
+    replace_record(ring_.fabric, ring_.layout, entry().index, epoch, cargo_);
+    make_durable(pool_, ring_.fabric);
+  }
+  // The log of cuts knows nothing of the appends that were taken out.
+  line_ = ring_.read_head_line();
+  line_.horizon = epoch;
+  line_.erasing = true;
+  ring_.write_head_line(line_);
+  line_.head = moved.head;
+  ring_.write_head_line(line_);
+  make_durable(pool_, ring_.fabric);
+}
+
+SourceRecords RestoredColumn::close_sources(const KeptStamps& kept, Epoch epoch) {
+  const Annex annex = line_.has_annex || !kept.last.all().empty() ? annex_of(ring_) : Annex{};
+  if (!annex) return {};
   if (!line_.has_annex) {
     // Stamps show that it had one. A blank one lets each of their sources be named as lost, once.
-    const Annex annex = kept.last.all().empty() ? Annex{} : annex_of(ring_);
-    if (!annex) return;
     post_new_annex(pool_, ring_, annex);
-    ring_.fabric.fence();
-    HeadLine line = ring_.read_head_line();
-    line.has_annex = true;
-    ring_.write_head_line(line);
+    make_durable(pool_, ring_.fabric);
+    line_ = ring_.read_head_line();
+    line_.has_annex = true;
+    ring_.write_head_line(line_);
   }
-  restore_sources(ring_, kept, epoch, losses_);
+  return restore_sources(ring_, kept, epoch, losses_);
 }
 
 }  // namespace fablock::detail

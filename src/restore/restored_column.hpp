@@ -5,10 +5,13 @@
 #include <map>
 
 #include "column/scan.hpp"
+#include "restore/dataset.hpp"
 #include "restore/entries.hpp"
+#include "restore/lost_phase.hpp"
 #include "restore/orphans.hpp"
 #include "restore/sources.hpp"
 #include "restore/split_rows.hpp"
+#include "restore/torn_submissions.hpp"
 
 namespace fablock::detail {
 
@@ -25,6 +28,9 @@ class RestoredColumn {
 
   // Works out what its lock and its two lines should say.
   void salvage(const Root& root, const OfficeSpace& offices);
+  SalvagedParty as_party();
+  // Whether it starts blank on the word of a deleted domain's lines, which lie at another index.
+  bool hides_anothers_bytes() const { return hides_anothers_bytes_; }
   void write_deliveries() const;
   void write_head_and_record(Epoch if_damaged) const;
   // Takes on what other domains have decided for it, and finishes its redo.
@@ -36,10 +42,11 @@ class RestoredColumn {
   // Also begins to withdraw the split rows.
   void end_phase(Epoch epoch);
   // Logs the cut, withdraws the split rows, and erases every row that a lost position could find.
-  void take_out_rows(Epoch epoch) const;
+  void take_out_rows(Epoch epoch);
   void jump(const Floors& floors);
-  void mend_if_dataset(Epoch epoch);
-  void close_sources(Epoch epoch) const;
+  void mend_any_annex() const;
+  // Closes its sources and sets their offsets. It also mends a dataset.
+  void mend_contents(Epoch epoch);
 
  private:
   struct SplitRow {
@@ -52,9 +59,13 @@ class RestoredColumn {
   StoredBounds hear_lines(const Root& root, const Line& first, const Line& second);
   void salvage_blank_start(const Line& line);
   Bounds replay_redo();
+  bool was_cut_off(Position at, const FrameHeader& header) const;
+  void take_cut_off_row(Position at, const FrameHeader& header, const FrameBody& body, SplitRows& split);
   void find_half_withdrawn(const Bounds& damaged, const FrameVisitor& visit) const;
   bool was_never_committed(const FoundFrame& row) const;
   void take_rows_out_of_bounds();
+  void move_log(const Bounds& moved, Epoch epoch);
+  SourceRecords close_sources(const KeptStamps& kept, Epoch epoch);
 
   Pool& pool_;
   Losses& losses_;
@@ -64,13 +75,18 @@ class RestoredColumn {
   HeadLine line_;
   Deliveries deliveries_;
   std::optional<std::uint64_t> blank_start_;
+  bool hides_anothers_bytes_ = false;
 
   bool scanned_ = false;
   bool has_misplaced_frames_ = false;
   std::vector<Bounds> damaged_;
   LastStamps stamps_;
+  TornSubmissions torn_;
+  DatasetState dataset_;
   std::set<DomainIndex> partners_;
   std::map<Position, SplitRow> split_;
+  std::set<Position> in_doubt_;
+  std::vector<Bounds> cut_off_;
   std::vector<Bounds> strays_;  // Runs of the rows that were out of bounds.
 };
 

@@ -3,6 +3,7 @@
 // on.
 #pragma once
 
+#include <map>
 #include <mutex>
 #include <set>
 
@@ -12,36 +13,52 @@ namespace fablock::detail {
 
 class SplitRows {
  public:
+  enum class Fate : std::uint8_t { kept, in_doubt, gone };
+
   // For each index, the position after which its column has nothing. Deleted rows are not lost.
   explicit SplitRows(std::vector<Position> tails) : tails_(std::move(tails)) {}
 
   // Whether the row that ends there has been lost or taken out, as far as earlier rounds know.
   bool is_gone(DomainIndex index, Position end) const {
-    return index < tails_.size() && (end > tails_[index] || gone_.contains({index, end}));
+    return index < tails_.size() && (end > tails_[index] || fate_of(index, end) == Fate::gone);
   }
+  bool is_in_doubt(DomainIndex index, Position end) const { return fate_of(index, end) == Fate::in_doubt; }
   bool lost_rows_last_round(DomainIndex index) const { return news_.contains(index); }
 
   // Any thread may say so, during a round.
-  void add_gone(DomainIndex index, Position end) {
+  void add_gone(DomainIndex index, Position end) { add_damage(index, {end - 1, end}, Fate::gone); }
+  void add_damage(DomainIndex index, const Bounds& rows, Fate fate) {
     const std::lock_guard lock(mutex_);
-    found_.emplace_back(index, end);
+    found_.insert({{index, rows.tail}, {rows.head, fate}});
   }
 
   // False if the last round found nothing new.
   bool next_round() {
     news_.clear();
-    for (const auto& row : std::exchange(found_, {})) {
-      if (gone_.insert(row).second) news_.insert(row.first);
+    for (const auto& stretch : std::exchange(found_, {})) {
+      if (known_.insert(stretch).second) news_.insert(stretch.first.first);
     }
     return !news_.empty();
   }
 
  private:
+  struct Stretch {
+    Position start;
+    Fate fate;
+  };
+  using Stretches = std::map<std::pair<DomainIndex, Position>, Stretch>;  // By column and end.
+
+  Fate fate_of(DomainIndex index, Position end) const {
+    const auto found = known_.lower_bound({index, end});
+    const bool covers = found != known_.end() && found->first.first == index && found->second.start < end;
+    return covers ? found->second.fate : Fate::kept;
+  }
+
   std::vector<Position> tails_;
-  std::set<std::pair<DomainIndex, Position>> gone_;
+  Stretches known_;
   std::set<DomainIndex> news_;
   std::mutex mutex_;
-  std::vector<std::pair<DomainIndex, Position>> found_;
+  Stretches found_;
 };
 
 }  // namespace fablock::detail

@@ -1,6 +1,8 @@
 // The public calls of a column. A dataset makes the first two through its log.
 #include "column/scan.hpp"
+#include "column/tied_call.hpp"
 #include "column/unlocked.hpp"
+#include "fabric/order.hpp"
 #include "membership/seats.hpp"
 #include "retention/retention.hpp"
 #include "table/doubt.hpp"
@@ -21,7 +23,14 @@ RetentionPolicy policy_for(const Retention& wanted) {
           std::chrono::ceil<Micros>(std::min<Duration>(wanted.age.value_or(Duration{}), kLongest))};
 }
 
-void tell_timekeeper(Member& member) { write_word(member.fabric, kRetentionBell, member.platform.random()); }
+// The thread's later calls to other stripes do not wait for a bell that is still on its way.
+void tell_timekeeper(Member& member) {
+  unordered_if_it_fails(member.fabric, [&] {
+    member.fabric.catch_up(kRetentionBell);
+    write_word(member.fabric, kRetentionBell, member.platform.random());
+    member.fabric.complete();
+  });
+}
 
 void tell_every_peer(LockTable& locks, Time deadline) {
   Member& member = locks.member();
@@ -32,25 +41,83 @@ void tell_every_peer(LockTable& locks, Time deadline) {
   });
 }
 
-// The timekeeper knows of the column before it has limits, and so finds them in time if this is cut short.
-void set_policy(Holding& holding, const RetentionPolicy& policy, Time deadline, CallDoubt& doubt) {
-  Member& member = *holding.tenure().member;
-  Owner owner(holding);
-  owner.repair(deadline);
-  owner.require_no_plain_data();
-  const RetentionLines lines(member.layout, holding.entry(), owner.make_annex());
-  tell_every_peer(holding.tenure().locks, deadline);
-  const std::optional<RetentionPolicy> before = read_policy(member.fabric, lines);
-  if (!before) lines.write_policy(member.fabric, {});
-  if (before.value_or(RetentionPolicy{}) == RetentionPolicy{}) tell_timekeeper(member);
-  if (policy.bytes != 0) holding.warn_of_growth();  // [writers-hear-of-limit]
-  doubt.begin();
-  lines.write_policy(member.fabric, policy);
-  holding.kept_lines = policy.kept_lines();
-  tell_timekeeper(member);
-  trim(holding, 0);
-  member.fabric.complete();
-}
+// One call of keep(). The bells are on stripe 0, so it rings them only while it has no lock.
+//
+// The timekeeper knows of the column before it has limits, and so finds them in time if the call is cut
+// short. So a column's first limits take two holds, with a ring between them.
+class Keeping {
+ public:
+  Keeping(const Column& column, const RetentionPolicy& policy, Deadline deadline)
+      : column_(column), policy_(policy), until_(deadline.from(peer_.platform().now())) {}
+
+  Result<> run() {
+    return doubt_.run([&] {
+      Result<> done = hold();
+      if (done && !stored_) done = without_lock([&] { announce(); });
+      if (done && !stored_) done = hold();
+      if (done) std::ignore = without_lock([&] { hasten_timekeeper(); });
+      return done;
+    });
+  }
+
+ private:
+  Result<> hold() {
+    return with_all_locked({&column_, 1}, until_, [&](std::span<Guard> guards, Time) {
+      Holding& holding = holding_of(guards.front());
+      tenure_ = holding.shared_tenure();
+      // The second hold answers to the guards that were open as the call began, too.
+      if (announced_) tied_.fence().confirm(*tenure_->member, holding.entry().index);
+      store_policy(holding);
+    });
+  }
+
+  Result<> without_lock(const std::function<void()>& work) {
+    return peer_.call([&] { peer_.during(*tenure_, work); });
+  }
+
+  void announce() {
+    const SeenThrough seen_through(peer_.platform(), tenure_->member->fabric, until_);
+    tell_every_peer(tenure_->locks, until_);
+    tell_timekeeper(*tenure_->member);
+    announced_ = true;
+  }
+
+  // Nothing rests on this ring. It also mends an announcement that has been damaged.
+  void hasten_timekeeper() {
+    const UnlessSilent briefly(peer_.platform(), tenure_->member->fabric);
+    tell_every_peer(tenure_->locks, until_);
+    tell_timekeeper(*tenure_->member);
+  }
+
+  void store_policy(Holding& holding) {
+    Fabric& fabric = holding.fabric();
+    Owner owner(holding);
+    owner.repair(until_);
+    owner.require_no_plain_data();
+    const RetentionLines lines(peer_.layout(), holding.entry(), owner.make_annex());
+    const std::optional<RetentionPolicy> before = read_policy(fabric, lines);
+    if (!before) lines.write_policy(fabric, {});
+    show_limits_in_label(owner.ring);
+    if (before.value_or(RetentionPolicy{}) == RetentionPolicy{} && !announced_) return;
+    if (policy_.bytes != 0) holding.warn_of_growth();  // [writers-hear-of-limit]
+    doubt_.begin();
+    lines.write_policy(fabric, policy_);
+    holding.kept_lines = policy_.kept_lines();
+    trim(holding, 0);
+    fabric.complete();
+    peer_.timekeeping.serve(tenure_);
+    stored_ = true;
+  }
+
+  const Column& column_;
+  const RetentionPolicy policy_;
+  Peer& peer_ = Access::open(column_.domain())->peer();
+  const Time until_;
+  const TiedCall tied_{{&column_, 1}};
+  std::shared_ptr<Tenure> tenure_;  // That of the last hold.
+  CallDoubt doubt_;
+  bool announced_ = false, stored_ = false;
+};
 
 template <class Read>
 auto while_it_exists(const Ring& ring, Read&& read) {
@@ -70,14 +137,7 @@ Position find_position(Platform& platform, const Ring& ring, Date time) {
 }  // namespace
 
 Result<> Column::keep(const Retention& retention, Deadline deadline) const {
-  const Result<RetentionPolicy> policy = attempt([&] { return policy_for(retention); });
-  if (!policy) return policy.error();
-  CallDoubt doubt;
-  return doubt.judge(with_all_locked({this, 1}, deadline, [&](std::span<Guard> guards, Time until) {
-    Holding& holding = holding_of(guards.front());
-    set_policy(holding, *policy, until, doubt);
-    holding.peer().timekeeping.serve(holding.shared_tenure());
-  }));
+  return attempt([&] { Keeping(*this, policy_for(retention), deadline).run().value(); });
 }
 
 Result<Retention> Column::retention(Deadline deadline) const {

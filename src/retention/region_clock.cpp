@@ -15,14 +15,14 @@ HostTime HostTime::now(Platform& platform) {
           std::chrono::floor<Micros>(platform.date().time_since_epoch())};
 }
 
-// Of a host's two clocks the slower counts, so a jump of either adds nothing.
+// For a row's age the slower of a host's two clocks counts, so a jump of either adds nothing.
 RegionTime RegionClock::at(const HostTime& host) const {
-  const Micros by_date = writes == 0 ? Micros{} : std::max(host.date - set_at.date, Micros{});
-  if (host.kernel != set_at.kernel) return {time.proven, time.likely + by_date};  // [one-hosts-clocks]
+  if (writes == 0) return time;
+  if (host.kernel != set_at.kernel) return time;  // [one-hosts-clocks]
   const Micros by_steady = std::max(host.steady - set_at.steady, Micros{});
-  Micros passed = by_date;
+  Micros passed = std::max(host.date - set_at.date, Micros{});
   passed = std::min(passed, by_steady);  // [date-may-jump]
-  return {time.proven + passed, time.likely + passed};
+  return {time.proven + passed, time.likely + by_steady};
 }
 
 void RegionClock::advance(Platform& platform) {

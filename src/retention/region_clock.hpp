@@ -1,7 +1,8 @@
 // The region's own clock, by which rows age. It counts time that has passed, and never takes a date on trust.
 //
-// One life, the timekeeper, writes it. Another takes over only once that one has been revoked, and under the
-// catalogue's lock. So no late write sets it back for a while, which would make new rows look old afterwards.
+// One life, the timekeeper, writes it. Another takes over only once that one has resigned or been revoked,
+// and under the catalogue's lock. So no late write sets it back for a while, which would make new rows look
+// old afterwards.
 #pragma once
 
 #include "column/retention_lines.hpp"
@@ -13,7 +14,7 @@ struct RegionTime {
   // It never runs faster than real time, and so decides what is dropped. It stands still while no one host's
   // steady clock can vouch for it.
   Micros proven{};
-  // The same, but it goes by the hosts' dates across such a gap. It only finds positions.
+  // The same, but it goes on while the date is set back. It only finds positions: see date_steps.hpp.
   Micros likely{};
 };
 

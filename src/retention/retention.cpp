@@ -4,6 +4,7 @@
 
 #include "column/gaps.hpp"
 #include "packed/packer.hpp"
+#include "retention/date_steps.hpp"
 #include "retention/marks.hpp"
 
 namespace fablock::detail {
@@ -12,10 +13,7 @@ bool trim(Holding& holding, Position expired) {
   Owner owner(holding);
   if (owner.tail() == owner.ring.entry.origin) return true;
   if (owner.ring.entry.dataset) return Packer().trim(holding, expired);
-  const Bounds now = owner.bounds();
-  Position head = owner.head_within(now, owner.read_kept_lines(), 0);
-  // A row that is larger than the limit stays until the next one comes.
-  if (head == now.tail && head != now.head) head = row_before(owner.ring, now, now.tail).value_or(now.head);
+  const Position head = owner.head_within(owner.bounds(), owner.read_kept_lines(), 0);
   if (const std::optional<Position> checked = owner.head_for(std::max(head, expired)))
     owner.drop_and_erase(*checked);
   return true;
@@ -32,7 +30,10 @@ Retention read_retention(const Ring& ring) {
       return {policy->bytes != 0 ? std::optional(policy->bytes) : std::nullopt,
               policy->age != Micros{} ? std::optional<Duration>(policy->age) : std::nullopt};
     }
-    if (std::bit_cast<NoteLine>(line).back() == RetentionLines::Note{}) return {};
+    if (std::bit_cast<NoteLine>(line).back() == RetentionLines::Note{} && !label_shows_limits(ring)) {
+      require_labelled_annex(ring);
+      return {};
+    }
   }
   fail(Errc::corrupt, "the retention policy of '", ring.entry.name,
        "' is damaged, so it drops nothing: call keep() again");
@@ -46,11 +47,8 @@ Position committed_by(Platform& platform, const Ring& ring, Date time) {
          "': call keep() on it first, with no limits if it should drop nothing");
   }
   const RegionClock clock = read_region_clock(ring.fabric, ring.layout);
-  const HostTime here = HostTime::now(platform);
-  const Micros ago = here.date - std::chrono::floor<Micros>(time.time_since_epoch());
-  if (ago < Micros{}) return kNoLimit;
-  const RegionTime now = clock.at(here);
-  return TimeMarks(ring.fabric, *lines, clock).committed_by(&RegionTime::likely, now.likely - ago);
+  const std::optional<Micros> then = time_of_date(platform, ring.fabric, ring.layout, clock, time);
+  return then ? TimeMarks(ring.fabric, *lines, clock).committed_by(&RegionTime::likely, *then) : kNoLimit;
 }
 
 // A dataset's readers pass over lost rows by themselves.

@@ -1,6 +1,9 @@
 #include "retention/timed_column.hpp"
 
+#include <bit>
+
 #include "column/chore_hold.hpp"
+#include "packed/packer.hpp"
 #include "packed/upkeep.hpp"
 #include "retention/retention.hpp"
 
@@ -18,6 +21,9 @@ constexpr int kAccessesToWaitForLock = 64;
 // Then it makes way, in case other columns have found no task to wait on.
 constexpr Duration kLongestWaitInQueue = 1min;
 
+// A dataset keeps the whole of the block in which its limit falls.
+constexpr std::uint64_t kUsualSurplusLines = (1 << 20) / kLineBytes;
+
 // Rows that are kept for long can wait for each other.
 Micros time_between_drops(Micros age) { return std::min<Micros>(age / 64, 1min); }
 
@@ -27,6 +33,10 @@ bool expire(Holding& holding, const RetentionLines& lines, Micros age, Position 
   if (policy.age != age) return false;  // [age-under-the-lock]
   holding.peer().platform().mark("retention.expired", holding.entry().index);
   return trim(holding, expired);
+}
+
+void finish_drop(Holding& holding) {
+  holding.entry().dataset ? Packer().drop_surplus(holding) : Owner(holding).resume_erasure();
 }
 
 }  // namespace
@@ -43,6 +53,7 @@ bool TimedColumn::load_policy() {
 
 void TimedColumn::request_record() const {
   request_line(member_.fabric, member_.layout.domain(entry_.index).record());
+  if (watches_head_) request_line(member_.fabric, head_line(member_.layout, entry_.index));
 }
 
 // A tail that a crash could still take back must not be marked, since later rows would take its place.
@@ -51,9 +62,39 @@ void TimedColumn::load_record() {
   const auto record = unpack<Record>(Cell(address, member_.layout.salt()).load(member_.fabric));
   gone_ = !entry_.owns(record.cargo);
   delegated_ = record.delegated();
-  if (gone_ || tail_of(record.cargo) <= tail_) return;
+  const Epoch hold = delegated_ || record.serving() ? 0 : record.holder_epoch();
+  stands_still_ = std::exchange(hold_, hold) == hold && hold != 0;
+  if (gone_) return;
+  const bool has_grown = tail_of(record.cargo) > tail_;
+  const bool is_erasing = watches_head_ && load_erasure();
+  watches_head_ = !entry_.dataset && (delegated_ || has_grown || is_erasing);
+  if (!has_grown) return;
   if (!member_.pool.costs().network) member_.fabric.secure(address);
   tail_ = tail_of(record.cargo);
+}
+
+// Nobody sweeps a steward's life, so nobody else would finish an erasure that its death has cut short. One
+// that lasts is tried less and less often.
+bool TimedColumn::load_erasure() {
+  const Result<HeadLine> line = attempt([&] {
+    return decode_head_line(member_.layout, entry_,
+                            load_line(member_.fabric, head_line(member_.layout, entry_.index)));
+  });
+  if (line.is(Errc::corrupt) || !line.value().erasing) {
+    rounds_erasing_ = 0;
+    return false;
+  }
+  if (std::exchange(erasing_before_, line->head) != line->head) rounds_erasing_ = 0;
+  if (std::has_single_bit(rounds_erasing_++)) has_unfinished_drop_ = true;
+  return true;
+}
+
+// Its writer may have died between a commit and that commit's drop.
+bool TimedColumn::is_dataset_over_limit() {
+  if (policy_.bytes == 0) return false;
+  request_heads(ring());
+  member_.fabric.fence();
+  return log_.manifest.tail > load_heads(ring()).first_block + policy_.kept_lines() + kUsualSurplusLines;
 }
 
 Position TimedColumn::read_head() {
@@ -66,7 +107,8 @@ Position TimedColumn::read_head() {
 
 RowNumber TimedColumn::read_end_of_dataset() {
   entry_.extent = current_extent(member_.fabric, member_.layout, entry_).value_or(entry_.extent);
-  log_ = static_cast<const LogCursor&>(read_live_log(ring(), log_));
+  const bool is_busy = log_.manifest_at && tail_ > log_.next + ring().capacity() / 2;
+  log_ = static_cast<const LogCursor&>(read_live_log(ring(), log_, is_busy));
   return log_.end;
 }
 
@@ -77,6 +119,7 @@ void TimedColumn::prepare_mark(const RegionClock& clock) {
     free_slots_ = marks.free_slots(read_head(), clock.time);
   }
   const Position end = entry_.dataset ? read_end_of_dataset() : tail_;
+  if (entry_.dataset && is_dataset_over_limit()) has_unfinished_drop_ = true;
   next_mark_ = end > last_marked_ ? std::optional(end) : std::nullopt;
   marked_tail_ = tail_;
 }
@@ -109,6 +152,12 @@ void TimedColumn::drop_what_is_due(Peer& peer, const std::shared_ptr<Tenure>& te
   const Micros age = policy_.age;
   due_ = clock.time.proven + time_between_drops(age);
   if (waiting.has(entry_.index)) return;
+  const auto in_turn = [&](const std::function<void(Holding&)>& work) {
+    return waiting.start(entry_.index, [&peer, tenure, entry = entry_, work] {
+      hold_for_chore(peer, tenure, entry, peer.platform().now() + kLongestWaitInQueue, work);
+    });
+  };
+  if (has_unfinished_drop_) has_unfinished_drop_ = !in_turn(finish_drop);
   Position expired = 0;
   Micros next = kNeverDue;
   if (age != Micros{}) {
@@ -122,17 +171,25 @@ void TimedColumn::drop_what_is_due(Peer& peer, const std::shared_ptr<Tenure>& te
     return;
   }
   if (leave_to_steward(expired, clock.time.proven)) return;
-  const Duration wait = std::max(kLeastWaitForLock, kAccessesToWaitForLock * member_.pool.costs().access);
+  // A lock that stands still is free or in a long hold, and a short wait gains nothing in either case.
+  const Duration wait =
+      stands_still_ ? Duration{}
+                    : std::max(kLeastWaitForLock, kAccessesToWaitForLock * member_.pool.costs().access);
   bool all_gone = false;
   const auto drop = [lines = lines_, age, expired](Holding& holding) {
     return expire(holding, lines, age, expired);
   };
-  if (!hold_for_chore(peer, tenure, entry_, member_.platform.now() + wait,
-                      [&](Holding& holding) { all_gone = drop(holding); })) {
-    waiting.start(entry_.index, [&peer, tenure, entry = entry_, drop] {
-      hold_for_chore(peer, tenure, entry, peer.platform().now() + kLongestWaitInQueue, drop);
-    });
-  }
+  const bool has_long_lease = member_.lease > member_.layout.geometry().dead_after;
+  // A busy dataset's drop takes dozens of round trips, which the other columns should not wait for.
+  if (entry_.dataset && !stands_still_ && !has_long_lease && member_.pool.costs().network && in_turn(drop))
+    return;
+  const bool got_in = hold_for_chore(peer, tenure, entry_, member_.platform.now() + wait,
+                                     [&](Holding& holding) { all_gone = drop(holding); });
+  // A peer that is paused in a queue gets the lock, and keeps it for its lease. So one with a long lease sits
+  // out a hold, and keeps a place in the queue only if the next hold shuts it out too.
+  const bool sits_out = has_long_lease && hold_ != 0 && (kept_out_by_ == 0 || kept_out_by_ == hold_);
+  if (!got_in && !sits_out) in_turn(drop);
+  kept_out_by_ = got_in ? 0 : hold_;
   if (all_gone) dropped_ = expired;
 }
 

@@ -33,7 +33,7 @@ class TimedColumn {
   void post_mark(const RegionClock& clock);
 
   // When it may next have rows to drop.
-  Micros due() const { return due_; }
+  Micros due() const { return has_unfinished_drop_ ? Micros{} : due_; }
   void drop_what_is_due(Peer& peer, const std::shared_ptr<Tenure>& tenure, const RegionClock& clock,
                         WaitingDrops& waiting);
 
@@ -42,6 +42,9 @@ class TimedColumn {
   // Of a dataset, the first row.
   Position read_head();
   RowNumber read_end_of_dataset();
+  // Whether the head line says that dropped rows are being erased.
+  bool load_erasure();
+  bool is_dataset_over_limit();
   bool leave_to_steward(Position expired, Micros now);
 
   Member& member_;
@@ -58,9 +61,17 @@ class TimedColumn {
   std::optional<Position> next_mark_;
 
   Micros due_{};
-  Position dropped_ = 0;  // The head may stop short of it, at a gap.
+  Position dropped_ = 0;       // The head may stop short of it, at a gap.
+  Epoch hold_ = 0;             // The epoch of any hold that it is in, or 0 if its holder only serves.
+  Epoch kept_out_by_ = 0;      // The hold that kept the last drop out, or 0.
+  bool stands_still_ = false;  // Its lock has not changed hands since the round before.
   Position told_steward_ = 0;
   Micros told_steward_at_{};
+
+  bool watches_head_ = !entry_.dataset;
+  Position erasing_before_ = 0;
+  std::uint64_t rounds_erasing_ = 0;
+  bool has_unfinished_drop_ = false;
 };
 
 }  // namespace fablock::detail

@@ -1,5 +1,5 @@
 // Once a region has a policy, each peer has a thread for retention. One of them is the timekeeper, and the
-// others only wait for its life to end. In each round the timekeeper
+// others only wait for it to resign, or for its life to end. In each round the timekeeper
 //
 //   1. reads the records of the columns that have a policy,
 //   2. advances the region's clock, and marks the tails that have moved,
@@ -7,6 +7,8 @@
 #include <map>
 
 #include "platform/side_by_side.hpp"
+#include "retention/date_steps.hpp"
+#include "retention/handicap.hpp"
 #include "retention/retention.hpp"
 #include "retention/timed_column.hpp"
 
@@ -17,10 +19,14 @@ using namespace std::chrono_literals;
 
 // A round is longer with many columns, so that an idle timekeeper takes well under 1% of a core.
 constexpr Duration kRoundForEachColumn = 250us;
+// A successor on another host cannot count what was not saved, so that is at most this share of a term.
+constexpr int kShareUnsaved = 32;
 constexpr Duration kLongestUnsaved = 10s;
 // In so many rounds it reads every policy again, in case a keep() was cut short before its bell.
 constexpr std::uint64_t kRoundsForAllPolicies = 32;
-constexpr Duration kBetweenReadsOfAStandby = 10s;
+constexpr Duration kBetweenReadsOfAStandby = 700ms;
+// A peer bids for the job once it has run for so long, and the others leave it the vacancy for as long.
+constexpr Duration kTimeForABid = 600ms;
 constexpr Duration kPatience = 1s;
 constexpr std::size_t kColumnsAtOnce = 256;
 
@@ -47,11 +53,18 @@ class Timekeeper {
       if (is_keeper()) make_round();
     };
     if (!attempt([&] { do_if_possible(member_, work); })) member_.over = true;
+    if (last && is_keeper()) std::ignore = attempt([&] { resign(); });
     return is_keeper() ? round_length() : pace_ / 2;
   }
 
  private:
   using Columns = std::vector<TimedColumn*>;
+
+  struct Search {
+    Line bell;  // As it was at the start.
+    DomainIndex next, end;
+    bool heard_all;
+  };
 
   bool is_keeper() const { return clock_.keeper.seat == member_.seat && clock_.keeper.life == member_.life; }
   Duration round_length() const {
@@ -61,34 +74,84 @@ class Timekeeper {
 
   void stand_by(bool last) {
     const bool may_be_vacant = member_.roster.known_revoked(clock_.keeper.seat, clock_.keeper.life);
-    if (!may_be_vacant && !last && platform_.now() < read_at_ + kBetweenReadsOfAStandby) return;
+    const bool may_wait = !may_be_vacant && !last && !shown_.is_bid;
+    if (may_wait && platform_.now() < read_at_ + kBetweenReadsOfAStandby) return;
     const ScopedDeadline bounded = patiently();
     const auto is_vacant = [&] {
-      clock_ = read_region_clock(member_.fabric, member_.layout);
+      adopt(read_clock());
       read_at_ = platform_.now();
       return member_.roster.ask_revoked(clock_.keeper.seat, clock_.keeper.life);
     };
-    if (!is_vacant()) return;
+    if (!is_vacant()) return last ? void() : bid_if_fitter();
+    vacant_since_ = std::min(vacant_since_, read_at_);
+    const bool is_outbid = shown_.is_bid && shown_.size < Handicap::of(member_).size;
+    if (is_outbid && read_at_ < vacant_since_ + kTimeForABid) return;
     with_catalogue(tenure_->locks, platform_.now() + kPatience, [&](Hold&) {
       if (!is_vacant()) return;
       platform_.mark("retention.new_timekeeper", member_.seat);
       RegionClock mine = clock_;
       mine.keeper = {member_.seat, member_.life};
-      mine.advance(platform_);
+      advance_noting_steps(platform_, member_.fabric, member_.layout, mine, seen_at_);
       for (int line = 0; line < 2; ++line) write_region_clock(member_.fabric, member_.layout, mine);
       member_.fabric.complete();
       clock_ = mine;
+      keeper_since_ = platform_.now();
     });
   }
 
-  // Damage to the clock may have let another take over.
+  RegionClock read_clock() {
+    Handicap::request(member_.fabric);
+    const RegionClock stored = read_region_clock(member_.fabric, member_.layout);
+    shown_ = Handicap::load(member_.fabric);
+    return stored;
+  }
+
+  void adopt(const RegionClock& stored) {
+    if (stored.writes != clock_.writes || stored.time.proven != clock_.time.proven) {
+      seen_at_ = HostTime::now(platform_);
+      vacant_since_ = kNever;
+    }
+    clock_ = stored;
+  }
+
+  void bid_if_fitter() {
+    const Handicap own{Handicap::of(member_).size, /*is_bid=*/true};
+    if (own.size >= shown_.size || platform_.now() < began_ + kTimeForABid) return;
+    own.write(member_.fabric);
+    shown_ = own;
+  }
+
+  // A guard may keep this life going long after its table has closed.
+  void resign() {
+    const ScopedDeadline bounded = patiently();
+    clock_.keeper = {};
+    forget_the_job();
+    write_region_clock(member_.fabric, member_.layout, clock_);
+    member_.fabric.complete();
+  }
+
+  // Damage to the clock may have let another take over, or a fitter peer may have bid.
   void look_for_a_rival() {
     const ScopedDeadline bounded = patiently();
-    const RegionClock stored = read_region_clock(member_.fabric, member_.layout);
-    if (stored.writes == 0 || stored.keeper == clock_.keeper) return;
-    clock_ = stored;
+    const RegionClock stored = read_clock();
+    if (stored.writes != 0 && stored.keeper != clock_.keeper) {
+      adopt(stored);
+      return forget_the_job();
+    }
+    const Handicap own = Handicap::of(member_);
+    if (shown_.is_bid && shown_.size < own.size) {
+      advance_noting_steps(platform_, member_.fabric, member_.layout, clock_);
+      return resign();
+    }
+    if (shown_ != own) own.write(member_.fabric);
+  }
+
+  void forget_the_job() {
+    vacant_since_ = kNever;
     bell_answered_.reset();
+    search_.reset();
     columns_.clear();
+    waiting_ = std::make_unique<WaitingDrops>(platform_);
   }
 
   void make_round() {
@@ -105,20 +168,24 @@ class Timekeeper {
     drop_what_is_due();
   }
 
+  // A search of a large region goes on over many rounds, so that the known columns do not wait for it.
   void find_columns() {
-    const Line bell = [&] {
+    if (!search_) {
       const ScopedDeadline bounded = patiently();
-      return read_line(member_.fabric, kRetentionBell);
-    }();
-    if (bell == bell_answered_) return;
-    bool heard_all = true;
-    for (DomainIndex first = 1, end = 2; first < end; first += kColumnsAtOnce) {
-      const ScopedDeadline bounded = patiently();
-      if (platform_.expired(kFarOff)) return;
-      if (first == 1) end = highest_index(member_.fabric, member_.layout) + 1;
-      heard_all &= find_columns_among(first, std::min<DomainIndex>(first + kColumnsAtOnce, end));
+      const Line bell = read_line(member_.fabric, kRetentionBell);
+      if (bell == bell_answered_) return;
+      search_ = Search{bell, 1, highest_index(member_.fabric, member_.layout) + 1, true};
     }
-    if (heard_all) bell_answered_ = bell;
+    Search& search = *search_;
+    for (const Time until = platform_.now() + round_length(); search.next < search.end;) {
+      if (platform_.expired(until)) return;
+      const ScopedDeadline bounded = patiently();
+      const DomainIndex end = std::min<DomainIndex>(search.next + kColumnsAtOnce, search.end);
+      search.heard_all &= find_columns_among(search.next, end);
+      search.next = end;
+    }
+    if (search.heard_all) bell_answered_ = search.bell;
+    search_.reset();
   }
 
   bool find_columns_among(DomainIndex first, DomainIndex end) {
@@ -164,8 +231,12 @@ class Timekeeper {
     }
     one_by_one(those(&TimedColumn::has_new_rows), kNever, prepare);
     const Columns marked = those(&TimedColumn::has_mark);
-    clock_.advance(platform_);
-    if (marked.empty() && (columns_.empty() || platform_.now() < saved_at_ + kLongestUnsaved)) return;
+    {
+      const ScopedDeadline bounded = patiently();
+      advance_noting_steps(platform_, member_.fabric, member_.layout, clock_);
+    }
+    const Duration unsaved = std::min(kLongestUnsaved, (platform_.now() - keeper_since_) / kShareUnsaved);
+    if (marked.empty() && (columns_.empty() || platform_.now() < saved_at_ + unsaved)) return;
     {
       const ScopedDeadline bounded = patiently();
       write_region_clock(member_.fabric, member_.layout, clock_);
@@ -180,7 +251,7 @@ class Timekeeper {
     Columns due = those([&](const TimedColumn& column) { return column.due() <= clock_.time.proven; });
     std::ranges::stable_sort(due, {}, &TimedColumn::due);
     one_by_one(due, platform_.now() + round_length(),
-               [&](TimedColumn& column) { column.drop_what_is_due(peer_, tenure_, clock_, waiting_); });
+               [&](TimedColumn& column) { column.drop_what_is_due(peer_, tenure_, clock_, *waiting_); });
   }
 
   template <class Wanted>
@@ -241,11 +312,15 @@ class Timekeeper {
   Platform& platform_;
   const Duration pace_ = retention_pace(member_.layout);
   RegionClock clock_;
-  Time read_at_{}, saved_at_ = platform_.now();
+  std::optional<HostTime> seen_at_;  // When it first read another's last write of the clock.
+  Handicap shown_;
+  const Time began_ = platform_.now();
+  Time read_at_{}, saved_at_ = began_, keeper_since_ = began_, vacant_since_ = kNever;
   std::optional<Line> bell_answered_;
+  std::optional<Search> search_;
   std::uint64_t rounds_ = 0;
   std::map<DomainIndex, TimedColumn> columns_;
-  WaitingDrops waiting_{platform_};
+  std::unique_ptr<WaitingDrops> waiting_ = std::make_unique<WaitingDrops>(platform_);
 };
 
 }  // namespace

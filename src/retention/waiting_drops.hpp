@@ -3,8 +3,8 @@
 
 #include <set>
 
-#include "platform/fail.hpp"
 #include "platform/interruption.hpp"
+#include "platform/memory.hpp"
 #include "platform/task_set.hpp"
 #include "region/layout.hpp"
 
@@ -23,24 +23,24 @@ class WaitingDrops {
     const std::lock_guard lock(mutex_);
     return waiting_.contains(index);
   }
-  // It does nothing if too many wait already. A later round makes up for a drop that fails.
-  void start(DomainIndex index, std::function<void()> drop) {
+  // It does nothing, and gives false, if too many wait already. A later round makes up for a drop that fails.
+  bool start(DomainIndex index, std::function<void()> drop) {
     if (const std::lock_guard lock(mutex_); waiting_.size() == kMost || !waiting_.insert(index).second)
-      return;
+      return false;
     const auto run = [this, index, drop = std::move(drop)] {
       const Interruption ending(stop_.get_token(), "the timekeeper has stopped");
       succeeds(drop);
       forget(index);
     };
-    if (!succeeds([&] { tasks_.start(run); })) forget(index);
+    const bool started = succeeds([&] { tasks_.start(run); });
+    if (!started) forget(index);
+    return started;
   }
 
  private:
   static constexpr std::size_t kMost = 32;
 
-  static bool succeeds(const auto& body) try { return bool(attempt(body)); } catch (const std::bad_alloc&) {
-    return false;
-  }
+  static bool succeeds(const auto& body) { return bool(attempt_in_memory(body)); }
   void forget(DomainIndex index) {
     const std::lock_guard lock(mutex_);
     waiting_.erase(index);

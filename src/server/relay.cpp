@@ -4,6 +4,7 @@
 #include <list>
 
 #include "platform/relay_socket.hpp"
+#include "platform/socket_owner.hpp"
 #include "platform/system.hpp"
 #include "server/io/trunk.hpp"
 #include "wire/url.hpp"
@@ -24,7 +25,7 @@ class Splice : public std::enable_shared_from_this<Splice> {
       : client_(std::move(client)), lane_(std::move(lane)) {}
 
   void start() {
-    write_to_client(1);  // It tells the client that it has been taken.
+    say_that_it_is_taken();
     read_from_client();
   }
 
@@ -45,6 +46,19 @@ class Splice : public std::enable_shared_from_this<Splice> {
     lane_->await_room([self = shared_from_this(), rest] { self->send(rest); });
   }
 
+  void say_that_it_is_taken() {
+    asio::async_write(client_, asio::buffer(answers_, 1), then(&Splice::await_greeting));
+  }
+  void await_greeting(std::size_t /*written*/) {
+    lane_->read(std::span(answers_).subspan(sizeof(RelayNews)), then(&Splice::pass_greeting_on));
+  }
+  void pass_greeting_on(std::size_t size) {
+    const Result<RelayNews> news =
+        attempt([this] { return RelayNews::of(owner_of_other_end(lane_->socket()->native_handle())); });
+    if (!news) return close();
+    std::memcpy(answers_.data(), &*news, sizeof(RelayNews));
+    write_to_client(sizeof(RelayNews) + size);
+  }
   void read_from_lane(std::size_t /*written*/) { lane_->read(answers_, then(&Splice::write_to_client)); }
   void write_to_client(std::size_t size) {
     asio::async_write(client_, asio::buffer(answers_, size), then(&Splice::read_from_lane));

@@ -1,5 +1,7 @@
 #include "server/server.hpp"
 
+#include <malloc.h>
+
 #include <future>
 #include <thread>
 
@@ -55,7 +57,7 @@ class StripeServer::Parts {
         loop_(options.threads != 0 ? options.threads
                                    : std::clamp(std::thread::hardware_concurrency() / 2, 1U, 8U)),
         sockets_(loop_, allowed_address(options, secret_), secret_,
-                 [this](const tcp::socket& socket) {
+                 [this](tcp::socket& socket) {
                    return secret_ ? Intent::write : server::local_access(socket, file_->medium());
                  }),
         address_(text(sockets_.address())) {}
@@ -74,6 +76,7 @@ class StripeServer::Parts {
     store.page_memory = &page_memory_;
     store.marks =
         &marks_.emplace(*file_, options_.stripe, options_.mirror, [this] { return table_floors(); });
+    if (options_.restores_a_copy) marks_->stage();
     store.watch = [this] {
       if (!file_->medium().still_named()) fail(Errc::bad_region, options_.region, " was deleted or replaced");
     };
@@ -84,9 +87,12 @@ class StripeServer::Parts {
     }
     consensus_ = options_.make_consensus ? options_.make_consensus(loop_, sockets_, file_->disk(), store)
                                          : make_lone(store);
-    front_end_.emplace(loop_, sockets_, *consensus_,
-                       server::FrontEndOptions{file_->label().spec, options_.stripe, options_.max_connections,
-                                               note_keeper(), options_.has_steward});
+    front_end_.emplace(
+        loop_, sockets_, *consensus_,
+        server::FrontEndOptions{file_->label().spec, options_.stripe, options_.max_connections, note_keeper(),
+                                options_.has_steward, static_cast<std::uint32_t>(store.home) | 1,
+                                store.describe_access});
+    keep_trimming_heap();
     loop_.start();
     running_ = true;
     // A lone server serves once its first entry is on disk, and that job is ahead of this one.
@@ -118,6 +124,16 @@ class StripeServer::Parts {
   const std::string& address() const { return address_; }
 
  private:
+  // The core runs on many threads, and the C library gives each a heap of its own. What one of them has freed
+  // serves no other, so each would keep as much as it has ever held of the log.
+  void keep_trimming_heap() {
+    constexpr std::chrono::seconds kTrimEvery{1};
+    loop_.post_at(loop_.now() + kTrimEvery, [this] {
+      loop_.offload(
+          server::Worker::checkpoint, [] { malloc_trim(0); }, [this] { keep_trimming_heap(); });
+    });
+  }
+
   // The lines may be torn by a checkpoint, or not copied in yet. Their own checksums show that.
   RestoredTo table_floors() {
     if (!options_.floors_in) return {};

@@ -48,6 +48,7 @@ struct ServerOptions {
   // not measured. It is off because an older copy would repeat epochs. Turn it on for the first start after a
   // move. See journal/switches.md.
   bool moved = false;
+  bool restores_a_copy = false;  // The file is a copy, and a restore will be the only client.
   // A lone server may listen beyond loopback, which saves two machines. No gain in speed was measured for it.
   // It is off because a lone machine that goes back to a snapshot cannot tell. Turn it on only where that
   // cannot happen. See journal/switches.md.

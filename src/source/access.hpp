@@ -8,10 +8,8 @@ namespace fablock::detail {
 
 struct SourceAccess {
   // It must come before anything in the call that can fail. See OpenSource::expect().
-  static void expect(const SourceHandle& source, std::uint64_t offset) { source.open_->expect(offset); }
-  // It does that too.
   static SourceStep step(const SourceHandle& source, std::uint64_t offset) {
-    expect(source, offset);
+    source.open_->expect(offset);
     return {source.open_, offset};
   }
 };

@@ -10,6 +10,8 @@ const std::string& SourceHandle::name() const noexcept { return open_->name(); }
 
 std::uint64_t SourceHandle::offset() const noexcept { return open_->committed(); }
 
+void SourceHandle::expect(std::uint64_t offset) const { open_->expect(offset); }
+
 Receipt Column::Source::append(Bytes row, std::uint64_t offset, Deadline deadline) const {
   StampedRows stamped(*this, {&row, 1}, offset);
   return append_job(column_, deadline, std::ref(stamped));

@@ -29,10 +29,11 @@ class SourceCall {
   std::shared_ptr<OpenSource> open(std::string_view name) {
     require_source_name(name);
     SourceOpening opening = 0;
-    with_all_locked({&column_, 1}, until_, as_work([&](Owner& owner) { opening = open_as(owner, name); }))
-        .value();
+    CallDoubt doubt;
+    const auto work = as_work([&](Owner& owner) { opening = open_as(owner, name, doubt); });
+    doubt.run([&] { return with_all_locked({&column_, 1}, until_, work); }).value();
+    doubt.run([&] { return attempt([&] { catch_up(); }); }).value();
     const SourceSlot slot = slot_of_opening(opening);
-    catch_up();
     return std::make_shared<OpenSource>(std::string(name), open_.entry().name, opening,
                                         records_[slot].value().offset);
   }
@@ -42,6 +43,7 @@ class SourceCall {
     look([&](const Ring& ring) {
       bounds_ = column_bounds(ring);
       if (!ring.read_head_line().has_annex) return;
+      require_labelled_annex(ring);
       const SourceTable table(ring, annex_of(ring).sources);
       names = table.verified_names(records_ = table.read_records());
     });
@@ -68,7 +70,7 @@ class SourceCall {
       doubt.begin();
       table.remove(*slot, owner.grant().epoch);
     };
-    doubt.judge(with_all_locked({&column_, 1}, until_, as_work(remove_as))).value();
+    doubt.run([&] { return with_all_locked({&column_, 1}, until_, as_work(remove_as)); }).value();
     if (!found) fail(Errc::not_found, "'", open_.entry().name, "' has no source named '", name, "'");
   }
 
@@ -87,10 +89,11 @@ class SourceCall {
   }
 
   // It leaves only that source in `records_`.
-  SourceOpening open_as(Owner& owner, std::string_view name) {
+  SourceOpening open_as(Owner& owner, std::string_view name, CallDoubt& doubt) {
     const SourceTable table(owner.ring, owner.make_annex().sources);
     const SourceRecords all = table.read_records();
     const std::optional<SourceSlot> known = table.find(all, name);
+    if (!known) require_labelled_annex(owner.ring);
     const SourceSlot slot = known ? *known : free_slot(table, all);
     if (known && !all[slot]) table.fail_damaged(name);
     const SourceRecord record =
@@ -100,11 +103,29 @@ class SourceCall {
     records_.emplace_back(record);
 
     table.write_name(slot, name);
-    if (!known) table.write_records(std::array{SourceTable::Change{slot, record}});
+    if (!known) create(table, all, slot, record);
     table.write_count(std::max(all.size(), records_.size()));
+    if (!known) doubt.begin();
+    if (record.offset == 0) {
+      // Even a known source may be from an opening that died before its sync (U5).
+      owner.ring.fabric.complete();
+      table.persist();
+    }
     const SourceOpening opening = opening_of(slot, owner.grant().epoch);
+    doubt.begin();
     table.write_opening(slot, opening);
     return opening;
+  }
+
+  static void create(const SourceTable& table, SourceRecords all, SourceSlot slot,
+                     const SourceRecord& record) {
+    all.resize(std::max<std::size_t>(all.size(), slot + 1));
+    all[slot] = record;
+    const DroppedOffsets unchanged(all.size());
+    DroppedOffsets dropped = unchanged;
+    dropped[slot] = 0;
+    table.write_dropped(all, unchanged, dropped);
+    table.write_records(std::array{SourceTable::Change{slot, record}});
   }
 
   static SourceSlot free_slot(const SourceTable& table, const SourceRecords& all) {
@@ -112,7 +133,7 @@ class SourceCall {
       return record && !record->in_use();
     };
     const SourceSlot slot = std::ranges::find_if(all, is_free) - all.begin();
-    if (slot < table.map.capacity()) return slot;
+    if (slot < std::max<std::size_t>(table.map.usable_slots(), all.size())) return slot;
     fail(Errc::exhausted, "'", table.ring.entry.name, "' has room for only ", slot, " sources: remove one",
          slot < kMaxSources ? ", or format the region with more bytes" : "");
   }

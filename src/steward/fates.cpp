@@ -22,6 +22,11 @@ void load_fates(Fabric& fabric, Extent ring, const Seal& seal, KeptFates& fates)
   if (decode_verdicts(seal, stored, verdicts)) add_fates(fates, seal.parcel, 0, verdicts);
 }
 
+[[noreturn]] void fail_as_undecided(const OfficeMap& map, Seat sender) {
+  fail(Errc::timeout, "the steward of stripe ", map.stripe(), " may still commit rows that seat ", sender,
+       " sent to it; ask again");
+}
+
 }  // namespace
 
 MailboxRemains::MailboxRemains(Fabric& fabric, const OfficeMap& map, Seat sender, Life final_through) {
@@ -98,10 +103,7 @@ bool are_parcels_final(LockTable& locks, const OfficeMap& map, SeatedLife sender
 void pause_for_office(const Member& member, const OfficeMap& map, Seat sender) {
   member.require_alive();
   const Time deadline = member.fabric.deadline();
-  if (member.platform.expired(deadline)) {
-    fail(Errc::timeout, "the steward of stripe ", map.stripe(), " may still commit rows that seat ", sender,
-         " sent to it; ask again");
-  }
+  if (member.platform.expired(deadline)) fail_as_undecided(map, sender);
   member.platform.sleep_until(std::min(deadline, member.platform.now() + OfficeDrain::kInterval));
 }
 
@@ -112,6 +114,15 @@ void await_final(LockTable& locks, const OfficeMap& map, SeatedLife sender) {
 ParcelFates final_verdicts(LockTable& locks, const OfficeMap& map, SeatedLife sender) {
   await_final(locks, map, sender);
   return {locks.member().fabric, map, sender.seat, sender.life};
+}
+
+ParcelFates observe_final_verdicts(Platform& platform, Pool& pool, const OfficeMap& map, SeatedLife sender) {
+  const std::unique_ptr<Fabric> observer = pool.observe();
+  OfficeSpaces spaces(map.layout());
+  if (pool.revoked_through(sender.seat) < sender.life ||
+      !OfficeDrain(platform, pool, *observer, spaces).is_final_in(map, {sender.seat, 0, sender.life}))
+    fail_as_undecided(map, sender.seat);
+  return {*observer, map, sender.seat, sender.life};
 }
 
 }  // namespace fablock::detail

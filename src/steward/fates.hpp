@@ -43,6 +43,8 @@ void await_final(LockTable& locks, const OfficeMap& map, SeatedLife sender);
 
 // The same, and then reads what became of them. It takes no column's lock.
 ParcelFates final_verdicts(LockTable& locks, const OfficeMap& map, SeatedLife sender);
+// The same for a peer that has no life. It looks once, and fails with Errc::timeout if they are not final.
+ParcelFates observe_final_verdicts(Platform& platform, Pool& pool, const OfficeMap& map, SeatedLife sender);
 
 // One look for await_final(), and the pause that follows it.
 bool are_parcels_final(LockTable& locks, const OfficeMap& map, SeatedLife sender);

@@ -5,6 +5,8 @@ namespace {
 
 // What has been fetched and not judged. The rest waits in the rings, whose filling slows the senders down.
 constexpr std::size_t kMostBytesOfAll = 16 << 20;
+// Each of the steward's looks keeps a buffer as large as the most that it has fetched.
+constexpr std::size_t kMostBytesOfALook = kMostBytesOfAll / 8;
 constexpr std::size_t kLargestParcelsOfOneSender = 2;
 constexpr std::uint32_t kCountsOfASender = 3;
 
@@ -49,7 +51,8 @@ void OfficeInbox::see_head(Seat sender, const RingHead& head) {
 
 void OfficeInbox::add_fetches(AccessBatch& batch, std::vector<RingFetch>& fetches) {
   const std::size_t share = kLargestParcelsOfOneSender * limits_.parcel_bytes;
-  for (Seat turn = 0; turn < map_.seats() && queued_bytes_ + fetching_bytes_ < kMostBytesOfAll; ++turn) {
+  const std::size_t most = std::min(kMostBytesOfAll, queued_bytes_ + fetching_bytes_ + kMostBytesOfALook);
+  for (Seat turn = 0; turn < map_.seats() && queued_bytes_ + fetching_bytes_ < most; ++turn) {
     const Seat sender = next_to_fetch_;
     if (++next_to_fetch_ == map_.seats()) next_to_fetch_ = 0;
     Box& box = boxes_[sender];

@@ -88,8 +88,8 @@ std::optional<ParcelId> OfficeOutbox::cut(Time now, bool could_visit) {
   return cover.id();
 }
 
-bool OfficeOutbox::resend_if_due(Time now, Time recovered_at, Duration round_trip) {
-  const bool server_is_new = std::exchange(recovered_at_, recovered_at) != recovered_at;
+bool OfficeOutbox::resend_if_due(Time now, std::uint64_t server_term, Duration round_trip) {
+  const bool server_is_new = std::exchange(server_term_, server_term) != server_term;
   if (unsent_ == oldest_) return false;
   const Duration patience = std::max(kLeastPatience, kRoundTripsOfPatience * round_trip);
   const bool is_overdue = now - waiting_since_ >= patience * (1 << std::min(resends_, kMostDoublings));

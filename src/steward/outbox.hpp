@@ -50,10 +50,10 @@ class OfficeOutbox {
   // room.
   bool is_dismissed() const { return dismissed_; }
 
-  // Has every undecided parcel written again if a server has been found anew, and the oldest few if none has
-  // been decided for a while. Call it before add_writes(), with Pool::recovered_at() and Costs::access. True
-  // if it did.
-  bool resend_if_due(Time now, Time recovered_at, Duration round_trip);
+  // Has every undecided parcel written again if the stripe has a new server, and the oldest few if none has
+  // been decided for a while. Call it before add_writes(), with BatchStream::server_term() and Costs::access.
+  // True if it did.
+  bool resend_if_due(Time now, std::uint64_t server_term, Duration round_trip);
   bool has_writes() const { return unsent_ != next_ || repeats_oldest_; }
   void add_writes(AccessBatch& batch);
 
@@ -110,7 +110,7 @@ class OfficeOutbox {
   std::uint32_t used_bytes_ = 0;  // From the ring's start.
 
   Time waiting_since_{};
-  Time recovered_at_ = Time::min();
+  std::uint64_t server_term_ = 0;
   std::uint32_t resends_ = 0;  // Since a parcel was last decided.
   std::uint32_t polls_ = 0;
   bool strict_poll_is_due_ = false, strict_poll_is_out_ = false;

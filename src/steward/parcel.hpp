@@ -21,6 +21,7 @@ struct RunHeader {
   bool marks_clean = false;
   bool fenced = false;       // It is bound to a guard of the sender's life.
   bool stamped = false;      // Each row ends with a SourceStamp.
+  bool joined = false;       // It has the rows of several calls, which could also be sent apart.
   std::uint8_t unknown = 0;  // Flags of later releases, which may put fields of their own before the rows.
   std::uint32_t bytes = 0;   // Of the packed rows.
 
@@ -36,7 +37,8 @@ struct RunHeader {
     field(self.fenced, 1);
     field(self.has_origin, 1);
     field(self.stamped, 1);
-    field(self.unknown, 3);
+    field(self.joined, 1);
+    field(self.unknown, 2);
     field(self.bytes, 24);
   }
 

@@ -1,5 +1,6 @@
 #include "steward/pass.hpp"
 
+#include "column/head_plan.hpp"
 namespace fablock::detail {
 namespace {
 
@@ -8,15 +9,44 @@ constexpr std::uint64_t kLinesOfAFullPass = 8192;
 // If the sender that was to pack a dataset has not asked for it by then, another is told to.
 constexpr std::chrono::milliseconds kTimeForAPacker{50};
 
+std::uint64_t lines_of(PackedRows rows) {
+  std::uint64_t lines = 0;
+  for_each_row(rows, [&](Bytes row) { lines += frame_lines(row.size()); });
+  return lines;
+}
+
 }  // namespace
 
 StewardPass::StewardPass(const OfficeMap& map, ServedColumns& columns, CursorTable& cursors,
                          bool takes_fenced_rows)
     : map_(map), limits_(map), columns_(columns), cursors_(cursors), takes_fenced_rows_(takes_fenced_rows) {}
 
-bool StewardPass::has_room_for(const ParcelCover& parcel) const {
-  return lines_ < kLinesOfAFullPass &&
-         PassJournal::bytes_for(grown_.size() + parcel.runs, parcels_.size() + 1) <= map_.journal_bytes();
+bool StewardPass::has_grown(const ServedColumn& column) const {
+  return column.place_in_pass < grown_.size() && grown_[column.place_in_pass].column == &column;
+}
+
+Position StewardPass::end_of(const ServedColumn& column) const {
+  return has_grown(column) ? journal_.tails[column.place_in_pass].tail : column.held->tail();
+}
+
+// Retention drops only committed rows, so a column with a limit takes one lap in a pass.
+bool StewardPass::has_room_for(const SoundParcel& parcel) const {
+  bool fits = lines_ < kLinesOfAFullPass &&
+              PassJournal::bytes_for(grown_.size() + parcel.cover().runs, parcels_.size() + 1) <=
+                  map_.journal_bytes();
+  if (!fits || !has_limits_) return fits;
+  parcel.for_each_run([&](const RunHeader& run, PackedRows rows) {
+    const ServedColumn* const column = columns_.find(run.index);
+    if (column == nullptr || !column->may_have_limit() || !has_grown(*column)) return;
+    const Position end = end_of(*column) + lines_of(rows);
+    fits &= end - column->held->tail() <= column->kept_lines &&
+            (end <= column->limit || lines_beyond_limit(column->capacity, column->kept_lines) == 0);
+  });
+  return fits;
+}
+
+bool StewardPass::awaits_a_drop(const ServedColumn& column, PackedRows rows) {
+  return column.may_have_limit() && !columns_.retention().room_for(column, end_of(column) + lines_of(rows));
 }
 
 void StewardPass::judge(Seat sender, const SoundParcel& parcel, Time now) {
@@ -28,6 +58,7 @@ void StewardPass::judge(Seat sender, const SoundParcel& parcel, Time now) {
     if (ServedColumn* const column = columns_.find(run.index)) {
       verdict.kind = obstacle(*column, sender, run, parcel.cover().floor, now);
       if (verdict.kind == RunVerdict::committed) verdict = place(*column, run, rows, names[number], now);
+      if (verdict.kind == RunVerdict::send_again) verdict.epoch = columns_.epoch_of_others(*column);
       column->set_follows_on(sender, verdict.kind == RunVerdict::committed);
     }
     verdicts_.push_back(verdict);
@@ -40,7 +71,8 @@ RunVerdict::Kind StewardPass::obstacle(ServedColumn& column, Seat sender, const 
   if (!may_carry(run)) return RunVerdict::take_lock;  // [fenced-runs]
   const ServedColumns::Standing standing = columns_.want(column, run, floor, now);
   if (standing == ServedColumns::Standing::refused) return RunVerdict::take_lock;
-  if (standing != ServedColumns::Standing::ready) return RunVerdict::send_again;
+  if (standing != ServedColumns::Standing::ready)
+    return columns_.calls_for_repair(column) ? RunVerdict::take_lock : RunVerdict::send_again;
   if (run.generation != column.generation) return RunVerdict::deleted;          // [run-generation]
   if (!run.fresh && !column.follows_on(sender)) return RunVerdict::send_again;  // [fresh-runs]
   return RunVerdict::committed;
@@ -52,9 +84,7 @@ RunVerdict StewardPass::place(ServedColumn& column, const RunHeader& run, Packed
   std::uint64_t count = 0, lines = 0;
   for_each_row(rows, [&](Bytes row) { ++count, lines += frame_lines(row.size()); });
   const HeldColumn& held = *column.held;
-  const bool has_grown =
-      column.place_in_pass < grown_.size() && grown_[column.place_in_pass].column == &column;
-  const Position at = has_grown ? journal_.tails[column.place_in_pass].tail : held.tail();
+  const Position at = end_of(column);
   if (column.pack_at && (at > *column.pack_at || at + lines > column.limit)) {
     if (now >= column.awaits_packer_until) {
       column.awaits_packer_until = now + kTimeForAPacker;
@@ -62,13 +92,21 @@ RunVerdict StewardPass::place(ServedColumn& column, const RunHeader& run, Packed
     }
     if (at + lines > column.limit) return {RunVerdict::send_again};
   }
-  if (at + lines >= column.retention_due && !columns_.retention().make_room(column, at, at + lines))
+  const std::optional<Position> room =
+      column.may_have_limit() ? columns_.retention().room_for(column, at + lines) : column.limit;
+  if (!room || (at + lines > *room && ServedRetention::will_make_room(column, lines)))
     return {RunVerdict::send_again};
-  if (at + lines > column.limit) return {RunVerdict::full};  // [run-room]
+  if (at + lines > *room) return {RunVerdict::full};  // [run-room]
+  // Only a single write may take the place of committed rows before it is committed itself.
+  const std::uint64_t spare = lines_beyond_limit(column.capacity, column.kept_lines);
+  if (at + lines > column.limit && spare != 0 && (has_grown(column) || (run.joined && lines > spare)))
+    return {RunVerdict::send_again, spare};
+  if (column.may_have_limit()) columns_.retention().plan_drop(column, at + lines);
+  has_limits_ |= column.may_have_limit();
 
   const auto placed = static_cast<std::uint32_t>(runs_.size());
   runs_.push_back({rows, name, run.stamped});
-  if (has_grown) {
+  if (has_grown(column)) {
     runs_[std::exchange(grown_[column.place_in_pass].last_run, placed)].next = placed;
   } else {
     column.place_in_pass = grown_.size();
@@ -112,6 +150,7 @@ void StewardPass::write_frames(AccessBatch& batch, const GrownColumn& grown, Pos
 }
 
 void StewardPass::write_rows(AccessBatch& batch) {
+  columns_.retention().write_drops(batch, /*sparing=*/false);
   for (std::size_t i = 0; i < grown_.size(); ++i) write_frames(batch, grown_[i], journal_.tails[i].tail);
   std::span<const RunVerdict> verdicts = verdicts_;
   for (const auto& [sender, parcel] : parcels_) {
@@ -126,10 +165,19 @@ void StewardPass::write_rows(AccessBatch& batch) {
 
 void StewardPass::write_commit(AccessBatch& batch, StewardCounts& counts) {
   follow_journal(batch);
+  ServedRetention& retention = columns_.retention();
+  retention.note_drops_written();
+  for (const GrownColumn& grown : grown_) {
+    if (!grown.column->may_have_limit()) continue;
+    for (std::uint32_t next = grown.first_run; next != kNoRun; next = runs_[next].next)
+      ServedRetention::note_rows(*grown.column, runs_[next].rows);
+    retention.note_commit(*grown.column);
+  }
   finish(counts);
 }
 
 void StewardPass::write_refusals(AccessBatch& batch, StewardCounts& counts) {
+  columns_.retention().forget_plans();
   grown_.clear();
   runs_.clear();
   rows_ = row_bytes_ = 0;
@@ -163,6 +211,7 @@ void StewardPass::finish(StewardCounts& counts) {
   counts.parcels += parcels_.size();
   ++counts.passes;
   lines_ = 0;
+  has_limits_ = false;
   parcels_.clear();
   verdicts_.clear();
   runs_.clear();

@@ -18,7 +18,9 @@ class StewardPass {
   bool may_carry(const RunHeader& run) const {
     return run.unknown == 0 && (takes_fenced_rows_ || !run.fenced);
   }
-  bool has_room_for(const ParcelCover& parcel) const;
+  bool has_room_for(const SoundParcel& parcel) const;
+  // For a column that is ready. Whether those rows should wait while its retention prepares to make room.
+  bool awaits_a_drop(const ServedColumn& column, PackedRows rows);
   // One sender's parcels must come side by side.
   void judge(Seat sender, const SoundParcel& parcel, Time now);
   // In its place, for a pass that is to end in write_refusals().
@@ -51,6 +53,9 @@ class StewardPass {
     std::uint32_t first_run, last_run;
   };
 
+  bool has_grown(const ServedColumn& column) const;
+  // With the runs that this pass has placed.
+  Position end_of(const ServedColumn& column) const;
   RunVerdict::Kind obstacle(ServedColumn& column, Seat sender, const RunHeader& run, Epoch floor, Time now);
   RunVerdict place(ServedColumn& column, const RunHeader& run, PackedRows rows, OfferName name, Time now);
   void write_frames(AccessBatch& batch, const GrownColumn& grown, Position end);
@@ -69,6 +74,7 @@ class StewardPass {
   std::vector<GrownColumn> grown_;  // In the order of the journal's tails.
   PassJournal journal_;
   std::uint64_t rows_ = 0, row_bytes_ = 0, lines_ = 0;
+  bool has_limits_ = false;  // Some column of `grown_` has a limit of bytes.
   std::vector<std::byte> scratch_;
 };
 

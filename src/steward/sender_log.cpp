@@ -14,7 +14,12 @@ void SenderLog::open() {
   write_opening(member_.life);
 }
 
-void SenderLog::close() { write_opening(0); }
+// An opening that stays for longer only makes others wait, so no answer is awaited.
+void SenderLog::close() {
+  post_life_line(member_.fabric, map_, map_.opening(member_.seat), 0);
+  member_.fabric.fence();
+  member_.fabric.dispatch();
+}
 
 void SenderLog::inherit() {
   Fabric& fabric = member_.fabric;

@@ -29,6 +29,7 @@ struct ServedColumn {
     if (sender / 64 >= senders.size()) senders.resize(sender / 64 + 1);
     if (follows != follows_on(sender)) senders[sender / 64] ^= std::uint64_t{1} << sender % 64;
   }
+  bool may_have_limit() const { return kept_lines != kNoLimit; }
   Address address_of(Position at) const { return ring + (at - origin) % capacity * kLineBytes; }
 
   State state = State::absent;
@@ -47,7 +48,7 @@ struct ServedColumn {
   std::optional<Position> pack_at{};
   Time awaits_packer_until = Time::min();
   std::shared_ptr<RetainedColumn> retained;  // Null unless it may have a retention policy.
-  Position retention_due = kNoLimit;         // Its retention need not hear of a run that ends before this.
+  std::uint64_t kept_lines = kNoLimit;  // The limit that the steward keeps it to, or 0 until that is read.
 
   ServedOpenings openings;
   std::uint32_t place_in_pass = 0;
@@ -87,6 +88,11 @@ class ServedColumns {
   }
   void lend(DomainIndex index, Time now);
   void let_go_of_all();
+  bool calls_for_repair(const ServedColumn& column) { return locks_.calls_for_repair(column.index); }
+  // As a bounce gives it.
+  Epoch epoch_of_others(const ServedColumn& column) const {
+    return column.state == ServedColumn::State::absent ? locks_.last_epoch_seen(column.index) : 0;
+  }
 
   // False if it did nothing.
   bool advance(Time now);

@@ -1,14 +1,16 @@
 #include "steward/served_retention.hpp"
 
+#include "column/head_plan.hpp"
 #include "column/offsets.hpp"
+#include "steward/row_starts.hpp"
 #include "steward/served_columns.hpp"
 
 namespace fablock::detail {
 namespace {
 
 constexpr std::size_t kQuestionsAtOnce = 256;
-constexpr std::uint64_t kFirstProbeLines = 16, kMostProbeLines = 4096;
-// For a column whose rows are waiting.
+// It prepares the drops that so many more steps of rows would need.
+constexpr std::uint64_t kStepsAhead = 2;
 constexpr int kMostProbesAtOnce = 8;
 constexpr std::size_t kMostTasks = 128;
 constexpr std::chrono::seconds kLongestTask{1};
@@ -20,34 +22,27 @@ struct RetainedColumn {
   bool is_current() const {
     return served.retained.get() == this && served.state != ServedColumn::State::absent;
   }
-  std::uint64_t step() const { return std::max<std::uint64_t>(lines_of_a_drop(limit), 1); }
+  Position tail() const { return served.held->tail(); }
   // The lowest head with which rows may end there.
-  Position head_for(Position end) const { return end - std::min(end, limit); }
-  bool lacks_starts() const {
-    return limit != kNoLimit && searched_to < first_tail &&
-           searched_to < std::max(wanted_head, head_for(served.held->tail() + 2 * step()));
-  }
+  Position least_head(Position end) const { return end - std::min(end, served.kept_lines); }
 
   ServedColumn& served;
   const DomainEntry entry;
   const Annex annex;
   const RetentionLines lines;
-  HeadLine stored;            // As the batches so far leave it.
-  Position head;              // With the drops that have been decided.
-  const Position first_tail;  // The rows from here on are this hold's.
+  const bool has_gap;
+  RowStarts starts;
+  HeadLine stored;                 // As the batches so far leave it.
+  Position planned = stored.head;  // The head after the drops that are planned.
 
   bool has_policy = false;  // It has been read.
   bool being_asked = false;
-  std::uint64_t limit = kNoLimit;
+  bool is_due = false;
+  Position sought = 0;  // The starts up to here are wanted.
   Position expired = 0;
   Position offsets_kept_to = kNoLimit;
   bool has_task = false;
-
-  std::set<Position> starts{head, first_tail};  // Of rows, about a step apart.
-  Position searched_to = head;                  // There are none between here and `first_tail`.
-  Position wanted_head = 0;
-  Position probe_from = 0;  // If the last probe ended inside a row.
-  std::uint64_t probe_lines = kFirstProbeLines;
+  bool task_failed = false;  // Only the lock can then drop rows, or say why not.
 };
 
 ServedRetention::ServedRetention(Term& term)
@@ -60,17 +55,19 @@ ServedRetention::ServedRetention(Term& term)
 
 void ServedRetention::move_in(ServedColumn& column, const DomainEntry& entry) {
   column.retained.reset();
-  column.retention_due = kNoLimit;
+  column.kept_lines = kNoLimit;
   const HeldColumn& held = *column.held;
   if (entry.dataset || !may_have_annex(held.lines()[0])) return;
   const Result<HeadLine> line =
       attempt([&] { return decode_head_line(map_.layout(), entry, held.lines()[0]); });
   const Annex annex = annex_in(map_.layout(), map_.space(), entry.index);
-  if (!line || !annex || held.tail() - line->head > column.capacity) return;
+  if (!line || !annex) return;
+  const bool has_gap = held.tail() - line->head > column.capacity;
   const RetentionLines lines(map_.layout(), entry, annex);
   column.retained = std::make_shared<RetainedColumn>(
-      RetainedColumn{column, entry, annex, lines, *line, line->head, held.tail()});
-  column.retention_due = 0;
+      RetainedColumn{column, entry, annex, lines, has_gap, RowStarts({line->head, held.tail()}), *line});
+  column.kept_lines = 0;
+  is_in_use_ = true;
   ask(column.retained);
 }
 
@@ -81,13 +78,14 @@ void ServedRetention::move_out(const ServedColumn& column) {
 
 // The task goes by the record, since the steward's last passes may not have landed. Any write for which it
 // gives up waiting still lands ahead of the column's release.
-Position ServedRetention::await_offsets(const Shared& column, Position head, Position later) {
+bool ServedRetention::has_offsets_before(const Shared& column, Position head) {
   const Position from = column->offsets_kept_to;
-  if (from >= later || column->has_task || tasks_.size() >= kMostTasks) return std::min(head, from);
-  const auto ahead = std::prev(column->starts.upper_bound(later + 2 * column->step()));
+  if (from >= head) return true;
+  if (column->has_task || column->task_failed || tasks_.size() >= kMostTasks) return false;
+  const Position ahead = column->starts.before(head + kStepsAhead * column->starts.step() + 1).value_or(head);
   OffsetTask& task = tasks_.emplace_back();
   task.column = column;
-  const auto work = [this, &task, from, to = column->limit == kNoLimit ? head : std::max(head, *ahead)] {
+  const auto work = [this, &task, from, to = std::max(head, ahead)] {
     std::ignore = attempt([&] {
       const ScopedDeadline bounded(fabric_, platform_.now() + kLongestTask);
       const Ring ring{fabric_, map_.layout(), task.column->entry, &pool_};
@@ -99,10 +97,10 @@ Position ServedRetention::await_offsets(const Shared& column, Position head, Pos
     });
     task.done = true;
   };
-  column->has_task =
-      std::max(head, *ahead) > from && attempt([&] { task.activity = platform_.start_task(work); });
+  column->has_task = bool(attempt([&] { task.activity = platform_.start_task(work); }));
+  column->task_failed = !column->has_task;
   if (!column->has_task) tasks_.pop_back();
-  return std::min(head, from);
+  return false;
 }
 
 bool ServedRetention::advance(Time now, bool copying) {
@@ -110,8 +108,8 @@ bool ServedRetention::advance(Time now, bool copying) {
   tasks_.remove_if([&](const OffsetTask& task) {
     if (!task.done) return false;
     task.column->has_task = false;
-    task.column->offsets_kept_to = std::max(task.column->offsets_kept_to, task.reached);
-    if (task.reached != 0) expired_.push_back(task.column);
+    task.column->offsets_kept_to = std::max(task.column->offsets_kept_to, task.reached.value_or(0));
+    task.column->task_failed = !task.reached;
     return true;
   });
   const bool answered = !asked_.empty() && answered_.poll();
@@ -131,7 +129,8 @@ bool ServedRetention::advance(Time now, bool copying) {
 
 void ServedRetention::ask(const Shared& column) {
   if (std::exchange(column->being_asked, true)) return;
-  column->lacks_starts() ? to_ask_.push_front(column) : to_ask_.push_back(column);
+  const bool is_awaited = !column->starts.knows(column->sought);
+  is_awaited ? to_ask_.push_front(column) : to_ask_.push_back(column);
 }
 
 void ServedRetention::post_questions() {
@@ -142,25 +141,23 @@ void ServedRetention::post_questions() {
     Question& question = asked_.emplace_back(Question{to_ask_.front()});
     question.lines = batch_.read(column.lines.policy(), 2 * kLineBytes);
     if (!column.has_policy) question.sources = batch_.read(column.annex.sources.address, kLineBytes);
-    if (column.lacks_starts()) add_probes(question);
+    if (!column.starts.knows(column.sought)) add_probes(question);
   }
   if (!asked_.empty()) answered_ = stream_->post(batch_);
 }
 
 void ServedRetention::add_probes(Question& question) {
-  RetainedColumn& column = *question.column;
+  const RetainedColumn& column = *question.column;
   const ServedColumn& served = column.served;
-  const int count = column.wanted_head > column.searched_to ? kMostProbesAtOnce : 1;
-  Position at = std::max({column.searched_to + column.step(), column.wanted_head, column.probe_from});
-  for (int probe = 0; probe < count; ++probe, at += column.step()) {
+  for (int number = 0; number < kMostProbesAtOnce; ++number) {
+    const auto [at, end] = column.starts.probe(number, column.least_head(column.tail()));
     const std::uint64_t before_the_end = served.capacity - (served.address_of(at) - served.ring) / kLineBytes;
-    const std::uint64_t lines =
-        std::min({column.probe_lines, before_the_end, column.first_tail - std::min(column.first_tail, at)});
+    const std::uint64_t lines = std::min(end - at, before_the_end);
     question.probes.emplace_back(at, batch_.read(served.address_of(at), lines * kLineBytes));
+    if (at >= column.sought || lines == 0) break;
   }
 }
 
-// The policy cannot change while the office has the column.
 void ServedRetention::see_answer(const Question& question) {
   RetainedColumn& column = *question.column;
   column.being_asked = false;
@@ -168,82 +165,126 @@ void ServedRetention::see_answer(const Question& question) {
   const RetentionPolicy policy =
       column.lines.decode_policy(line_of(batch_, {question.lines.offset, kLineBytes}))
           .value_or(RetentionPolicy{});
-  if (!std::exchange(column.has_policy, true)) {
-    // [steward-keeps-offsets]
-    if (line_of(batch_, question.sources) != Line{}) column.offsets_kept_to = column.head;
-    if (policy.bytes != 0) column.limit = std::min(policy.kept_lines(), column.served.capacity);
-    if (policy.bytes == 0) column.served.retention_due = kNoLimit;
-    if (policy.age != Micros{})
-      polls_.emplace_back(platform_.now() + retention_pace(map_.layout()), question.column);
+  if (!std::exchange(column.has_policy, true)) see_policy(question, policy);
+  if (column.has_gap) return;
+  const FrameHome home{map_.salt(), column.entry.index, column.entry.generation};
+  for (const auto& [at, read] : question.probes) {
+    if (!column.starts.see_probe(home, at, batch_.result(read))) break;
   }
-  see_probes(question);
   const Line expiry = line_of(batch_, {question.lines.offset + kLineBytes, kLineBytes});
   column.expired = column.lines.decode_expiry(expiry, policy.age);
-  if (column.expired > column.head) expired_.push_back(question.column);
-  if (column.lacks_starts()) ask(question.column);
+  if (column.expired > column.stored.head) make_due(question.column);
+  if (!column.starts.knows(column.sought)) ask(question.column);
 }
 
-void ServedRetention::see_probes(const Question& question) {
+// The policy cannot change while the office has the column.
+void ServedRetention::see_policy(const Question& question, const RetentionPolicy& policy) {
   RetainedColumn& column = *question.column;
-  const FrameHome home{map_.salt(), column.entry.index, column.entry.generation};
-  for (auto [at, read] : question.probes) {
-    Bytes rest = batch_.result(read);
-    for (; !rest.empty() && !decode_header(home, at, rest); ++at) rest = rest.subspan(kLineBytes);
-    if (rest.empty() && at < column.first_tail) {
-      column.probe_from = at;
-      column.probe_lines = std::min(2 * column.probe_lines, kMostProbeLines);
-      return;
-    }
-    column.searched_to = std::max(column.searched_to, std::min(at, column.first_tail));
-    column.starts.insert(column.searched_to);
+  ServedColumn& served = column.served;
+  const std::uint64_t kept_lines = std::min(policy.kept_lines(), served.capacity);
+  served.kept_lines = policy.bytes == 0 || column.has_gap ? kNoLimit : kept_lines;
+  if (column.has_gap) {  // It counts as full at its limit, and the sender then takes the lock.
+    served.limit -= std::min(served.limit, served.capacity - kept_lines);
+    return;
   }
+  column.starts.set_step(lines_of_a_drop(kept_lines));
+  // [steward-keeps-offsets]
+  if (line_of(batch_, question.sources) != Line{}) column.offsets_kept_to = column.stored.head;
+  if (policy.age != Micros{})
+    polls_.emplace_back(platform_.now() + retention_pace(map_.layout()), question.column);
 }
 
-bool ServedRetention::make_room(ServedColumn& served, Position at, Position end) {
-  RetainedColumn& column = *served.retained;
-  const std::uint64_t apart = column.has_policy ? column.step() : 1;
-  if (at >= *column.starts.rbegin() + apart) column.starts.insert(at);
-  if (!column.has_policy) return end <= served.limit;
-  if (end - at > served.capacity) return true;  // Only the lock can word that refusal.
-
-  const Position tail = served.held->tail();
-  const Position least = std::min(column.head_for(end), tail);
-  if (!copying_) {  // [no-drop-during-a-backup]
-    column.wanted_head = least;
-    const auto start = column.starts.lower_bound(least);
-    const bool is_near = least <= column.searched_to || least + column.step() >= column.first_tail;
-    Position head = column.head;
-    if (least > head && is_near) head = start == column.starts.end() ? tail : std::min(*start, tail);
-    head = await_offsets(served.retained, head, std::max(head, column.head_for(end + 2 * column.step())));
-    if (head > column.head) drop(served.retained, head);
+std::optional<Position> ServedRetention::head_for(const Shared& column, Position end) {
+  if (!column->has_policy) return std::nullopt;
+  const Bounds now{column->planned, column->tail()};
+  if (copying_) return now.head;  // [no-drop-during-a-backup]
+  const HeadPlan plan{now, now.tail - now.head, end - now.tail, column->served.kept_lines};
+  const RowStarts& starts = column->starts;
+  if (plan.wanted() == 0) return now.head;
+  if (plan.wanted() < plan.used && !starts.knows(now.head + plan.wanted())) {
+    column->sought = std::max(column->sought, now.head + plan.wanted());
+    ask(column);
+    return std::nullopt;
   }
-  if (column.lacks_starts()) ask(served.retained);
-  served.retention_due = std::min(*column.starts.rbegin() + apart, column.head + column.limit);
-  return end <= served.limit || end > kMaxPosition;
+  const Position head =
+      plan.head(std::bind_front(&RowStarts::from, &starts), std::bind_front(&RowStarts::before, &starts));
+  return has_offsets_before(column, head) ? std::optional(head) : std::nullopt;
 }
 
-void ServedRetention::drop(const Shared& column, Position head) {
-  if (std::exchange(column->head, head) == column->stored.head) dropping_.push_back(column);
-  column->searched_to = std::max(column->searched_to, std::min(head, column->first_tail));
-  column->starts.erase(column->starts.begin(), column->starts.insert(head).first);
-  column->served.limit = std::min(head + column->served.capacity, kMaxPosition);
+std::optional<Position> ServedRetention::room_for(const ServedColumn& column, Position end) {
+  if (const std::optional<Position> head = head_for(column.retained, end))
+    return std::min(*head + column.capacity, kMaxPosition);
+  return column.retained->task_failed ? std::optional(column.held->tail()) : std::nullopt;
+}
+
+bool ServedRetention::will_make_room(const ServedColumn& column, std::uint64_t lines) {
+  return column.may_have_limit() && !column.retained->task_failed && lines <= column.capacity &&
+         column.held->tail() + lines <= kMaxPosition;
+}
+
+void ServedRetention::plan_drop(const ServedColumn& column, Position end) {
+  if (end <= column.retained->planned + column.capacity) return;  // note_commit() sees to the limit.
+  plan(column.retained, head_for(column.retained, end).value_or(0));
+}
+
+void ServedRetention::plan(const Shared& column, Position head) {
+  if (head > column->planned && std::exchange(column->planned, head) == column->stored.head)
+    dropping_.push_back(column);
+}
+
+void ServedRetention::forget_plans() {
+  for (const Shared& column : dropping_) column->planned = column->stored.head;
+  dropping_.clear();
+}
+
+void ServedRetention::make_due(const Shared& column) {
+  if (!std::exchange(column->is_due, true)) due_.push_back(column);
+}
+
+void ServedRetention::plan_due_drops() {
+  if (copying_) return;
+  std::erase_if(due_, [&](const Shared& column) {
+    column->is_due = column->is_current() && !plan_due_drop(column) && !column->task_failed;
+    return !column->is_due;
+  });
+}
+
+bool ServedRetention::plan_due_drop(const Shared& column) {
+  if (column->expired <= column->tail()) {
+    if (!has_offsets_before(column, column->expired)) return false;
+    plan(column, column->expired);
+  }
+  const std::optional<Position> head = head_for(column, column->tail());
+  if (head) plan(column, *head);
+  return head.has_value();
+}
+
+void ServedRetention::note_rows(const ServedColumn& column, PackedRows rows) {
+  RowStarts& starts = column.retained->starts;
+  for_each_row(rows, [&](Bytes row) { starts.add_row(frame_lines(row.size())); });
+}
+
+void ServedRetention::note_commit(const ServedColumn& served) {
+  const Shared& column = served.retained;
+  const RowStarts& starts = column->starts;
+  if (starts.tail() != column->tail())
+    fail(Errc::corrupt, "the steward has lost count of the rows of domain ", served.index);
+  if (column->least_head(column->tail()) > column->planned) make_due(column);
+  const Position soon = column->least_head(column->tail() + kStepsAhead * starts.step());
+  if (soon <= column->planned) return;
+  column->sought = std::max(column->sought, soon);
+  if (!starts.knows(soon)) return ask(column);
+  has_offsets_before(column, starts.from(soon));
 }
 
 // These are the steps of Owner::drop_and_erase().
-void ServedRetention::write_drops(AccessBatch& batch, bool sparing) {
-  for (const Shared& column : std::exchange(expired_, {})) {
-    if (!column->is_current() || copying_ || column->expired <= column->head ||
-        column->expired > column->served.held->tail())
-      continue;
-    const Position head = await_offsets(column, column->expired, column->expired);
-    if (head > column->head) drop(column, head);
-  }
+void ServedRetention::write_drops(AccessBatch& batch, bool sparing) const {
   if (dropping_.empty()) return;
   const auto write_heads = [&](bool moved, bool erasing) {
     for (const Shared& column : dropping_) {
       HeadLine contents = column->stored;
       contents.erasing |= erasing;
-      if (moved) contents.head = column->head;
+      if (moved) contents.head = column->planned;
       const Line line = encode_head_line(map_.layout(), column->entry, contents);
       batch.write(head_line(map_.layout(), column->entry.index), std::as_bytes(std::span(line)));
     }
@@ -257,7 +298,7 @@ void ServedRetention::write_drops(AccessBatch& batch, bool sparing) {
     const Position from = column->stored.head;
     const std::uint64_t in_page = std::min(ring.place(from) % (Layout::kPageBytes / kLineBytes),
                                            ring.capacity() - (column->served.held->tail() - from));
-    for (const auto [begin, end] : ring.ranges(from - in_page, column->head)) {
+    for (const auto [begin, end] : ring.ranges(from - in_page, column->planned)) {
       if (ring.keeps_space(pool_) && !sparing) {
         std::ranges::fill(batch.write(begin, end - begin), std::byte{0});
       } else {
@@ -272,7 +313,9 @@ void ServedRetention::write_drops(AccessBatch& batch, bool sparing) {
 void ServedRetention::note_drops_written() {
   for (const Shared& column : dropping_) {
     platform_.mark("steward.dropped", column->entry.index);
-    column->stored.head = column->head;
+    column->stored.head = column->planned;
+    column->starts.forget_before(column->planned);
+    column->served.limit = std::min(column->planned + column->served.capacity, kMaxPosition);
     const Line line = encode_head_line(map_.layout(), column->entry, column->stored);
     column->served.held->note_head_line(line);  // [held-head-moves]
   }

@@ -1,22 +1,24 @@
 // How a steward keeps its columns within their retention, without letting go of them.
 //
-// It moves a head in the batch of the pass that needs the room, ahead of that pass's frames, and never past a
-// row of that pass. A head must be the start of a row. The steward notes some of its own as it goes, and
-// looks for those of earlier rows shortly before it needs them. For age it follows the timekeeper's word.
+// It moves a head as column/head_plan.hpp says, in the batch of the pass that needs the room. The drop
+// follows that pass's commit, unless the ring has no room for its frames. A run waits until its drop can be
+// made, so no batch leaves a column past its limit. For age it follows the timekeeper's word.
+//
+// While a pass is judged, a drop is only a plan. Nothing else changes until the pass's batch is certain.
 //
 // Sources' offsets must be stored before their rows go (U3). That takes several round trips, so a task does
 // it ahead of need, while the office keeps the column.
 //
-// It leaves a dataset to the lock, and a column with a restore's gap.
+// It leaves the drops of a dataset to the lock, and those of a column with a restore's gap.
 #pragma once
 
 #include <deque>
 #include <list>
-#include <set>
 
 #include "column/retention_lines.hpp"
 #include "fabric/batch_stream.hpp"
 #include "lock/office/term.hpp"
+#include "steward/parcel.hpp"
 
 namespace fablock::detail {
 
@@ -32,16 +34,29 @@ class ServedRetention {
   void move_in(ServedColumn& column, const DomainEntry& entry);
   // Comes before the office may let go of it.
   void move_out(const ServedColumn& column);
+  // Whether any column that it has been given may have had a policy.
+  bool is_in_use() const { return is_in_use_; }
   // False if it did nothing. No head moves while a backup is `copying`.
   bool advance(Time now, bool copying);
 
-  // Comes before a run is placed at those positions past `retention_due`, and may raise the column's limit.
-  // False if the run does not fit yet, and soon may.
-  bool make_room(ServedColumn& column, Position at, Position end);
-  // Adds the drops that have been decided, and a fence. With `sparing`, they need no new page.
-  void write_drops(AccessBatch& batch, bool sparing);
-  // Their batch is going to be posted.
+  // The position past which the column has no room, after the drop that rows up to `end` call for. It is
+  // empty if that drop cannot be made yet, and the call then sets about whatever is lacking.
+  std::optional<Position> room_for(const ServedColumn& column, Position end);
+  // Whether a later pass can make room for a run of so many lines. If not, only the lock can answer it.
+  static bool will_make_room(const ServedColumn& column, std::uint64_t lines);
+  // For a run that ends there, and that room_for() has found room for.
+  void plan_drop(const ServedColumn& column, Position end);
+  // Plans the drops that no run has asked for. It comes between two passes.
+  void plan_due_drops();
+  void forget_plans();
+  // Adds the planned drops, and a fence. With `sparing`, they need no new page.
+  void write_drops(AccessBatch& batch, bool sparing) const;
+
+  // These are for a batch that is going to be posted. The second is called for each run that it commits to a
+  // column with a limit, and the third after the last of those.
   void note_drops_written();
+  static void note_rows(const ServedColumn& column, PackedRows rows);
+  void note_commit(const ServedColumn& column);
 
  private:
   using Shared = std::shared_ptr<RetainedColumn>;
@@ -54,19 +69,24 @@ class ServedRetention {
 
   struct OffsetTask {
     Shared column;
-    Position reached = 0;
+    std::optional<Position> reached{};  // Empty if it failed.
     std::atomic<bool> done{false};
     std::unique_ptr<Activity> activity{};
   };
 
-  // Gives how far the head may go now, if it is wanted at `head`, and soon at `later`.
-  Position await_offsets(const Shared& column, Position head, Position later);
+  // Empty as for room_for().
+  std::optional<Position> head_for(const Shared& column, Position end);
+  // False if it should be tried again.
+  bool plan_due_drop(const Shared& column);
+  void plan(const Shared& column, Position head);
+  void make_due(const Shared& column);
+  // Whether the head may move there. If not, a task stores the offsets that far, or further.
+  bool has_offsets_before(const Shared& column, Position head);
   void ask(const Shared& column);
   void post_questions();
   void add_probes(Question& question);
   void see_answer(const Question& question);
-  void see_probes(const Question& question);
-  void drop(const Shared& column, Position head);
+  void see_policy(const Question& question, const RetentionPolicy& policy);
 
   Platform& platform_;
   Pool& pool_;
@@ -78,8 +98,8 @@ class ServedRetention {
   std::deque<Shared> to_ask_;
   std::vector<Question> asked_;
   std::deque<std::pair<Time, Shared>> polls_;  // Of the timekeeper's word, in order of time.
-  std::vector<Shared> expired_, dropping_;
-  bool copying_ = false;
+  std::vector<Shared> due_, dropping_;
+  bool copying_ = false, is_in_use_ = false;
   std::list<OffsetTask> tasks_;
 };
 

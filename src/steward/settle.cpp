@@ -1,5 +1,6 @@
 #include "steward/settle.hpp"
 
+#include "column/damage.hpp"
 #include "column/gaps.hpp"
 #include "column/owner.hpp"
 #include "steward/fates.hpp"
@@ -29,25 +30,47 @@ RunVerdict await_verdict(LockTable& locks, const Token& token, const SentRun& se
   }
 }
 
+// A restored backup may use a life's number again. That a life's last parcels were never judged then says
+// nothing of the earlier life's.
+bool is_from_before_a_restore(const Member& member, const Token& token) {
+  const Token hold = hold_in(token);
+  const Result<Record> record =
+      attempt([&] { return read_record(member.fabric, member.layout, hold.domain); });
+  return record.is(Errc::corrupt) || may_have_gaps(hold.position, tail_of(record->cargo));
+}
+
 RunVerdict ask_office(const Domain& column, const Token& token, const SentRun& sent, Time deadline) {
   Peer& peer = Access::open(column)->peer();
   const std::shared_ptr<Tenure> tenure = peer.tenure(deadline);
   return peer.during(*tenure, [&] {
     const ScopedDeadline bounded(tenure->member->fabric, deadline);
-    return await_verdict(tenure->locks, token, sent);
+    const RunVerdict verdict = await_verdict(tenure->locks, token, sent);
+    const bool is_stale =
+        verdict.kind == RunVerdict::send_again && is_from_before_a_restore(*tenure->member, token);
+    return is_stale ? RunVerdict{RunVerdict::in_doubt} : verdict;
   });
 }
 
-// No is the answer only if every row since `floor` is still there.
-std::optional<Position> find_run(const Owner& owner, Position floor, OfferName name) {
+Token token_of_row(const Token& sent, Epoch epoch, Position position) {
+  Token row = token_at(sent, position);
+  row.epoch = epoch;
+  return row;
+}
+
+// The search starts at the token's position, unless a restore has lost the rows that ended there. No is the
+// answer only if every row since that position is still there.
+std::optional<Token> find_run(const Owner& owner, const Token& token, OfferName name) {
   const Ring& ring = owner.ring;
   const Bounds bounds = owner.bounds();
+  const Position floor = hold_in(token).position;
+  const bool starts_at_floor = floor > bounds.head && (floor >= bounds.tail || read_header(ring, floor) ||
+                                                       !never_started_a_row(ring, bounds, floor));
   bool saw_all = std::max(floor, ring.entry.origin) >= bounds.head;
   HeaderScan headers(ring, bounds.tail);
-  for (Position at = std::max(floor, bounds.head); at < bounds.tail;) {
+  for (Position at = starts_at_floor ? floor : bounds.head; at < bounds.tail;) {
     const std::optional<FrameHeader> header = headers.at(at);
-    if (header && header->offer == name) return at;
-    saw_all &= !header || header->epoch != 0;  // Or else a restore has covered damage there.
+    if (header && header->offer == name) return token_of_row(token, header->epoch, at);
+    saw_all &= at < floor || !header || header->epoch != 0;  // Or else a restore has covered damage there.
     const std::optional<Position> next =
         header ? at + frame_lines(header->size) : end_of_gap(ring, bounds, at);
     if (!next) fail_no_row(ring, at);
@@ -57,16 +80,17 @@ std::optional<Position> find_run(const Owner& owner, Position floor, OfferName n
   return std::nullopt;
 }
 
-std::optional<Position> locate_run(const Domain& column, const Token& token, const SentRun& sent,
-                                   Time deadline) {
+std::optional<Located> locate_run(const Domain& column, const Token& token, const SentRun& sent,
+                                  Time deadline) {
   const RunVerdict verdict = ask_office(column, token, sent, deadline);
   if (verdict.kind == RunVerdict::in_doubt) {
     const auto find = [&](const Owner& owner) {
-      return find_run(owner, hold_in(token).position, run_name(sent.parcel, sent.run));
+      return find_run(owner, token, run_name(sent.parcel, sent.run));
     };
     return search_as_owner(column, deadline, find).value();
   }
-  return verdict.kind == RunVerdict::committed ? std::optional(verdict.position) : std::nullopt;
+  if (verdict.kind != RunVerdict::committed) return std::nullopt;
+  return Located{token_of_row(token, verdict.epoch, verdict.position), verdict.dirty};
 }
 
 }  // namespace
@@ -76,17 +100,17 @@ bool detail::is_located_exactly(const Token& token) {
   return !offer_in(token).value_or(Offered{}).follows;
 }
 
-Result<std::optional<Position>> detail::locate_in(const Domain& column, const Token& token, Time deadline) {
+Result<std::optional<Located>> detail::locate_in(const Domain& column, const Token& token, Time deadline) {
   const std::optional<SentRun> sent = sent_in(token);
   if (!sent) return locate_by_hold(column, token, deadline);
   return attempt([&] {
-    std::optional<Position> position = locate_run(column, token, *sent, deadline);
-    if (position && is_located_exactly(token)) *position += sent->lines_before;
-    return position;
+    std::optional<Located> located = locate_run(column, token, *sent, deadline);
+    if (located && is_located_exactly(token)) located->row.position += sent->lines_before;
+    return located;
   });
 }
 
-Result<std::optional<Position>> detail::locate(const Table& table, const Token& token, Deadline deadline) {
+Result<std::optional<Located>> detail::locate(const Table& table, const Token& token, Deadline deadline) {
   Peer& peer = Access::peer(table);
   return peer.call([&] {
     const Time until = deadline.from(peer.platform().now());
@@ -95,9 +119,9 @@ Result<std::optional<Position>> detail::locate(const Table& table, const Token& 
 }
 
 Result<Outcome> settle(const Table& table, const Token& token, Deadline deadline) {
-  const Result<std::optional<Position>> position = locate(table, token, deadline);
-  if (!position) return position.error();
-  return position->has_value() ? Outcome::committed : Outcome::not_committed;
+  const Result<std::optional<Located>> located = locate(table, token, deadline);
+  if (!located) return located.error();
+  return located->has_value() ? Outcome::committed : Outcome::not_committed;
 }
 
 }  // namespace fablock

@@ -1,4 +1,4 @@
-// settle() for a token of any kind, which gives the position of its first row if that was committed.
+// settle() for a token of any kind, which says where its first row is if that was committed.
 #pragma once
 
 #include "column/sent.hpp"
@@ -6,9 +6,9 @@
 
 namespace fablock::detail {
 
-Result<std::optional<Position>> locate(const Table& table, const Token& token, Deadline deadline);
+Result<std::optional<Located>> locate(const Table& table, const Token& token, Deadline deadline);
 // The same, for a token of this column.
-Result<std::optional<Position>> locate_in(const Domain& column, const Token& token, Time deadline);
+Result<std::optional<Located>> locate_in(const Domain& column, const Token& token, Time deadline);
 
 // False if they give the position of an earlier call's rows, which travelled with the token's.
 bool is_located_exactly(const Token& token);

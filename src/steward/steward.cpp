@@ -30,6 +30,7 @@ constexpr Duration kShortestTickOnMemory = 2us, kShortestTickOverNetwork = 250us
 // An idle region's locks should cost what they do with no office.
 constexpr Duration kIdleTimeBeforeLettingGo = 1s;
 constexpr Duration kLoadInterval = 20ms, kIdleLoadInterval = 1s;
+constexpr Duration kReviewTermEvery = 100ms;
 // On memory, so many steps of the columns' locks take a free column, and look at its tail.
 constexpr int kAdvancesInAStep = 8;
 // There it offers its core between passes by sleeping. After a yield, a busy program would keep it for a
@@ -100,6 +101,7 @@ class Steward::Work {
       if (idle >= kIdleTimeBeforeLettingGo && !rest_.keeping(now_) && std::exchange(may_have_columns_, false))
         columns_.let_go_of_all();
       if (on_memory_) review_worth();
+      if (on_memory_) review_term();
       on_memory_ ? rest(due) : wait(due);
     }
   }
@@ -124,6 +126,13 @@ class Steward::Work {
     if (inbox_.has_parcels() || rest_.keeping(now_)) return;
     refuses_ = !worth_.is_worth_serving(counts_.rows, now_);
     if (refuses_ && std::exchange(may_have_columns_, false)) columns_.let_go_of_all();
+  }
+
+  // While the first office's term line is damaged, none of the stripe's other offices can be taken (T3).
+  void review_term() {
+    if (now_ < term_reviewed_at_ + kReviewTermEvery) return;
+    term_reviewed_at_ = now_;
+    term_.mend_line();
   }
 
   // On memory. Parcels are left to gather, since a column costs a pass the same for one row as for many.
@@ -229,11 +238,22 @@ class Steward::Work {
     return awaited.has_value();
   }
 
+  bool awaits_a_drop(const SoundParcel& parcel) {
+    if (!columns_.retention().is_in_use()) return false;
+    bool awaits = false;
+    parcel.for_each_run([&](const RunHeader& run, PackedRows rows) {
+      const ServedColumn* const column = columns_.find(run.index);
+      if (column != nullptr && column->state == ServedColumn::State::ready && pass_.may_carry(run))
+        awaits |= pass_.awaits_a_drop(*column, rows);
+    });
+    return awaits;
+  }
+
   // False if the pass is full.
   bool judge_parcels_of(Seat sender) {
     while (const std::optional<SoundParcel> parcel = inbox_.next(sender, farewells_.dismissed(sender))) {
-      if (!refuses_ && awaits_a_column(sender, *parcel)) break;
-      if (!pass_.has_room_for(parcel->cover())) return false;
+      if (!refuses_ && (awaits_a_column(sender, *parcel) || awaits_a_drop(*parcel))) break;
+      if (!pass_.has_room_for(*parcel)) return false;
       refuses_ ? pass_.refuse(sender, *parcel) : pass_.judge(sender, *parcel, now_);
       inbox_.pass(sender);
     }
@@ -251,15 +271,21 @@ class Steward::Work {
       if (!has_room) break;
     }
     const bool judged = pass_.parcels() > 0;
-    columns_.retention().write_drops(batch, /*sparing=*/!judged || refuses_);
     if (judged) refuses_ ? pass_.write_refusals(batch, counts_) : write_pass(batch);
     rows_.store(counts_.rows, std::memory_order_relaxed);
-    columns_.retention().note_drops_written();
+    make_due_drops(batch);
     batch.fence();  // [seals-before-reassurance]
     inbox_.add_reassurances(batch, cursors_);
     farewells_.add_to(batch);
     if (!batch.empty()) passes_.post(*stream_, now_);
     return judged;
+  }
+
+  void make_due_drops(AccessBatch& batch) {
+    ServedRetention& retention = columns_.retention();
+    retention.plan_due_drops();
+    retention.write_drops(batch, /*sparing=*/true);
+    retention.note_drops_written();
   }
 
   void write_pass(AccessBatch& batch) {
@@ -268,7 +294,6 @@ class Steward::Work {
     if (!reserved.is(Errc::no_space) && reserved.value() == WaitEnd::done)
       return pass_.write_commit(batch, counts_);
     batch.clear();
-    columns_.retention().write_drops(batch, /*sparing=*/true);
     pass_.write_refusals(batch, counts_);
   }
 
@@ -312,7 +337,7 @@ class Steward::Work {
   std::stop_token stop_;
   Time now_{}, next_look_ = Time::min();
   Time last_parcel_, last_request_ = Time::min();
-  Time load_told_at_ = Time::min();
+  Time load_told_at_ = Time::min(), term_reviewed_at_ = platform_.now();
   std::uint64_t passes_told_ = 0;
   Seat next_sender_ = 0;
   bool polling_requests_ = false;

@@ -1,10 +1,7 @@
 // append_all() takes its locks itself, but only after the submissions that were called before it.
-#include <algorithm>
-
 #include "column/append_locked.hpp"
 #include "column/tied_call.hpp"
 #include "submit/submitter.hpp"
-#include "submit/tied.hpp"
 
 namespace fablock {
 
@@ -12,16 +9,6 @@ using namespace detail;
 
 namespace {
 
-// A row that has waited this long may be waiting for a peer that waits for the caller's guard.
-constexpr std::chrono::seconds kPatienceUnderAGuard{3};
-
-bool follows_joint_row(const Lock& /*lock*/, const ColumnQueue& queue, std::uint64_t caller) {
-  return std::any_of(std::ranges::find_if(queue.waiting, &Job::joint), queue.waiting.end(),
-                     [&](const auto& job) { return job->caller == caller; });
-}
-
-// A row for several columns may be waiting for a guard of this caller's. So the holder of one waits for such
-// a row only if it must, to stay behind its own, and then not for long.
 void wait_for_earlier_rows(const Column& column, const Fence& fence, Time deadline) {
   const OpenDomain& open = *Access::open(column.domain());
   Peer& peer = open.peer();
@@ -29,24 +16,8 @@ void wait_for_earlier_rows(const Column& column, const Fence& fence, Time deadli
   Submitter& submitter = Submitter::of(peer);
   const ColumnQueue& queue = submitter.queue.column_of(column.domain());
   if (queue.pending == 0) return;
-  const std::uint64_t caller = Caller::current(peer.platform())->serial;
-  submitter.queue.require_no_wait_for_self(Lock(submitter.context.mutex), queue, Waiter::thread,
-                                           [&](const Job& job) { return job.caller == caller; });
-  const Backlog::Flush earlier{.column = &queue,
-                               .overtaker = works_under_a_guard(peer, fence, caller) ? caller : 0};
-  for (;;) {
-    const bool wary =
-        earlier.overtaker != 0 && follows_joint_row(Lock(submitter.context.mutex), queue, caller);
-    const Time until = wary ? std::min(deadline, submitter.context.resolve(kPatienceUnderAGuard)) : deadline;
-    if (submitter.queue.wait_for(earlier, until) == 0) return;
-    if (peer.platform().expired(deadline))
-      fail(Errc::timeout, "earlier submissions to the column '", open.entry().name, "' are still on the way");
-    if (follows_joint_row(Lock(submitter.context.mutex), queue, caller)) {
-      fail(Errc::busy, "this peer has a guard open, and this thread's earlier rows for the column '",
-           open.entry().name,
-           "' wait for other locks, whose holders may want that guard: unlock it and try again, or submit");
-    }
-  }
+  if (submitter.queue.wait_for({.column = &queue}, deadline, &fence) != 0)
+    fail(Errc::timeout, "earlier submissions to the column '", open.entry().name, "' are still on the way");
 }
 
 template <class RowOrRows>

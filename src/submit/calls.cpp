@@ -111,15 +111,7 @@ Receipt detail::append_job(const Column& column, Deadline deadline, const FillJo
     const std::shared_ptr<Job>& job = made.job;
     fill(*job);
     const Time until = submitter.context.resolve(deadline);
-    Receipt ended = tied.wait([&] {
-      std::optional<Receipt> queued = submitter.queue.append(made, until);
-      if (queued) return *std::move(queued);
-      if (job->step)
-        fail(Errc::busy,
-             "a source's row cannot pass a submit_all() that may be waiting for this caller's guard");
-      job->for_each_row([&](Bytes row) { queued = append_all({&column, 1}, row, until); });
-      return *std::move(queued);
-    });
+    Receipt ended = tied.wait([&] { return submitter.queue.append(made, until); });
     if (job->serial == 0) return ended;
     if (ended.outcome == Outcome::unknown) hand_to_guard(tied, submitter, job);
     note_if_in_doubt(job->fence, ended);

@@ -17,6 +17,8 @@ class ColumnState {
   const DomainEntry& entry() const { return open->entry(); }
   // Of the jobs that no path has taken yet. Null if there is none.
   const Job* first() const { return waiting.empty() ? nullptr : waiting.front().get(); }
+  // Whether a caller waits in append() for one of those jobs. It may have left since.
+  bool has_append() const { return !waiting.empty() && waiting.front()->serial <= last_append; }
   // For the first job. It leaves out what only the paths know: whether each accepts that job.
   Situation situation(const SubmitContext& context, Time now) const;
   // Asks the processor for the part that every row uses, and for the queue's, which follows it.
@@ -28,22 +30,33 @@ class ColumnState {
   const std::shared_ptr<OpenDomain> open;
   Packer packer;  // For a dataset. The holder of its lock uses it.
   KnownOpenings openings;
+  Time next_look_at_extent = Time::min();  // See VisitPath::mend_for_steward().
 
   // What this peer has learnt of the column's lock.
   std::optional<std::pair<Epoch, Error>> damage;  // That hold cannot be made to end.
   Traffic traffic;
   std::optional<OfferTarget> target;
   Tries tries;
-  SeenTail last_tail;  // When this peer unlocked it after a visit, or read its record to find a holder.
-  bool may_be_served = true;  // Nothing has shown otherwise since its last target, or its first use.
+  // A tail that was committed, as this peer last saw it. The search for a row that is sent later starts
+  // there.
+  SeenTail last_tail;
+  bool may_be_served = true;       // Nothing has shown otherwise since its last target, or its first use.
+  bool has_long_lease = false;     // At its last visit this peer's lease was too long for it to serve.
+  std::uint8_t patient_turns = 0;  // See pacing::kPatientTurns.
+  Duration queued_for{};           // At recent visits, unless a steward has committed since.
+  Epoch served_in = 0;             // The last hold that was seen to serve, which may have been this peer's.
+  std::uint64_t last_append = 0;   // The serial of the last job whose caller waits.
 
   // For the paths that send parcels. The first three are the entry's, which lies in another page.
   const DomainIndex index = entry().index;
   const std::uint64_t generation = entry().generation;
   const Position origin = entry().origin;
-  std::uint32_t undecided = 0;  // Runs.
-  bool listed = false;          // The path knows that it has jobs to send.
-  bool bounced = false;         // The office has failed to commit a run, so no more may follow it.
+  const std::uint64_t least_capacity =
+      entry().ring_bytes() / kLineBytes;  // In lines. It may have grown since.
+  std::uint64_t spare_lines = 0;          // Beyond its limit, if a steward has asked for runs of no more.
+  std::uint32_t undecided = 0;            // Runs.
+  bool listed = false;                    // The path knows that it has jobs to send.
+  bool bounced = false;                   // The office has failed to commit a run, so no more may follow it.
 
  protected:
   Jobs waiting;  // Only the queue changes it.

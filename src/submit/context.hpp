@@ -3,9 +3,10 @@
 
 #include <stop_token>
 
+#include "column/token.hpp"
+#include "platform/memory.hpp"
 #include "platform/task_set.hpp"
 #include "submit/demand.hpp"
-#include "submit/memory.hpp"
 #include "submit/pacing.hpp"
 #include "submit/queue_lock.hpp"
 
@@ -16,15 +17,15 @@ class SubmitContext {
   // Each task calls `after_task` as it ends.
   SubmitContext(Peer& peer, std::function<void()> after_task);
 
-  // The present life. It does not fail merely because the last one has ended.
+  // The present life. It gives Errc::revoked only if the peer will never have another.
   Result<std::shared_ptr<Tenure>> life(Time deadline) const;
   // Runs `body` again in each new life, and after each timeout, until it gets an answer or the peer closes.
   // While it `is_tied` to a life, it does not wait for the next.
   template <class Body>
   auto through_lives(Body&& body, const std::function<bool()>& is_tied = nullptr)
       -> Result<std::invoke_result_t<Body, const std::shared_ptr<Tenure>&>>;
-  // The position of a commit that is in doubt, or none if it never landed. It is for through_lives().
-  std::optional<Position> locate(const Domain& column, const Token& token) const;
+  // Where a commit that is in doubt has landed, or nothing if it never did. It is for through_lives().
+  std::optional<Located> locate(const Domain& column, const Token& token) const;
 
   // It starts once the lock is let go. `failed` runs instead if there is no thread or memory for a task.
   void start_task(Lock& lock, std::function<void()> body, std::function<void(Lock&, const Error&)> failed);
@@ -52,6 +53,7 @@ class SubmitContext {
   AppendCounts counts;                            // The mutex guards it.
   std::atomic<bool> lock_can_serve{true};         // Not so under a lock that knows nothing of offers.
   std::atomic<std::uint32_t> threads_serving{0};  // Offices, on memory.
+  std::atomic<std::uint32_t> visits{0};           // Those that have a task, or wait for one.
   TaskSet tasks{platform};
 
  private:

@@ -65,12 +65,6 @@ Result<> report_losses(const Table& table, const FlushMark& since) {
   });
 }
 
-Result<> forget_losses(const Table& table) {
-  return with_submitter(table, [](Submitter& submitter) {
-    submitter.queue.backlog.losses(Lock(submitter.context.mutex)).forget_heard();
-  });
-}
-
 Result<> flush_to_close(const Table& table) { return with_submitter(table, flush_before_close); }
 
 std::vector<Error> flush_every_table() {
@@ -89,6 +83,12 @@ std::vector<Error> flush_every_table() {
 Result<> flush(const Table& table, Deadline deadline) {
   const Result<> waited = detail::wait_for_submissions(table, deadline);
   return waited ? detail::report_losses(table) : waited;
+}
+
+Result<> forget_losses(const Table& table) {
+  return detail::with_submitter(table, [](detail::Submitter& submitter) {
+    submitter.queue.backlog.losses(detail::Lock(submitter.context.mutex)).forget_heard();
+  });
 }
 
 // In a forked child it belongs to no table.

@@ -15,8 +15,6 @@ Result<> check_await(const Table& table);
 Result<> report_losses(const Table& table);
 // The same for all that have been lost since the mark.
 Result<> report_losses(const Table& table, const FlushMark& since);
-// See LossLog::forget_heard().
-Result<> forget_losses(const Table& table);
 
 // A flush before a close. It fails for the losses that are news to its caller, and to a new one. Its wait
 // counts towards the close's kCloseTimeout, unless another submission comes in between.

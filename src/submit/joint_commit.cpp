@@ -21,18 +21,27 @@ Receipt commit_joint(SubmitContext& context, const Job& job, const std::vector<D
       if (receipt) return receipt.error.reset();
       if (receipt.is(Errc::no_space)) return;
     }
-    const auto lock = [&](std::span<const Domain> wanted, std::size_t& taken) {
+    const auto lock = [&](std::span<const Domain> wanted, Duration wait, std::size_t* taken) {
       const Interruption closed = context.until_closed();
       const Interruption unlocking(job.fence.unlocking(), kGuardUnlocked);
-      return Access::lock_all_for_call(wanted, kCloseTimeout, &taken);
+      return job.fence.lock_all(wanted, context.resolve(wait), taken);
+    };
+    // The end of a borrowed life is no news of this peer's.
+    const auto try_again = [borrows = job.fence.needs_confirming()](const Error& error) {
+      throw borrows && error.code() == Errc::revoked ? Error(Errc::timeout, error.what()) : Error(error);
     };
     before_locking(*tenure->member);
     std::vector<Guard> guards;
+    Leftovers::Sending sending;
     const bool outlived = !job.fence.may_land_in(life_id(*tenure->member));
-    if (!outlived) guards = locks.take(*tenure, lock).value();
+    if (!outlived) {
+      Result<std::vector<Guard>> taken = locks.take(lock);
+      if (!taken) try_again(taken.error());
+      guards = *std::move(taken);
+    }
     const Result<> allowed = outlived ? job.fence.refusal() : attempt([&] {
       const Holding& first = holding_of(guards.front());
-      job.fence.confirm(*first.tenure().member, first.entry().index);
+      sending = job.fence.begin_commit(first.tenure(), first.entry().index);
     });
     if (allowed.is(Errc::revoked)) {
       receipt = {.error = allowed.error()};
@@ -49,8 +58,9 @@ Receipt commit_joint(SubmitContext& context, const Job& job, const std::vector<D
       ++guard;
     });
     receipt = draft.commit_and_unlock();
-    if (receipt.outcome == Outcome::unknown) throw revoked_error();
-    if (receipt.error && passes(*receipt.error)) receipt.value();
+    note_if_in_doubt(job.fence, receipt);
+    if (receipt.outcome == Outcome::unknown) try_again(revoked_error());
+    if (receipt.error && passes(*receipt.error)) try_again(*receipt.error);
   };
   const Result<> ended = context.through_lives(
       commit, [&] { return job.fence.is_tied() && receipt.outcome != Outcome::unknown; });

@@ -14,7 +14,9 @@ constexpr std::uint64_t kNobody = 0;
 std::string Losses::describe() const {
   return text(count, count == 1 ? " submission was" : " submissions were",
               " not known to be committed: ", first->what(),
-              repeated ? " (another flush has said so too, but each thread or task is told for itself)" : "");
+              repeated ? " (another flush has said so too, but it is repeated until its sender has flushed, "
+                         "its receipt is read, or forget_losses() is called)"
+                       : "");
 }
 
 LossLog::Loss LossLog::add(const Error& error, std::uint64_t sender) {
@@ -61,7 +63,8 @@ Losses LossLog::take(Caller& caller) {
   const std::lock_guard lock(cursors.mutex);
   const Cursor heard = std::exchange(cursor_in(cursors), next_);
   note_told(caller.serial);
-  return take_from(heard);
+  const Cursor open = first_not_dealt_with();
+  return take_from(heard->number < open->number ? heard : open);
 }
 
 Losses LossLog::take_last(Caller& caller) {
@@ -94,18 +97,17 @@ Losses LossLog::take_unseen() {
   return std::exchange(unseen_, {});
 }
 
-// The senders of those that are still unheard are forgotten too.
 void LossLog::forget_heard() {
-  untold_.clear();
-  first_untold_.clear();
-  if (unheard_ == next_) return;
-  note_untold(kNobody, unheard_);
-  untold_.at(kNobody).count = next_->number - unheard_->number;
+  for (auto next = untold_.begin(); next != untold_.end();) {
+    const auto [sender, untold] = *next++;
+    if (untold.last < unheard_->number) note_told(sender);
+  }
 }
 
 void LossLog::note_untold(std::uint64_t sender, const Cursor& loss) {
-  if (untold_.try_emplace(sender, Untold{loss->number}).first->second.count++ == 0)
-    first_untold_.emplace(loss->number, loss);
+  Untold& untold = untold_.try_emplace(sender, Untold{loss->number}).first->second;
+  untold.last = loss->number;
+  if (untold.count++ == 0) first_untold_.emplace(loss->number, loss);
 }
 
 void LossLog::note_told(std::uint64_t sender) {

@@ -1,7 +1,7 @@
 // A peer's submissions that were not committed, and who has heard of them. A flush passes over a loss only if
-// its own caller has been told of it, or if that loss was dealt with before the caller came: a flush had
-// reported it, and either its sender had been told or its receipt had been read. So telling a third party
-// never hides one.
+// it has been dealt with: a flush has reported it, and either its sender has been told or its receipt has
+// been read. Even then a caller that was there at the time hears of it once. So telling a third party never
+// hides a loss, not even from that party's next flush.
 #pragma once
 
 #include <map>
@@ -77,9 +77,10 @@ class LossLog {
     std::map<std::weak_ptr<const Entry>, Cursor, std::owner_less<>> by_first_entry;
   };
 
-  // A sender's losses of which it has not been told. None is before `first`.
+  // A sender's losses of which it has not been told. They lie from `first` to `last`.
   struct Untold {
     std::uint64_t first;
+    std::uint64_t last = 0;
     std::uint64_t count = 0;
   };
 

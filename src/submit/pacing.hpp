@@ -82,6 +82,31 @@ inline constexpr std::size_t kColumnsForAnOffice = 8;
 // Rows go again for this long while somebody else has their column. It is enough for a truncation, behind
 // which all senders would otherwise queue.
 inline Duration send_again_for(const Costs& costs) { return std::max<Duration>(100ms, 128 * costs.access); }
+// Under overload one verdict takes longer than that. So once a few columns have left, the others also go
+// until several have said the same.
+inline std::uint32_t bounces_of_a_held_column(std::uint32_t visits) {
+  return visits < kVisitsOfABusyPeer ? 1 : 4;
+}
+// Each column that leaves takes a task, and adds its looks to the server's load. So the more have left, the
+// longer the next one stays. After a minute some 800 have left, and after an hour 6,000.
+inline Duration beside_visits(Duration usual, std::uint32_t visits) {
+  const std::int64_t steps = visits / 32;
+  return usual * (1 + steps * steps);
+}
+inline Duration rest_after_a_bounce(Duration age) {
+  return std::clamp<Duration>(age / 16, std::min(age / 4, kLazyTick), 100ms);
+}
+// The office never queues, so it gets a column back only once the lock's queue is empty. Over a network, a
+// sender that has waited there therefore sends its next rows again for several times as long. The wait counts
+// only as far as one commit of every peer would explain it, since slow holders are no senders.
+inline Duration stay_away_for(Duration waited, Duration commits_of_all) {
+  return 8 * std::min(waited, commits_of_all);
+}
+inline constexpr Duration kLongestCommit = 20ms;  // For that sum. A steward that takes longer is in trouble.
+// Appends that always queued at once would keep the office out for good, unless a holder served them. So
+// where none can, they wait for the office as other rows do, for so many turns after a sign that only senders
+// want the column.
+inline constexpr std::uint8_t kPatientTurns = 2;
 // On memory the senders give up one at a time, this far apart. The office never queues, and a queue of them
 // all would never empty, since each has to get a core in its turn.
 inline constexpr Duration kBetweenSendersThatQueue = 20ms;

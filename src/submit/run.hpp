@@ -30,11 +30,21 @@ class JobRun {
   // The same for those of which only the offer is known.
   void leave_unplaced(bool dirty) const;
 
+  // For a run that its own peer commits. If it has bound jobs, unlocks wait until the queue has its answer.
+  void keep_guards(Leftovers::Sending sending) {
+    if (!sending) return;
+    GuardNumber mark = 0;
+    for (const Job& job : *this) mark = std::max(mark, job.fence.mark());
+    *sending = mark;
+    if (mark != 0) sending_ = std::move(sending);
+  }
+
  private:
   friend class RowQueue;
   friend class JobsAhead;
 
   Jobs jobs_;
+  Leftovers::Sending sending_;
 };
 
 // Where the jobs of some runs lie, in order. Walking a run fetches one job at a time, and this many side by

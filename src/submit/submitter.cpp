@@ -19,8 +19,9 @@ class Helping {
 Submitter& Submitter::of(Peer& peer) {
   return peer.attachment.get([&] {
     std::shared_ptr<Submitter> made = Maker(peer.platform()).own(new Submitter(peer));
+    made->register_for_exit();  // That can fail, so the peer gets its pointers only afterwards.
     peer.on_close = [submitter = made.get()] { submitter->close(); };
-    made->register_for_exit();
+    peer.start_again = [submitter = made.get()] { submitter->start_tasks_again(); };
     return made;
   });
 }
@@ -74,6 +75,11 @@ Time Submitter::drive() {
 void Submitter::leave_work_to_tasks() {
   if (context.over_network) return;
   for (Path* path : paths_) path->leave_work_to_tasks();
+}
+
+void Submitter::start_tasks_again() {
+  const Helping helping(helpers_);
+  if (!context.stopping()) std::ignore = attempt_in_memory([&] { mailboxes_.leave_work_to_tasks(); });
 }
 
 void Submitter::help() {

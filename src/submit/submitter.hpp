@@ -55,6 +55,7 @@ class Submitter final : public std::enable_shared_from_this<Submitter>, Dispatch
   void close();
   // It gives the number that are left.
   std::uint64_t await_last_rows();
+  void start_tasks_again();
   void join_tasks();
 
   MailboxPath mailboxes_;

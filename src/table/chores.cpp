@@ -2,6 +2,7 @@
 
 #include "platform/fail.hpp"
 #include "platform/interruption.hpp"
+#include "platform/memory.hpp"
 #include "table/tenure.hpp"
 
 namespace fablock::detail {
@@ -22,7 +23,7 @@ Duration longest_stall(const Costs& costs) {
 bool Chores::start(std::function<bool()> body) {
   ++adopting_;
   auto run = [this, body = std::move(body)]() mutable {
-    if (!body()) dropped_ = true;
+    if (const Result<bool> done = attempt_in_memory(body); !done || !*done) dropped_ = true;
     body = nullptr;  // It may be all that keeps an ended life.
   };
   const bool started = closed_at_.load() == kNever && attempt([&] { tasks_.start(std::move(run)); });

@@ -29,6 +29,7 @@ class Chores {
   // Waits for them, and drops those that are left after kWaitAtClose. Inherited ones go as soon as they
   // stall.
   void close();
+  bool is_closing() const { return closed_at_.load() != kNever; }
   bool any_dropped() const { return dropped_; }
 
  private:

@@ -40,10 +40,14 @@ Result<Guards> hand_over(detail::Peer& peer, Result<Guards> locked, Deadline dea
     for (Guard& guard : guards) Access::give_back(guard, deadline.from(peer.platform().now()));
     return Error(Errc::revoked,
                  detail::text("this peer was revoked and has lost its locks, such as domain '", *dead,
-                              "', whose guard is still open; it carries on as a new life"));
+                              "', whose guard is still open; it rejoins as a new life if it can"));
   }
   for (Guard& guard : guards) Access::count_as_open(guard);
   return locked;
+}
+
+void note_locker(const detail::Peer& peer) {
+  peer.process_guards()->strays.note_own_work(*detail::Caller::current(peer.platform())->worker);
 }
 
 std::shared_ptr<detail::Holding> acquire(OpenDomain& domain, Time deadline, bool waits) {
@@ -115,6 +119,7 @@ Result<Guard> Access::lock_for_call(const Domain& domain, Deadline deadline) {
 }
 
 Result<Guard> Domain::lock(Deadline deadline) const {
+  note_locker(open_->peer());
   return hand_over(open_->peer(), lock_by(*open_, deadline, Errc::timeout), deadline);
 }
 
@@ -124,12 +129,14 @@ Result<Guard> Domain::lock(std::stop_token stop, Deadline deadline) const {
 }
 
 Result<Guard> Domain::try_lock() const {
+  note_locker(open_->peer());
   const detail::Trying trying(open_->peer().platform());
   return hand_over(open_->peer(), lock_by(*open_, detail::Duration(), Errc::busy), detail::Duration());
 }
 
 Result<std::vector<Guard>> lock_all(std::span<const Domain> domains, Deadline deadline) {
   if (domains.empty()) return std::vector<Guard>();
+  note_locker(Access::open(domains.front())->peer());
   return hand_over(Access::open(domains.front())->peer(), Access::lock_all_for_call(domains, deadline),
                    deadline);
 }

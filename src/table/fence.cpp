@@ -2,10 +2,15 @@
 
 #include <algorithm>
 
-#include "table/open_domain.hpp"
+#include "table/guard_call.hpp"
 
 namespace fablock::detail {
 namespace {
+
+constexpr const char* kOptOut =
+    "work that does not rely on that lock can use independent() on its column, or an independent Table";
+
+constexpr const char* kStillUnlocking = "a guard that the change is bound to is still being unlocked";
 
 struct Scopes {
   std::shared_ptr<const EarlierGuardsScope::Link> innermost;
@@ -17,7 +22,7 @@ auto& innermost_scope(Platform& platform) { return platform.locals().get<Scopes>
 // alone is cut off, since it would keep its lock from others meanwhile.
 bool still_has_access(LifeGuards& life, const Member& caller, DomainIndex held) {
   const Result<bool> answer = attempt([&] { return life.has_access(held); });
-  if (!answer.is(Errc::unavailable) || caller.fabric.deadline() != kNever) return answer.value();
+  if (!answer.is(Errc::unavailable) || caller.fabric.deadline() < kFarOff) return answer.value();
   ask_for_access(caller, held);
   return life.has_access(held);
 }
@@ -28,6 +33,12 @@ void add_open(ProcessGuards& process, std::vector<EarlierGuards::Open>& open) {
     const GuardNumber mark = life->next_number();
     if (life->any_open()) open.push_back({std::move(life), mark});
   }
+}
+
+EarlierGuards open_beside(const Peer& peer) {
+  EarlierGuards guards;
+  if (peer.process_guards()->any_open() && !peer.forked()) add_open(*peer.process_guards(), guards.open);
+  return guards;
 }
 
 }  // namespace
@@ -42,31 +53,49 @@ std::vector<EarlierGuards::Open> EarlierGuards::open_now(const Platform& platfor
 // An empty scope stays out of the chain, so that it costs the changes inside it nothing.
 EarlierGuardsScope::EarlierGuardsScope(Platform& platform, EarlierGuards guards)
     : innermost_(innermost_scope(platform)), outer_(innermost_) {
-  if (guards.open.empty() && guards.lost.empty()) return;
+  if (guards.open.empty() && guards.lost.empty() && !guards.worker) return;
   innermost_ = std::make_shared<const Link>(Link{std::move(guards), outer_});
 }
 
+EarlierGuardsScope::EarlierGuardsScope(const Domain& any_of_the_region)
+    : EarlierGuardsScope(Access::open(any_of_the_region)->peer().platform(),
+                         open_beside(Access::open(any_of_the_region)->peer())) {}
+
 EarlierGuardsScope::~EarlierGuardsScope() { innermost_ = std::move(outer_); }
+
+bool EarlierGuardsScope::any(Platform& platform) { return innermost_scope(platform) != nullptr; }
+
+void note_work_with_no_guard(const Peer& peer) {
+  Worker& worker = *Caller::current(peer.platform())->worker;
+  if (!worker.has_own_work && ProcessGuards::with_any_open(peer.platform()).empty())
+    peer.process_guards()->strays.note_own_work(worker);
+}
 
 Fence Fence::of_process(const Peer& peer) {
   ProcessGuards& process = *peer.process_guards();
   const EarlierGuardsScope::Link* scope = innermost_scope(peer.platform()).get();
-  if (!process.any_open() && scope == nullptr) return {};
+  if (!process.any_open()) {
+    note_work_with_no_guard(peer);
+    if (scope == nullptr && !process.strays.any()) return {};
+  }
 
   std::vector<EarlierGuards::Open> open;
   add_open(process, open);
   Bonds bonds;
   const auto bind = [&](Bond bond) {
     bond.own = bond.life->peer == peer.serial;
-    if (bond.own || (!peer.is_independent() && bond.life->process.get() == &process))
-      bonds.all.push_back(std::move(bond));
+    if (!bond.own && (peer.is_independent() || bond.life->process.get() != &process)) return;
+    bond.same_memory = bond.own || bond.life->shares_memory_with(peer);
+    bonds.all.push_back(std::move(bond));
   };
   for (const auto& [life, mark] : open) bind({.life = life, .mark = mark});
   const std::size_t open_lives = bonds.all.size();
   const auto any_present = [&](const auto& wanted) {
     return std::ranges::any_of(std::span(bonds.all).first(open_lives), wanted);
   };
+  const Worker* worker = Caller::current(peer.platform())->worker.get();
   for (; scope != nullptr; scope = scope->outer.get()) {
+    if (scope->guards.worker) worker = scope->guards.worker.get();
     for (const EarlierGuards::Open& earlier : scope->guards.open) {
       const auto is_same = [&](const Bond& bond) {
         return bond.life == earlier.life && bond.mark == earlier.mark;
@@ -80,8 +109,11 @@ Fence Fence::of_process(const Peer& peer) {
     }
   }
   bonds.other_tables = !std::ranges::all_of(bonds.all, &Bond::own);
+  bonds.strayed_from =
+      process.strays.lost_domain(*worker, peer.is_independent() ? std::optional(peer.serial) : std::nullopt);
   Fence fence;
-  if (!bonds.all.empty()) fence.bonds_ = std::make_shared<const Bonds>(std::move(bonds));
+  if (!bonds.all.empty() || bonds.strayed_from)
+    fence.bonds_ = std::make_shared<const Bonds>(std::move(bonds));
   return fence;
 }
 
@@ -103,8 +135,6 @@ std::optional<std::string> Fence::Bond::lost_domain() const {
 }
 
 Error Fence::Bond::refusal(const std::string& name, const char* fate) const {
-  constexpr const char* kOptOut =
-      "work that does not rely on that lock can use independent() on its column, or an independent Table";
   const std::string message =
       kind == Kind::tie
           ? text("the column is tied to the guard of domain '", name, "', whose peer has been revoked since")
@@ -124,11 +154,56 @@ bool Fence::own_bond_besides(LifeId life) const {
 }
 
 bool Fence::has_lost_guard() const {
-  return std::ranges::any_of(bonds_->all, [](const Bond& bond) { return bond.lost_domain().has_value(); });
+  return bonds_->strayed_from ||
+         std::ranges::any_of(bonds_->all, [](const Bond& bond) { return bond.lost_domain().has_value(); });
+}
+
+GuardNumber Fence::mark() const {
+  return bonds_ && !bonds_->all.empty() ? std::ranges::max_element(bonds_->all, {}, &Bond::mark)->mark : 0;
+}
+
+bool Fence::any_unlocking() const {
+  return std::ranges::any_of(bonds_->all, [](const Bond& bond) {
+    return bond.kind == Kind::open_guards && bond.life->is_unlocking(bond.mark);
+  });
+}
+
+LifeGuards* Fence::find_lender() const {
+  if (is_bound_to_own_guard()) return nullptr;
+  const auto found = std::ranges::find_if(bonds_->all, [](const Bond& bond) {
+    return !bond.own && bond.same_memory && !bond.life->has_ended() && bond.binding_domain();
+  });
+  return found != bonds_->all.end() ? found->life.get() : nullptr;
+}
+
+Result<std::vector<Guard>> Fence::lock_all(std::span<const Domain> domains, Time deadline,
+                                           std::size_t* taken) const {
+  while (const std::shared_ptr<Tenure> borrowed = borrow_life()) {
+    std::vector<Domain> handles;
+    for (const Domain& domain : domains) handles.push_back(in_life(domain, borrowed));
+    Result<std::vector<Guard>> guards = Access::lock_all_for_call(handles, deadline, taken);
+    if (!guards.is(Errc::revoked)) return guards;
+    // The guard may have been unlocked before that life ended.
+    for (const Bond& bond : bonds_->all) {
+      const std::optional<std::string> domain =
+          bond.life == borrowed->guards ? bond.binding_domain() : std::nullopt;
+      if (domain) return bond.refusal(*domain);
+    }
+    if (taken != nullptr) *taken = 0;
+  }
+  return Access::lock_all_for_call(domains, deadline, taken);
 }
 
 void Fence::require_life(LifeId life) const {
   if (!bonds_) return;
+  if (const std::optional<std::string>& domain = bonds_->strayed_from) {
+    throw Error(
+        Errc::revoked,
+        text("this thread may be working for the guard of domain '", *domain,
+             "', which was lost: end the thread, or let the one that had the guard take its next lock; ",
+             kOptOut),
+        false);
+  }
   for (const Bond& bond : bonds_->all) {
     if (bond.own ? bond.life->id == life : !bond.life->has_ended()) continue;
     if (const std::optional<std::string> domain = bond.binding_domain()) throw bond.refusal(*domain);
@@ -157,6 +232,40 @@ void Fence::confirm(const Member& member, DomainIndex held) const {
   confirm(member, held, answers);
 }
 
+Leftovers::Sending Fence::begin_commit(const Tenure& tenure, DomainIndex held) const {
+  const Member& member = *tenure.member;
+  for (;;) {
+    if (Leftovers::Sending sending = bonds_ ? tenure.guards->begin_commit() : nullptr; !awaits_unlock()) {
+      if (sending) *sending = mark();
+      confirm(member, held);
+      return sending;
+    }
+    if (member.platform.expired(member.fabric.deadline())) fail(Errc::timeout, kStillUnlocking);
+    member.platform.sleep_until(member.platform.now() + kBetweenLooksAtAnUnlock);
+  }
+}
+
+Leftovers::Sending Fence::begin_long_change(const Member& member, DomainIndex held) const {
+  // Only an unlock that waits for this very thread, as for a callback of on_loss(), takes longer.
+  constexpr auto kLongestUnlock = 5 * kLongestSilence;
+  Platform& platform = member.platform;
+  for (const Time began = platform.now(); bonds_;) {
+    auto sending = std::make_shared<Leftovers::Sending::element_type>(mark());
+    for (const Bond& bond : bonds_->all) {
+      if (bond.same_memory && bond.kind == Kind::open_guards && bond.life->over_network)
+        bond.life->leftovers.note_long_change(sending);
+    }
+    if (!awaits_unlock()) {
+      confirm(member, held);
+      return sending;
+    }
+    sending.reset();
+    if (platform.now() - began > kLongestUnlock) fail(Errc::unavailable, kStillUnlocking);
+    platform.sleep_until(platform.now() + kBetweenLooksAtAnUnlock);
+  }
+  return nullptr;
+}
+
 // The bonds are in order of age, and a life that is known to have ended is the likelier cause.
 Error Fence::refusal() const {
   for (const bool ended_only : {true, false}) {
@@ -168,10 +277,11 @@ Error Fence::refusal() const {
   return {Errc::revoked, "this peer was revoked and has lost its locks"};
 }
 
-void Fence::note_in_doubt(DomainIndex column, Epoch epoch) const {
+void Fence::note_in_doubt(DomainIndex column, Epoch epoch, Grantee grantee) const {
   if (!bonds_) return;
   for (const Bond& bond : bonds_->all) {
-    if (bond.own && bond.kind == Kind::open_guards) bond.life->leftovers.note_commit(column, epoch);
+    if (bond.same_memory && bond.kind == Kind::open_guards)
+      bond.life->leftovers.note_commit(column, epoch, grantee);
   }
 }
 
@@ -180,17 +290,6 @@ void Fence::note_sent_in_doubt() const {
   for (const Bond& bond : bonds_->all) {
     if (bond.own && bond.kind == Kind::open_guards) bond.life->leftovers.note_sent_rows();
   }
-}
-
-void confirm_fence_of(const Guard& guard) {
-  Holding* const holding = Access::holding(guard);
-  if (holding == nullptr || Access::open_guard(guard) == nullptr) return;
-  if (holding->tenure().guards->has_ended()) return;  // The change itself fails, and blames no newer guard.
-  const Peer& peer = holding->peer();
-  if (!peer.process_guards()->has_several_lives() && !holding->tenure().guards->any_lost() &&
-      innermost_scope(peer.platform()) == nullptr)
-    return;
-  if (!peer.forked()) Fence::of_process(peer).confirm(*holding->tenure().member, holding->entry().index);
 }
 
 }  // namespace fablock::detail

@@ -5,13 +5,18 @@
 // guard's
 //     life. After a revocation the guard's domain is reclaimed only once it has landed or never can: see
 //     lock/office/drain.hpp. It is never offered to another peer.
-// F2  For a guard of another Table, that life is asked while the change's own domain is held. If it still has
-//     access, no successor has begun, and whatever a successor does to that domain comes after the change.
+// F2  A change that takes its own locks, and is bound to no guard of its own peer, takes them in the life of
+//     the other Table's guard. Every other Table's life is also asked while the change's domain is held. If
+//     it still has access, no successor has begun, and whatever one does to that domain comes after the
+//     change.
 // F3  A change is free of a life once every guard of it that was open at the start has been unlocked. A lost
 //     guard binds it for good.
 // F4  A guard can be lost in a life that goes on, as when a commit or an unlock meets a silent server.
 //     That is noted before its release, and looked for while the change's own domain is held, as in F2.
 //     A row that is with a steward already is decided before the release.
+// F5  Over a network an unlock can fail though its release lands. So it first waits for the bound changes
+//     that are on their way, and no other sets out until the unlock has its outcome.
+// F6  A lost guard that has been dropped still refuses the threads that may work for it: see strays.hpp.
 //
 // journal/fences.md has the argument.
 #pragma once
@@ -23,6 +28,8 @@
 
 namespace fablock::detail {
 
+inline constexpr std::chrono::microseconds kBetweenLooksAtAnUnlock{200};
+
 // A value, which is cheap to copy. The default one binds nothing.
 class Fence {
  public:
@@ -30,7 +37,7 @@ class Fence {
   using Answers = std::vector<std::pair<const LifeGuards*, bool>>;
 
   Fence() = default;
-  // For a change that starts now, through that peer. With no guard open it costs one load.
+  // For a change that starts now, through that peer. With no guard open it costs a few loads.
   static Fence of_process(const Peer& peer);
   // For a change that answers to one guard of its own peer alone, whose unlock requests that stop.
   static Fence of_guard(const GuardId& guard, std::stop_token unlocking);
@@ -45,6 +52,21 @@ class Fence {
   // Whether a steward may commit it.
   bool may_be_sent() const { return !needs_confirming() && !is_cancelled(); }
   std::stop_token unlocking() const { return bonds_ ? bonds_->unlocking : std::stop_token(); }
+
+  // If so, it must not set out yet (F5). Ask after Leftovers::begin_sending(), and before the questions
+  // above.
+  bool awaits_unlock() const { return bonds_ && any_unlocking(); }
+  // The open guards that bind it have lower numbers than this.
+  GuardNumber mark() const;
+  // The life of another peer in which it must take its locks (F2), or null.
+  LifeGuards* lender() const { return bonds_ && bonds_->other_tables ? find_lender() : nullptr; }
+  std::shared_ptr<Tenure> borrow_life() const {
+    LifeGuards* const life = lender();
+    return life != nullptr ? life->lend() : nullptr;
+  }
+  // Access::lock_all_for_call(), in the right life.
+  Result<std::vector<Guard>> lock_all(std::span<const Domain> domains, Time deadline,
+                                      std::size_t* taken = nullptr) const;
 
   // These four are about the lives of the change's own peer (F1), and make no access.
   bool may_land_in(LifeId life) const {
@@ -63,6 +85,10 @@ class Fence {
   // it from Peer::report().
   void confirm(const Member& member, DomainIndex held, Answers& answers) const;
   void confirm(const Member& member, DomainIndex held) const;
+  // confirm() for a change that may wait there for an unlock. Keep the result until the change is decided.
+  Leftovers::Sending begin_commit(const Tenure& tenure, DomainIndex held) const;
+  // The same for one that cannot withdraw, and may take long. Unlocks end by themselves, so it heeds no stop.
+  Leftovers::Sending begin_long_change(const Member& member, DomainIndex held) const;
   // For a change that has outlived a life. It names the guard's domain, and the way out.
   Error refusal() const;
   // That in place of a revocation of its own peer, and any other error as it is.
@@ -70,8 +96,8 @@ class Fence {
     return error.code() == Errc::revoked && is_bound_to_own_guard() ? refusal() : error;
   }
 
-  // Keeps the guards of its own peer until a commit that is in doubt has been decided.
-  void note_in_doubt(DomainIndex column, Epoch epoch) const;
+  // Keeps the guards until a commit that is in doubt has been decided.
+  void note_in_doubt(DomainIndex column, Epoch epoch, Grantee grantee = Grantee::call) const;
   // The same for rows that are with a steward.
   void note_sent_in_doubt() const;
 
@@ -91,6 +117,7 @@ class Fence {
 
     std::shared_ptr<LifeGuards> life;
     bool own = true;
+    bool same_memory = true;
     Kind kind = Kind::open_guards;
     GuardNumber mark = 0;
     std::string domain{};
@@ -99,30 +126,20 @@ class Fence {
     std::vector<Bond> all;
     bool other_tables = false;
     std::stop_token unlocking{};
+    std::optional<std::string> strayed_from{};  // The domain, if the change is a stray's.
   };
 
   bool own_bond_besides(LifeId life) const;
   bool has_lost_guard() const;
+  bool any_unlocking() const;
+  LifeGuards* find_lender() const;
 
   LifeId only_in_ = 0;
   std::shared_ptr<const Bonds> bonds_;
 };
 
-// Fence::of_process() and confirm() for a guard that a public lock call gave, at no cost if its life is the
-// only one and has lost nothing. Call it outside Holding::call().
-void confirm_fence_of(const Guard& guard);
-
-// Comes before a change through those guards. A refusal may have cut their holder's work in half, so it marks
-// them dirty.
-void confirm_process_fence(std::ranges::range auto&& guards) {
-  try {
-    confirm_fence_of(*std::ranges::begin(guards));
-  } catch (const Error&) {
-    for (Guard& guard : guards) guard.mark_dirty();
-    throw;
-  }
-}
-inline void confirm_process_fence(Guard& guard) { confirm_process_fence(std::span(&guard, 1)); }
+// The calling thread has work of its own, if the process has no guard open. See strays.hpp.
+void note_work_with_no_guard(const Peer& peer);
 
 // The guards that bound a call when it began. It is for one that takes its fence only later, or again: after
 // it has read its rows, been interrupted by a signal, or waited to be awaited.
@@ -139,6 +156,8 @@ struct EarlierGuards {
   // For a binding whose tasks can outlive the guards that they were started under. These bind unless the
   // process holds their domains again.
   std::vector<GuardId> lost;
+  // For a binding that knows which thread has handed the call over. Only that one can be a stray.
+  std::shared_ptr<Worker> worker{};
 };
 
 // While it lives, the calling thread's changes are bound to those guards too, and to those of outer scopes.
@@ -147,9 +166,13 @@ class EarlierGuardsScope {
   // With those that are open now.
   explicit EarlierGuardsScope(Platform& platform)
       : EarlierGuardsScope(platform, {.open = EarlierGuards::open_now(platform), .lost = {}}) {}
+  // The same for one region, at the cost of a few loads if there are none.
+  explicit EarlierGuardsScope(const Domain& any_of_the_region);
   EarlierGuardsScope(Platform& platform, EarlierGuards guards);
   EarlierGuardsScope(const EarlierGuardsScope&) = delete;
   ~EarlierGuardsScope();
+
+  static bool any(Platform& platform);
 
   struct Link {
     EarlierGuards guards;

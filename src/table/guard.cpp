@@ -16,6 +16,15 @@ void stay_behind_leftovers(Holding& holding, const detail::OpenGuard& open) try 
   end_life(*holding.tenure().member);
 }
 
+// F5 of fence.hpp. A release that has been sent may land even if the unlock then fails.
+void hold_back_bound_rows(Holding& holding, detail::OpenGuard& open) try {
+  if (!open.id.life->over_network || holding.peer().forked()) return;
+  open.id.life->begin_unlock(open);
+  open.id.life->leftovers.keep_bound_rows_ahead_of(holding, open.id.number);
+} catch (const std::bad_alloc&) {
+  end_life(*holding.tenure().member);
+}
+
 // A revocation that it meets is left for the peer's next call to tell.
 Result<> release_quietly(Holding& holding, const Guard& guard, std::optional<detail::Cargo> cargo) {
   return holding.peer().call([&] {
@@ -53,6 +62,7 @@ template <class Release>
 Result<> detail::Access::end(Guard& guard, Release&& release) {
   std::shared_ptr<Holding> holding;
   const OpenGuardPointer open = std::move(guard.open_);
+  if (open) hold_back_bound_rows(*guard.holding_, *open);
   holding = take(guard, open.get());
   Result<> released = release(*holding);
   if (open) open->unlocked = bool(released);
@@ -87,8 +97,7 @@ Guard detail::Access::guard(std::shared_ptr<Holding> holding) {
 
 void detail::Access::count_as_open(Guard& guard) {
   const Holding& holding = *guard.holding_;
-  guard.open_ =
-      holding.tenure().guards->open(holding.entry(), Caller::current(holding.peer().platform())->serial);
+  guard.open_ = holding.tenure().guards->open(holding.entry(), *Caller::current(holding.peer().platform()));
 }
 
 Result<> detail::Access::release(Guard& guard, Cargo cargo) {

@@ -34,6 +34,14 @@ inline Error of_own_guard(const Error& error) {
   return error.code() == Errc::revoked ? Error(Errc::revoked, error.what()) : error;
 }
 
+// Unlocks a guard that the call took itself. It gives up on a silent server only as the call's deadline says.
+inline Result<> unlock_in_call(Guard& guard) {
+  Result<> done = Access::release(guard, Access::holding(guard)->hold().grant().cargo);
+  if (done.is(Errc::timeout) || done.is(Errc::cancelled))
+    return Error(Errc::unavailable, done.error().what());
+  return done;
+}
+
 // Runs `body(holding)` as a public call.
 template <class Body>
 Result<> as_guard_call(const Guard& guard, Body&& body) {

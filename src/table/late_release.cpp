@@ -22,6 +22,7 @@ class LateRelease {
       return true;
     }
     member_.fabric.follow(followed_);
+    hold_.release_behind(tie_->behind());
     std::ignore = attempt([&] { hold_.release_by(outcome_, member_.platform.now()); });
     return false;
   }

@@ -5,6 +5,7 @@
 #include "lock/office/term_heartbeat.hpp"
 #include "table/holder.hpp"
 #include "table/late_release.hpp"
+#include "table/silent_stripes.hpp"
 
 namespace fablock::detail {
 
@@ -26,17 +27,21 @@ Holding::Holding(std::shared_ptr<Peer> peer, std::shared_ptr<Tenure> tenure, Dom
   head_is_current_in = record.holder_epoch();
   note_annex(head_at_open);
   adopt_clock_floor(tenure_->locks);
+  if (tail_of(record.cargo) != entry_.origin) first_sound_epoch_ = lost_commits().first_sound_epoch(record);
 }
 
 bool Holding::acquire(Time deadline) { return visit({.deadline = deadline}).grant.has_value(); }
 
 Visit Holding::visit(const Call& call) {
-  Visit visit = visit_unless_deleted(call);
-  if (visit.grant || visit.record)
-    seen_served.store(visit.record && visit.record->serving(), std::memory_order_relaxed);
-  kept_by_office.store(visit.kept_by_office, std::memory_order_relaxed);
-  if (visit.grant && !keep(Hold(local_, *visit.grant), call.deadline)) visit.grant.reset();
-  return visit;
+  for (;;) {
+    Visit visit = visit_unless_deleted(call);
+    if (visit.grant || visit.record)
+      seen_served.store(visit.record && visit.record->serving(), std::memory_order_relaxed);
+    kept_by_office.store(visit.kept_by_office, std::memory_order_relaxed);
+    if (!visit.grant || keep(Hold(local_, *visit.grant), call.deadline)) return visit;
+    visit.grant.reset();
+    if (!outwait_silent_catalogue(*tenure_->member, call.deadline, call.cancel)) return visit;
+  }
 }
 
 // A later domain may have this one's lock, and keep it for good. Another thread may own this object
@@ -56,7 +61,7 @@ Visit Holding::visit_unless_deleted(Call call) {
   return tenure_->locks.visit(local_, call);
 }
 
-// False if the deadline passes before the domain is known to exist.
+// False if it has given the lock back, because a silent server cannot say whether the domain exists.
 bool Holding::keep(Hold hold, Time deadline) {
   const Grant grant = hold.grant();
   const Result<bool> alive = attempt([&] { return exists(grant, deadline); });
@@ -66,6 +71,7 @@ bool Holding::keep(Hold hold, Time deadline) {
     alive.value();
     fail_deleted();
   }
+  if (grant.epoch < first_sound_epoch_) condemn_record(hold);
   shared_ = grant.epoch > std::exchange(existed_at_, grant.epoch) + 1;
   // A dead writer's phase would keep readers with no lock out for the whole of this hold.
   if (phase_of(grant.cargo) == Phase::writing && !may_await_a_row(grant.cargo))
@@ -75,6 +81,17 @@ bool Holding::keep(Hold hold, Time deadline) {
   return true;
 }
 
+LostCommits Holding::lost_commits() const {
+  return {fabric(), tenure_->member->layout, entry_, tenure_->member->pool};
+}
+
+// Each refusal spends an epoch, so enough of them would hide the loss. So the record gets a stamp that is not
+// this domain's, which every later grant reports as damage, until a restore finds the rows.
+void Holding::condemn_record(Hold& hold) const {
+  hold.commit({hold.grant().cargo.value, entry_.foreign_stamp()});
+  throw lost_commits().error();
+}
+
 // The stamp tells, unless a deleter was cut short before changing it or it has had enough epochs to come full
 // circle. A column may stay dirty for good, but its next row ends Cargo::kCutShort.
 bool Holding::exists(const Grant& grant, Time deadline) {
@@ -82,9 +99,15 @@ bool Holding::exists(const Grant& grant, Time deadline) {
   const bool warned = grant.cargo.stamp != entry_.stamp() || grant.epoch - existed_at_ >= kEpochsTrusted;
   if (!warned && !cut_short) return true;
   const ScopedDeadline bounded(fabric(), deadline);
-  const Address head = head_line(tenure_->member->layout, entry_.index);
+  const Layout& layout = tenure_->member->layout;
+  const Address head = head_line(layout, entry_.index);
   if (warned) request_line(fabric(), head);
-  if (!find_extent()) return false;
+  if (layout.stripe_of(entry_.index) == 0) {
+    if (!find_extent()) return false;
+  } else if (cut_short || grant.cargo.stamp != entry_.stamp() || !find_extent_in_own_stripe()) {
+    const UnlessSilent briefly(peer_->platform(), fabric());
+    if (!find_extent()) return false;
+  }
   if (warned) note_annex(load_line(fabric(), head));
   if (!entry_.owns(grant.cargo))
     fail(Errc::corrupt, "the record of domain '", entry_.name, "' belongs to another domain");
@@ -95,10 +118,24 @@ void Holding::note_annex(const Line& head) { kept_lines = may_have_annex(head) ?
 
 bool Holding::find_extent() {
   const std::optional<Extent> extent = current_extent(fabric(), tenure_->member->layout, entry_);
-  if (!extent || extent == entry_.extent) return extent.has_value();
-  entry_.extent = *extent;
-  if (const auto latest = latest_.lock()) latest->note(*extent);
-  return true;
+  if (extent) note_extent(*extent);
+  return extent.has_value();
+}
+
+// The next domain at this index replaces the copy, long before a stamp can come full circle. A growth takes
+// the copy out before it commits. False if there is none, which proves nothing.
+bool Holding::find_extent_in_own_stripe() {
+  const Layout& layout = tenure_->member->layout;
+  const std::optional<DomainEntry> copy = decode_extent_copy(
+      layout, entry_.index, entry_.generation, read_line(fabric(), delivery_line(layout, entry_.index)));
+  if (copy) note_extent(copy->extent);
+  return copy.has_value();
+}
+
+void Holding::note_extent(const Extent& extent) {
+  if (extent == entry_.extent) return;
+  entry_.extent = extent;
+  if (const auto latest = latest_.lock()) latest->note(extent);
 }
 
 // Damage can turn a record back by one write if its writer has just died, so there are two.
@@ -135,7 +172,7 @@ Grant Holding::as_left(Grant outcome) const {
 }
 
 void Holding::release(Grant outcome) {
-  if (tie_) put_off_release(as_left(outcome));
+  if (tie_) return put_off_release(as_left(outcome));
   // It must not queue again while it has other locks.
   if (chore && !hold_->is_only_one()) finish_chore(outcome.cargo);
   Chore rest = std::exchange(chore, nullptr);
@@ -193,21 +230,23 @@ bool Holding::work_in_turns(Chore& rest) {
 }
 
 void Holding::post_release(Grant outcome) {
-  if (tie_) put_off_release(as_left(outcome));
+  if (tie_) return put_off_release(as_left(outcome));
   if (chore) finish_chore(outcome.cargo);
   outcome = as_left(outcome);
   take_hold().post_release(outcome);
 }
 
-// Its guard has ended with tied work in doubt.
+// Its guard has ended with tied work in doubt, or still under way.
 void Holding::put_off_release(Grant outcome) {
   std::shared_ptr<Tie> tie = std::move(tie_);
+  const bool is_only_slow = tie->is_only_slow();
   release_once_decided(*peer_, tenure_, std::move(tie), take_hold(), outcome);
+  if (is_only_slow) return;
   fail(Errc::timeout, "the unlock waits for a tied commit that is in doubt: ", fabric().trouble());
 }
 
 void Holding::give_back(Time deadline) {
-  if (tie_) put_off_release(hold_->grant());
+  if (tie_) return put_off_release(hold_->grant());
   Hold hold = take_hold();
   hold.release_by(hold.grant(), deadline);
 }
@@ -231,7 +270,7 @@ Notice& Holding::loss_notice() {
 }
 
 void Holding::end_guard() {
-  if (tie_ && tie_->close(*tenure_->member)) tie_.reset();
+  if (tie_ && tie_->close(*tenure_->member)) hold_->release_behind(std::exchange(tie_, nullptr)->behind());
   if (loss_notice_) std::exchange(loss_notice_, nullptr)->withdraw();
 }
 
@@ -239,6 +278,14 @@ void Holding::end_guard() {
 void ask_for_access(const Member& member, DomainIndex domain) {
   if (member.pool.costs().network) request_line(member.fabric, member.layout.domain(domain).record());
   member.fabric.complete();
+}
+
+Domain in_life(const Domain& domain, std::shared_ptr<Tenure> borrowed) {
+  if (!borrowed) return domain;
+  const OpenDomain& own = *Access::open(domain);
+  auto made = std::make_shared<OpenDomain>(own.peer_, *own.latest_.get());
+  made->borrowed_ = std::move(borrowed);
+  return Access::domain(std::move(made));
 }
 
 // A forked child abandons the life, for the reasons of Maker::own().
@@ -280,7 +327,7 @@ void OpenDomain::unbind_unless(const Tenure& present) {
 }
 
 std::shared_ptr<Holding> OpenDomain::acquire(Time deadline) {
-  const std::shared_ptr<Tenure> tenure = peer_->tenure(deadline);
+  const std::shared_ptr<Tenure> tenure = borrowed_ ? borrowed_ : peer_->tenure(deadline);
   return peer_->during(*tenure, [&] {
     std::shared_ptr<Holding> holding = bind(tenure, deadline);
     if (!holding->acquire(deadline)) holding.reset();
@@ -300,7 +347,7 @@ Duration OpenDomain::time_to_make_way() {
   const Costs costs = peer_->pool().costs();
   // That is enough to revoke a steward that has died, and to stand in for it.
   if (holding && holding->kept_by_office)
-    return kLongestStewardGrace + std::clamp<Duration>(64 * costs.access, 100ms, 1s);
+    return kLongestStewardGrace + std::clamp<Duration>(64 * costs.access, 280ms, 1s);
   if (!holding || !holding->seen_served || !costs.network) return {};
   return std::clamp<Duration>(32 * costs.access, 50ms, 1s);
 }

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "catalogue/latest_entry.hpp"
+#include "catalogue/lost_commits.hpp"
 #include "fabric/silence_limit.hpp"
 #include "table/attachment.hpp"
 #include "table/blank.hpp"
@@ -37,6 +38,9 @@ class Holding : public std::enable_shared_from_this<Holding> {
   void release(Grant outcome);
   // The same, as Hold::post_release().
   void post_release(Grant outcome);
+  LostCommits lost_commits() const;
+  // For a record that is older than its rows. It fails with Errc::corrupt, as every later grant will.
+  [[noreturn]] void condemn_record(Hold& hold) const;
   // Ends the grant unchanged, for a call that is failing and must keep its deadline.
   void give_back(Time deadline);
   Hold take_hold();
@@ -91,13 +95,15 @@ class Holding : public std::enable_shared_from_this<Holding> {
  private:
   Visit visit_unless_deleted(Call call);
   bool keep(Hold hold, Time deadline);
-  [[noreturn]] void put_off_release(Grant outcome);
+  void put_off_release(Grant outcome);
   void finish_chore(Cargo cargo);
   // False unless some of it is left, which it has waited for in vain.
   bool work_in_turns(Chore& rest);
   bool may_await_a_row(const Cargo& cargo) const;
   Grant as_left(Grant outcome) const;
   void note_annex(const Line& head);
+  bool find_extent_in_own_stripe();
+  void note_extent(const Extent& extent);
   bool exists(const Grant& grant, Time deadline);
   [[noreturn]] void fail_deleted() const;
 
@@ -110,6 +116,7 @@ class Holding : public std::enable_shared_from_this<Holding> {
   std::shared_ptr<Tie> tie_;
   std::shared_ptr<Notice> loss_notice_;
   Epoch existed_at_ = 0;
+  Epoch first_sound_epoch_ = 0;  // See LostCommits. It is as this life found it when it opened the domain.
   std::atomic<std::uint32_t> hushes_at_grant_ = 0;
   bool shared_ = false;  // Others have had the domain between this grant and the last.
   Blank blank_{*tenure_->member, entry_};
@@ -145,16 +152,23 @@ class OpenDomain : public std::enable_shared_from_this<OpenDomain> {
   Error timed_out(std::string cause);
 
   std::atomic<ColumnQueue*> queue{nullptr};  // Of its rows, from the first on. The peer's RowQueue owns it.
+  std::atomic<Epoch> dead_hold{0};           // The last one that a peek has reported.
 
  private:
+  friend Domain in_life(const Domain& domain, std::shared_ptr<Tenure> borrowed);
+
   std::shared_ptr<Holding> bound();
   std::mutex& mutex() const { return peer_->domains.mutex_of(entry().index); }
 
   std::shared_ptr<Peer> peer_;
   mutable LatestEntry latest_;
+  std::shared_ptr<Tenure> borrowed_;
   std::shared_ptr<Holding> holding_;  // mutex() guards these two.
   bool gone_ = false;
 };
+
+// A handle for one call, whose lock is taken in another peer's life. With no life it is the same handle.
+Domain in_life(const Domain& domain, std::shared_ptr<Tenure> borrowed);
 
 // Fails with Errc::revoked unless the life still has access to that domain's stripe.
 void ask_for_access(const Member& member, DomainIndex domain);

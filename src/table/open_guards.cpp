@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "fabric/locate.hpp"
 #include "fabric/silence_limit.hpp"
 #include "platform/caller.hpp"
 #include "platform/per_process.hpp"
@@ -28,6 +29,8 @@ LifeGuards::LifeGuards(const Peer& owner, const std::shared_ptr<Tenure>& tenure)
       peer(owner.serial),
       serial(tenure->serial),
       id(life_id(*tenure->member)),
+      over_network(owner.pool().costs().network),
+      platform_(owner.platform()),
       maker_(owner.platform()),
       tenure_(tenure) {}
 
@@ -46,7 +49,8 @@ LifeGuards::~LifeGuards() {
   process->life_count_ = process->lives_.size();
 }
 
-OpenGuardPointer LifeGuards::open(const DomainEntry& entry, std::uint64_t caller) {
+OpenGuardPointer LifeGuards::open(const DomainEntry& entry, const Caller& caller) {
+  process->strays.note_grant(*caller.worker, entry.name);
   Shard& shard = shard_of(entry.index);
   const std::lock_guard lock(shard.mutex);
   if (shard.spare.empty()) shard.spare.emplace_back();
@@ -56,7 +60,8 @@ OpenGuardPointer LifeGuards::open(const DomainEntry& entry, std::uint64_t caller
   guard.id.number = next_number_++;
   guard.id.index = entry.index;
   guard.leftovers_at_lock = Leftovers::noted;
-  guard.locker = caller;
+  guard.locker = caller.serial;
+  guard.worker = caller.worker;
   guard.unlocked = false;
   guard.place = shard.spare.begin();
   shard.open.splice(shard.open.end(), shard.spare, guard.place);
@@ -66,17 +71,25 @@ OpenGuardPointer LifeGuards::open(const DomainEntry& entry, std::uint64_t caller
   return OpenGuardPointer(&guard);
 }
 
+void LifeGuards::close(OpenGuard& guard) {
+  if (maker_.forked()) return;
+  if (guard.unlocked) return unlist(guard);
+  const std::lock_guard one_at_a_time(process->dropping_);
+  process->strays.note_drop(platform_, guard, /*more_follow=*/ended_ && open_ > 1);
+  unlist(guard);
+}
+
 // A lost guard is listed before it leaves its shard, and not_unlocked() looks in the same order. It stops
 // counting as open before its mark is taken, so no row that saw it open has a later one, and that number is
 // then skipped, so that no later row has the same.
-void LifeGuards::close(OpenGuard& guard) {
-  if (maker_.forked()) return;
+void LifeGuards::unlist(OpenGuard& guard) {
   Shard& shard = shard_of(guard.id.index);
   const std::lock_guard lock(shard.mutex);
   --process->open_;
   --open_;
   // Left in its shard, one that cannot be listed never counts as unlocked.
   const bool stays = !guard.unlocked && !list_as_lost(guard, next_number_++);
+  if (std::exchange(guard.unlocking, false)) --unlocking_;
   guard.id.life.reset();
   if (!stays) shard.spare.splice(shard.spare.begin(), shard.open, guard.place);
 }
@@ -84,6 +97,21 @@ void LifeGuards::close(OpenGuard& guard) {
 void LifeGuards::lose(const OpenGuard& guard) {
   if (maker_.forked() || list_as_lost(guard, ~GuardNumber{0})) return;
   if (const std::shared_ptr<Tenure> tenure = tenure_.lock()) end_life(*tenure->member);
+}
+
+void LifeGuards::begin_unlock(OpenGuard& guard) {
+  const std::lock_guard lock(shard_of(guard.id.index).mutex);
+  guard.unlocking = true;
+  ++unlocking_;
+}
+
+bool LifeGuards::is_unlocking(GuardNumber mark) {
+  if (unlocking_ == 0) return false;
+  return std::ranges::any_of(shards_, [&](Shard& shard) {
+    const std::lock_guard lock(shard.mutex);
+    const auto first = std::ranges::find_if(shard.open, &OpenGuard::unlocking);
+    return first != shard.open.end() && first->id.number < mark;
+  });
 }
 
 bool LifeGuards::list_as_lost(const OpenGuard& guard, GuardNumber last_mark) noexcept try {
@@ -160,6 +188,22 @@ bool LifeGuards::has_access(DomainIndex domain) {
   if (asked.is(Errc::timeout)) fail(Errc::unavailable, asked.error().what());
   asked.value();
   return true;
+}
+
+bool LifeGuards::shares_memory_with(const Peer& other) {
+  if (sharer_ == other.serial) return true;
+  const std::shared_ptr<Tenure> tenure = tenure_.lock();
+  if (!tenure || !is_same_memory(*tenure->pool, other.pool())) return false;
+  sharer_ = other.serial;
+  return true;
+}
+
+std::shared_ptr<Tenure> LifeGuards::lend() {
+  std::shared_ptr<Tenure> tenure = tenure_.lock();
+  if (!tenure) return nullptr;
+  ++loans_;
+  const std::shared_ptr<Tenure> loan(tenure.get(), [tenure](Tenure* lent) { --lent->guards->loans_; });
+  return ended_ ? nullptr : loan;
 }
 
 std::shared_ptr<ProcessGuards> ProcessGuards::of(Platform& platform, std::uint64_t table_id) {

@@ -13,6 +13,7 @@
 #include "fablock/table.hpp"
 #include "platform/fork.hpp"
 #include "table/leftovers.hpp"
+#include "table/strays.hpp"
 
 namespace fablock::detail {
 
@@ -38,8 +39,10 @@ struct GuardId {
 struct OpenGuard {
   GuardId id;
   std::uint64_t locker = 0;             // The serial of a Caller.
+  std::weak_ptr<Worker> worker;         // That caller's.
   std::uint64_t leftovers_at_lock = 0;  // Leftovers::noted.
   bool unlocked = false;                // Its owner sets this once the unlock has succeeded.
+  bool unlocking = false;               // See LifeGuards::begin_unlock().
   std::list<OpenGuard>::iterator place;
 };
 
@@ -50,11 +53,20 @@ class LifeGuards : public std::enable_shared_from_this<LifeGuards> {
   ~LifeGuards();
 
   // It allocates nothing once that domain has had a guard, and locks only a mutex that few domains share.
-  OpenGuardPointer open(const DomainEntry& entry, std::uint64_t caller);
+  OpenGuardPointer open(const DomainEntry& entry, const Caller& caller);
   // A guard that has not been unlocked is lost. A forked child does nothing.
   void close(OpenGuard& guard);
   // For one that stays open though its domain is about to be released. It is lost from now on.
   void lose(const OpenGuard& guard);
+  // From now until it is closed, its domain may have another owner.
+  void begin_unlock(OpenGuard& guard);
+  // Whether that is so of a guard that was open when next_number() gave `mark`.
+  bool is_unlocking(GuardNumber mark);
+  // Leftovers::begin_sending() for this life's own commit of rows that are queued already, if an unlock needs
+  // it.
+  Leftovers::Sending begin_commit() {
+    return over_network && any_open() ? leftovers.begin_sending() : nullptr;
+  }
 
   bool any_open() const { return open_ != 0; }
   bool any_lost() const { return any_lost_; }
@@ -79,10 +91,18 @@ class LifeGuards : public std::enable_shared_from_this<LifeGuards> {
   // Asks the fabric, on that domain's stripe. Fails with Errc::unavailable if the server stays silent.
   bool has_access(DomainIndex domain);
 
+  // False for a peer of a copy of the region, which has the same id.
+  bool shares_memory_with(const Peer& other);
+  // The life, for another peer of this process to take locks in. Null if it has ended.
+  std::shared_ptr<Tenure> lend();
+  // Ask after note_end().
+  bool is_lent() const { return loans_ != 0; }
+
   const std::shared_ptr<ProcessGuards> process;
   const std::uint64_t peer;    // Peer::serial.
   const std::uint64_t serial;  // Tenure::serial.
   const LifeId id;
+  const bool over_network;
   Leftovers leftovers;
 
  private:
@@ -97,13 +117,18 @@ class LifeGuards : public std::enable_shared_from_this<LifeGuards> {
   };
 
   LifeGuards(const Peer& owner, const std::shared_ptr<Tenure>& tenure);
+  void unlist(OpenGuard& guard);
   bool list_as_lost(const OpenGuard& guard, GuardNumber last_mark) noexcept;
   Shard& shard_of(DomainIndex index) { return shards_[index % shards_.size()]; }
 
+  Platform& platform_;
   const Maker maker_;
   const std::weak_ptr<Tenure> tenure_;
   std::atomic<std::size_t> open_{0};
   std::atomic<std::size_t> held_{0};
+  std::atomic<std::size_t> unlocking_{0};
+  std::atomic<std::size_t> loans_{0};
+  std::atomic<std::uint64_t> sharer_{0};  // The serial of the last peer that was found to share its memory.
   std::atomic<GuardNumber> next_number_{0};
   std::array<Shard, 32> shards_;
   std::atomic<bool> ended_{false};
@@ -120,16 +145,20 @@ class ProcessGuards {
   static std::vector<std::shared_ptr<ProcessGuards>> with_any_open(const Platform& platform);
 
   bool any_open() const { return open_ != 0; }
+  std::size_t count_open() const { return open_; }
   // False if no other life than the caller's can have a guard open.
   bool has_several_lives() const { return life_count_ > 1; }
   // Those that have guards open, from the oldest.
   std::vector<std::shared_ptr<LifeGuards>> lives_with_guards();
+
+  Strays strays;
 
  private:
   friend LifeGuards;
 
   std::atomic<std::size_t> open_{0};
   std::atomic<std::size_t> life_count_{0};
+  std::mutex dropping_;  // Of lost guards.
   std::mutex mutex_;
   std::vector<LifeGuards*> lives_;
 };

@@ -6,8 +6,10 @@
 #include "membership/join.hpp"
 #include "membership/patience.hpp"
 #include "migrate/migrate.hpp"
+#include "platform/memory.hpp"
 #include "reclaim/sweeper.hpp"
 #include "region/header.hpp"
+#include "table/fence.hpp"
 #include "table/in_the_way.hpp"
 #include "table/link_watch.hpp"
 #include "table/open_domain.hpp"
@@ -17,8 +19,11 @@ namespace fablock::detail {
 namespace {
 
 constexpr std::chrono::milliseconds kLeastTimeToJoin{250};
+constexpr int kRoundTripsToJoin = 32;
+constexpr std::chrono::milliseconds kLongestRoundTrip{500};  // A longer one was a stall.
 constexpr std::chrono::milliseconds kFirstRetry{10}, kLongestRetry{160};
 constexpr std::chrono::milliseconds kRetryAfterRefusal{500};
+constexpr std::chrono::seconds kLongestLoan{2};
 
 bool may_pass(Errc code) {
   return code == Errc::no_seat || code == Errc::unavailable || code == Errc::timeout || code == Errc::revoked;
@@ -32,8 +37,13 @@ std::chrono::milliseconds checked_lease(std::chrono::milliseconds lease) {
   return lease;
 }
 
-Time join_deadline(Platform& platform, const Layout& layout, Deadline timeout) {
-  return timeout.from(platform.now() + 2 * layout.geometry().dead_after + kLeastTimeToJoin);
+// The caller's timeout is for waits, and so comes on top of what any join takes.
+Time join_deadline(Platform& platform, const Pool& pool, const Layout& layout, Deadline timeout) {
+  const Costs costs = pool.costs();
+  const Duration travel =
+      costs.network ? kRoundTripsToJoin * std::min<Duration>(costs.access, kLongestRoundTrip) : Duration{};
+  return timeout.from(platform.now() + 2 * layout.geometry().dead_after +
+                      std::max<Duration>(kLeastTimeToJoin, travel));
 }
 
 }  // namespace
@@ -53,7 +63,7 @@ Peer::Peer(Platform& platform, std::shared_ptr<Pool> pool, const Protocol& proto
       host_(host_label(options.host.empty() ? platform.host_name() : options.host)),
       layout_(current_layout(options.join_timeout)),
       rejoin_(options.rejoin),
-      join_by_(join_deadline(platform, layout_, options.join_timeout)),
+      join_by_(join_deadline(platform, *pool_, layout_, options.join_timeout)),
       process_guards_(ProcessGuards::of(platform, layout_.geometry().table_id)),
       between_tries_(kFirstRetry) {
   if (layout_.geometry().spare_lines != protocol.spare_lines(layout_.seats())) {
@@ -83,6 +93,7 @@ std::shared_ptr<Peer> Peer::join(Platform& platform, std::shared_ptr<Pool> pool,
     if (peer->last_setback_) fail(Errc::timeout, first.error().what(), ": ", peer->last_setback_->what());
   }
   first.value();
+  note_work_with_no_guard(*peer);
   return handle;
 }
 
@@ -96,12 +107,26 @@ Layout Peer::current_layout(Deadline timeout) {
   const Header header = found.value();
   if (header.format != Format::current) {
     migrate(platform_, *pool_, {.process = platform_.process(), .host = host_}, lease_,
-            join_deadline(platform_, header.layout, timeout));
+            join_deadline(platform_, *pool_, header.layout, timeout));
   }
   return header.layout;
 }
 
-Peer::~Peer() { stop_keeper(); }
+Peer::~Peer() {
+  outwait_borrowers();
+  stop_keeper();
+}
+
+// Another peer may be committing in this one's life, for a guard that has just been unlocked.
+void Peer::outwait_borrowers() {
+  std::unique_lock lock(mutex_);
+  const std::shared_ptr<LifeGuards> life = tenure_ ? tenure_->guards : nullptr;
+  lock.unlock();
+  if (!life || !life->is_lent()) return;
+  const Time until = platform_.now() + kLongestLoan;
+  while (life->is_lent() && platform_.now() < until)
+    platform_.sleep_until(platform_.now() + kBetweenLooksAtAnUnlock);
+}
 
 void Peer::stop_keeper() {
   leaving_ = true;
@@ -130,15 +155,17 @@ Identity Peer::identity() {
   return identity_;
 }
 
-std::shared_ptr<Tenure> Peer::tenure(Time deadline) {
+std::shared_ptr<Tenure> Peer::await_tenure(Time deadline, bool tells) {
   for (;;) {
     const std::uint32_t ticket = tenure_changed_.ticket();
     {
       std::unique_lock lock(mutex_);
-      if (std::exchange(untold_, std::nullopt)) {
-        throw Error(Errc::revoked,
-                    text("this peer was revoked and has lost its locks",
-                         rejoin_ ? "; it carries on as a new life" : ""),
+      if (std::exchange(untold_, std::nullopt) && tells) {
+        constexpr std::string_view kLost = "this peer was revoked and has lost its locks";
+        // A full disk only delays the next life.
+        if (rejoin_ && failure_ && !failure_->transient() && failure_->code() != Errc::no_space)
+          throw Error(Errc::revoked, text(kLost, ", and cannot rejoin: ", failure_->what()), false);
+        throw Error(Errc::revoked, text(kLost, rejoin_ ? "; it rejoins as a new life if it can" : ""),
                     rejoin_);
       }
       if (std::shared_ptr<Tenure> present = tenure_) {
@@ -201,7 +228,7 @@ std::shared_ptr<OpenDomain> Peer::open(const DomainEntry& entry) {
 
 void Peer::keep() {
   while (!leaving_) {
-    const Result<> life = attempt([&] { live_one_life(); });
+    const Result<> life = attempt_in_memory([&] { live_one_life(); });
     // A life that no caller has seen is simply replaced.
     if (life || (life.is(Errc::revoked) && (rejoin_ || identity().life == 0))) continue;
     // A first join fails where a rejoin would wait, since its caller is there to be told. Only a step that
@@ -242,7 +269,7 @@ void Peer::live_one_life() {
       take_seat({platform_, *present_pool_, layout_, me, lease_}, first, [&] { return !leaving_; }),
       protocol_);
   between_tries_.reset();
-  const Result<> served = attempt([&] {
+  const Result<> served = attempt_in_memory([&] {
     tenure->guards = LifeGuards::make(*this, tenure);
     serve(tenure, me, assistant);
   });
@@ -300,6 +327,7 @@ void Peer::beat_until_leaving(const std::shared_ptr<Tenure>& tenure, Heartbeat& 
     if (answered) scribe->look(assistant);
     if (in_service && member.hush.region_has_retention && !timekeeping.serves(*tenure))
       assistant.post([this, tenure] { timekeeping.serve(tenure); });
+    if (lacks_a_thread && lacks_a_thread.exchange(false)) assistant.post(start_again);
     next_beat = began + heartbeat.interval();
     if (answered && !in_service) {
       in_service = platform_.now() >= noticed || member.roster.live_count() == 1;
@@ -327,10 +355,12 @@ void Peer::leave(Tenure& tenure) {
   member.require_alive();
   const ScopedDeadline bounded(member.fabric, platform_.now() + patience::kDeparture);
   member.read_roster();
+  tenure.guards->note_end();
   // The mark speaks for the seat's earlier lives too, and a grant to a life that has been swept needs another
   // sweep.
   if (member.roster.state(member.seat).needs_sweep() || !tenure.locks.handed_to_the_dead().empty() ||
-      tenure.locks.owes_releases() || member.repair_lives.in_doubt() || chores.any_dropped() || abandoned_) {
+      tenure.locks.owes_releases() || member.repair_lives.in_doubt() || chores.any_dropped() || abandoned_ ||
+      tenure.guards->is_lent()) {
     return;
   }
   if (mark_swept(member, member.seat, member.life, settled_))

@@ -46,8 +46,10 @@ class Peer : public std::enable_shared_from_this<Peer> {
 
   // The present life. Fails with Errc::revoked if one has ended and no call has said so yet, and with
   // Errc::timeout if the next has not begun by the deadline.
-  std::shared_ptr<Tenure> tenure(Time deadline);
-  // The same, for calls that many threads make at once.
+  std::shared_ptr<Tenure> tenure(Time deadline) { return await_tenure(deadline, /*tells=*/true); }
+  // For work that goes on across lives. It fails with Errc::revoked only if this peer does not rejoin.
+  std::shared_ptr<Tenure> any_tenure(Time deadline) { return await_tenure(deadline, /*tells=*/!rejoin_); }
+  // As tenure(), for calls that many threads make at once.
   std::shared_ptr<Tenure> shared_tenure(Time deadline) { return tenure_copies_.get(*this, deadline); }
   // Passes on an error met in `tenure`. After Errc::revoked, later calls wait for the next life.
   void report(const Tenure& tenure, const Error& error);
@@ -85,6 +87,9 @@ class Peer : public std::enable_shared_from_this<Peer> {
   // It runs when the last pointer from join() or open() goes. Those from shared_from_this() do not count, so
   // a higher layer can keep some until then.
   std::function<void()> on_close;
+  // A higher layer that could start no thread sets the flag, and the function then runs after the next beat.
+  std::function<void()> start_again;
+  std::atomic<bool> lacks_a_thread{false};
 
  private:
   Peer(Platform& platform, std::shared_ptr<Pool> pool, const Protocol& protocol, const OpenOptions& options,
@@ -93,6 +98,7 @@ class Peer : public std::enable_shared_from_this<Peer> {
   Layout current_layout(Deadline timeout);
   void unbind_ended_lives(const Tenure& present);
   void take_last_look();
+  void outwait_borrowers();
   void stop_keeper();
 
   // The keeper thread.
@@ -101,6 +107,7 @@ class Peer : public std::enable_shared_from_this<Peer> {
   void serve(const std::shared_ptr<Tenure>& tenure, const Occupant& me, Assistant& assistant);
   void beat_until_leaving(const std::shared_ptr<Tenure>& tenure, Heartbeat& heartbeat, Assistant& assistant,
                           std::optional<Scribe>& scribe, std::optional<Sweeper>& sweeper);
+  std::shared_ptr<Tenure> await_tenure(Time deadline, bool tells);
   void leave(Tenure& tenure);
   void offer_to_callers(const std::shared_ptr<Tenure>& tenure);
   void retire(const Member& member, Cause cause);

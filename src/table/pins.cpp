@@ -17,7 +17,12 @@ bool is_own(const Pin& pin, const Caller& caller, Waiter waiter) {
 
 std::shared_ptr<Pin> add_pin(const Peer& peer, const DomainEntry& entry, Waiter holder) {
   auto& pins = peer.platform().locals().get<Pins>();
-  std::erase_if(pins, [](const auto& pin) { return !pin->held; });
+  while (!pins.empty() && !pins.back()->held) pins.pop_back();
+  // The others are looked at so seldom that a pin costs the same however many there are.
+  if (pins.size() == pins.capacity()) {
+    std::erase_if(pins, [](const auto& pin) { return !pin->held; });
+    pins.reserve(2 * pins.size());
+  }
   return pins.emplace_back(
       new Pin{&peer, entry.index, entry.generation, Caller::current(peer.platform())->serial, holder});
 }

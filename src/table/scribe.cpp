@@ -2,6 +2,7 @@
 
 #include "fabric/access.hpp"
 #include "membership/patience.hpp"
+#include "platform/memory.hpp"
 #include "table/refusal_counts.hpp"
 
 namespace fablock::detail {
@@ -41,7 +42,7 @@ void Scribe::start() {
 void Scribe::run() {
   do {
     const std::uint32_t ticket = news_.ticket();
-    const bool again = attempt([&] { write(); }).is(Errc::timeout);
+    const bool again = attempt_in_memory([&] { write(); }).is(Errc::timeout);
     if (!stopping_) news_.wait(ticket, again ? member_.platform.now() + kBetweenWrites : kNever);
   } while (!stopping_);
 }

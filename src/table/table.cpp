@@ -42,11 +42,14 @@ void require_size(const DomainEntry& entry, std::uint64_t size) {
 }
 
 // A creation that finds one of its stripes silent gives the catalogue up, and waits without it.
-void create(Peer& peer, Tenure& tenure, std::span<Creation> creations, Time deadline) {
+void create(Peer& peer, Tenure& tenure, std::span<Creation> creations, Time deadline, CallDoubt& doubt) {
   for (;;) {
-    const Result<> done = attempt([&] { tenure.catalogue.create(creations, deadline); });
+    const Result<> done = attempt_in_memory([&] { tenure.catalogue.create(creations, deadline); });
+    if (std::ranges::any_of(creations, &Creation::begun)) {
+      doubt.begin();
+      if (done.is(Errc::timeout) || done.is(Errc::system)) throw in_doubt(done.error());
+    }
     if (!done.is(Errc::timeout)) return done.value();
-    if (std::ranges::any_of(creations, &Creation::begun)) throw in_doubt(done.error());
     peer.platform().sleep_until(std::min(deadline, peer.platform().now() + kBetweenTriesToCreate));
     outwait_silent_stripes(peer, kEveryStripe, deadline);
     if (peer.platform().expired(std::min(deadline, kFarOff))) done.value();
@@ -54,7 +57,8 @@ void create(Peer& peer, Tenure& tenure, std::span<Creation> creations, Time dead
 }
 
 std::vector<DomainEntry> find_or_create(Peer& peer, Tenure& tenure, std::span<const std::string> names,
-                                        std::uint64_t size, Time deadline, bool dataset = false) {
+                                        std::uint64_t size, Time deadline, CallDoubt& doubt,
+                                        bool dataset = false) {
   const Member& member = *tenure.member;
   std::vector<std::optional<DomainEntry>> found = [&] {
     const ScopedDeadline bounded(member.fabric, deadline);
@@ -69,7 +73,7 @@ std::vector<DomainEntry> find_or_create(Peer& peer, Tenure& tenure, std::span<co
       creations.push_back({{.name = names[i], .extent = {.size = size}, .dataset = dataset}});
     }
   }
-  create(peer, tenure, creations, deadline);
+  create(peer, tenure, creations, deadline, doubt);
   auto created = creations.begin();
   for (DomainEntry& entry : entries) {
     if (entry.index != 0) continue;
@@ -121,20 +125,24 @@ Result<Domain> Table::domain(std::string_view name, std::uint64_t size, Deadline
 
 Result<Domain> detail::open_or_create(Peer& peer, std::string_view name, std::uint64_t size, bool dataset,
                                       Deadline deadline) {
-  return with_name(peer, name, deadline, [&](const std::shared_ptr<Tenure>& tenure, Time until) {
+  CallDoubt doubt;
+  const auto open = [&](const std::shared_ptr<Tenure>& tenure, Time until) {
     return until_found(
         [&] {
-          return find_or_create(peer, *tenure, std::array{std::string(name)}, size, until, dataset).front();
+          return find_or_create(peer, *tenure, std::array{std::string(name)}, size, until, doubt, dataset)
+              .front();
         },
         [&](const DomainEntry& entry) {
           return handle(peer, tenure, entry, until, binds_at_opening(*tenure, 1));
         });
-  });
+  };
+  return doubt.in_memory([&] { return with_name(peer, name, deadline, open); });
 }
 
 Result<std::vector<Domain>> Table::domains(std::span<const std::string> names, std::uint64_t size,
                                            Deadline deadline) const {
-  return peer_->call([&] {
+  CallDoubt doubt;
+  const auto open_all = [&] {
     std::ranges::for_each(names, check_name);
     const Time until = deadline.from(peer_->platform().now());
     const std::shared_ptr<Tenure> tenure = peer_->tenure(until);
@@ -146,7 +154,7 @@ Result<std::vector<Domain>> Table::domains(std::span<const std::string> names, s
           names.subspan(opened.size(), std::min(names.size() - opened.size(), CatalogueWriter::kMostAtOnce));
       std::vector<std::optional<Domain>> handles(batch.size());
       peer_->during(*tenure, [&] {
-        const std::vector<DomainEntry> entries = find_or_create(*peer_, *tenure, batch, size, until);
+        const std::vector<DomainEntry> entries = find_or_create(*peer_, *tenure, batch, size, until, doubt);
         const auto open = [&](std::size_t i) {
           const Result<Domain> made =
               attempt([&] { return handle(*peer_, tenure, entries[i], until, binds); });
@@ -158,7 +166,8 @@ Result<std::vector<Domain>> Table::domains(std::span<const std::string> names, s
       for (std::optional<Domain>& made : handles) opened.push_back(std::move(made).value());
     }
     return opened;
-  });
+  };
+  return doubt.in_memory([&] { return peer_->call(open_all); });
 }
 
 Result<Domain> Table::find(std::string_view name, Deadline deadline) const {

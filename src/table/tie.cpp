@@ -1,5 +1,7 @@
 #include "table/tie.hpp"
 
+#include <algorithm>
+
 #include "fabric/access.hpp"
 #include "membership/patience.hpp"
 
@@ -44,12 +46,14 @@ void Tie::decided(DomainIndex column, Epoch epoch) {
 bool Tie::close(Member& member) {
   Platform& platform = member.platform;
   request_stop(unlocking_);
-  Time heard = platform.now();
+  const Time began = platform.now();
+  Time heard = began;
   for (Duration nap = 10us; !is_decided(member); nap = std::min<Duration>(2 * nap, 5ms)) {
     platform.mark("tie.waits", index);
     const Time now = platform.now();
     if (member.fabric.trouble().empty()) heard = now;
-    if (now - heard > patience::kRelease) return false;
+    is_only_slow_ = is_only_slow_ && heard == now;
+    if (now - (is_only_slow_ ? began : heard) > patience::kRelease) return false;
     platform.sleep_until(now + nap);
   }
   return true;
@@ -65,6 +69,7 @@ bool Tie::is_decided(Member& member) {
 // Fails with Errc::revoked if some work is undecided and the life can write no more, not even the release.
 bool Tie::all_decided(Member& member) {
   const ScopedDeadline bounded(member.fabric, member.platform.now());
+  is_only_slow_ = false;
   std::unique_lock lock(mutex_);
   const bool calls_left = calls_ == 0;
   lock.unlock();
@@ -78,6 +83,8 @@ bool Tie::all_decided(Member& member) {
     if (pending_.empty() && grants_.empty()) return true;
   }
   member.fabric.complete();
+  is_only_slow_ =
+      calls_left && grants_.empty() && std::ranges::all_of(pending_, &Pending::may_outlast_unlock);
   return false;
 }
 

@@ -31,6 +31,8 @@ class Tie {
     virtual void cancel() = 0;
     // Whether it is over. If its commit is in doubt, it first calls outlast().
     virtual bool has_ended(Tie& tie) = 0;
+    // Whether the unlock may succeed before it has ended, and leave only the release for later.
+    virtual bool may_outlast_unlock() const { return false; }
   };
 
   // One through which every call fails with that error.
@@ -51,12 +53,18 @@ class Tie {
   void add(std::unique_ptr<Pending> work);
   // Makes the unlock wait until that grant has ended, since a write of it may still be on its way.
   void outlast(DomainIndex column, Epoch epoch);
+  // The guard's release must follow this life's writes to those stripes.
+  void release_behind(Stripes stripes) { behind_ |= stripes; }
+  Stripes behind() const { return behind_; }
   // Nothing of that grant is in doubt any more, and so neither is anything of the column's earlier ones.
   void decided(DomainIndex column, Epoch epoch);
 
-  // Before the guard's release (T2). False if a server stays silent meanwhile: then that must wait for
-  // is_decided().
+  // Before the guard's release (T2). False if a server stays silent meanwhile, or is_only_slow(): then the
+  // release must wait for is_decided().
   bool close(Member& member);
+  // The servers answer, and all that is left may outlast the unlock. It may even be waiting for the unlock,
+  // as when a signal's handler has interrupted it.
+  bool is_only_slow() const { return is_only_slow_; }
   bool is_decided(Member& member);
 
  private:
@@ -67,9 +75,11 @@ class Tie {
   std::stop_source unlocking_;
   const Fence fence_;
   std::atomic<std::uint32_t> calls_{0};
+  std::atomic<Stripes> behind_{0};
   std::recursive_mutex mutex_;  // Guards the rest, until the last call has left a closed tie.
   std::vector<std::unique_ptr<Pending>> pending_;
   std::size_t forget_at_ = 0;
+  bool is_only_slow_ = false;
   std::map<DomainIndex, Epoch> grants_;
 };
 

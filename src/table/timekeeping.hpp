@@ -4,6 +4,7 @@
 #include <mutex>
 
 #include "platform/signal.hpp"
+#include "table/known_holds.hpp"
 
 namespace fablock::detail {
 
@@ -24,6 +25,8 @@ class Timekeeping {
   bool serves(const Tenure& tenure) const;
   // It has a short while for a last round, so that the rows of a brief program get their time.
   void close();
+
+  KnownHolds holds;
 
  private:
   void run();

@@ -51,6 +51,11 @@ void Framing::receive(View bytes) {
   broken_ = false;
 }
 
+void Framing::shrink() {
+  compact(input_, taken_);
+  for (Bytes* const buffer : {&input_, &plain_, &output_}) shrink_after_burst(*buffer);
+}
+
 View Framing::take_greeting(View bytes) {
   const std::size_t size = std::min(bytes.size(), sizeof(Greeting) - their_greeting_.size());
   put_bytes(their_greeting_, bytes.first(size));

@@ -7,6 +7,13 @@
 
 namespace fablock::detail::word {
 
+// What each of a connection's buffers may keep between bursts.
+inline constexpr std::size_t kRestingBufferBytes = 64 << 10;
+
+inline void shrink_after_burst(Bytes& buffer) {
+  if (buffer.capacity() > std::max(kRestingBufferBytes, 4 * buffer.size())) buffer.shrink_to_fit();
+}
+
 class Framing {
  public:
   static constexpr std::size_t kGreetingBytes = 48;
@@ -31,6 +38,8 @@ class Framing {
   void receive(View bytes);
   std::optional<View> take_message();
   std::size_t untaken_bytes() const { return input_.size() - taken_; }
+  // Gives back what a burst has added to its buffers. No message stays valid.
+  void shrink();
 
  private:
   // As long as version 2's, so that its programs can say what is wrong.

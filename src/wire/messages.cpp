@@ -48,6 +48,12 @@ void AccessWriter::put(Bytes& run, const Access& access, bool joins) {
     return size << 2 | static_cast<std::uint8_t>(access.operation);
   };
   const auto width = [](std::uint64_t value) { return (std::bit_width(value) + 6) / 7; };
+  // With no memory it must fail before it has added anything, or the server would take later accesses for the
+  // rest of this one. The room to spare is for the few small ones that follow a large write.
+  constexpr std::size_t kLongestHead = 20;
+  const std::size_t needed =
+      run.size() + kLongestHead + (access.operation == Operation::write ? access.size : 0);
+  if (needed > run.capacity()) run.reserve(std::max(2 * run.size(), needed + needed / 8));
   const bool plain = access.operation == Operation::read || access.operation == Operation::write;
   if (joins && plain && access.operation == last_.operation && access.address == last_.end()) {
     std::uint64_t joined = head(last_.size + access.size);

@@ -21,7 +21,7 @@ namespace fablock::detail::word {
 
 inline constexpr std::uint32_t kWireVersion = 3;
 // The newest format of a region that a client knows. Those of formats 2 and 3 say 0 and 1.
-inline constexpr std::uint8_t kRegionFormat = 4;
+inline constexpr std::uint8_t kRegionFormat = 5;
 inline constexpr std::uint32_t kMaxStripes = 64;
 inline constexpr std::size_t kWordBytes = 8;
 // The most that one run may read, and the most that its accesses may take up in a message.
@@ -32,6 +32,9 @@ inline constexpr std::uint64_t kMaxRoomBytes = 4 << 20;      // In one question 
 inline constexpr std::size_t kMaxUnansweredRuns = 64;        // Of one stream.
 // While a server owes a connection a reply, it says Status::working about this often.
 inline constexpr std::chrono::milliseconds kWorkingEvery{30};
+// Status::working has this for its position if the client waits for a checkpoint, or for reads of the file,
+// that have gone further meanwhile. Otherwise it has 0.
+inline constexpr std::uint64_t kPacing = 1;
 
 // A request's first byte. Each request gets one reply, in order.
 enum class Verb : std::uint8_t {
@@ -97,7 +100,9 @@ struct Attach {
   std::uint8_t restoring = 0;  // Accepts a server that serves nobody else.
   std::uint8_t read_only = 0;  // A server sets it for a user who may only read its file.
   std::uint8_t format = kRegionFormat;
-  std::array<std::uint8_t, 3> reserved{};
+  std::uint8_t wants_copy_name = 1;  // Earlier clients would take it for part of Welcome::settling_us.
+  std::uint8_t wants_access = 1;     // Earlier clients would take it for a mirror's address.
+  std::uint8_t reserved = 0;
 };
 
 struct Welcome {
@@ -109,12 +114,14 @@ struct Welcome {
   std::uint64_t first_served = 0;  // Seconds since 1970.
   std::uint32_t seats = 0;
   std::uint8_t profile = 0;
-  // kRegionFormat once the stripe has no mirror of an earlier release, and until then 0.
+  // kRegionFormat once the stripe has no mirror of a release before format 4, and until then 0.
   std::uint8_t format = 0;
   std::uint8_t has_steward = 0;  // A steward's process runs beside this server. Only speed rests on it.
-  std::uint8_t reserved = 0;
+  std::uint8_t has_access = 0;   // A description of who may use the server's file follows, after its length.
   // How much of kRecoverySpread is left since this server took over. Peers may still be looking for it.
-  std::uint64_t settling_us = 0;
+  std::uint32_t settling_us = 0;
+  // Tells the server's file from its copies, but not from its snapshots. An earlier server says 0.
+  std::uint32_t copy_name = 0;
 
   // The upper half of a lone server's term is zero, and that of a mirror which leads never is.
   bool from_mirror() const { return term >> 32 != 0; }

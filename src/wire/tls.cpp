@@ -5,7 +5,9 @@
 #include <openssl/ssl.h>
 #include <pthread.h>
 
+#include <atomic>
 #include <shared_mutex>
+#include <thread>
 
 #ifdef __SANITIZE_THREAD__
 #include <sanitizer/tsan_interface.h>
@@ -29,6 +31,37 @@ const unsigned char* raw(std::string_view text) {
 // ever. So fork() waits for this one.
 constinit std::shared_mutex setting_up;
 
+// Every call of OpenSSL is made under one of these. If another library was the first to use OpenSSL, exit()
+// frees it while a peer's threads still run. That waits for their calls, and no more are made afterwards.
+class OpenSslUse {
+ public:
+  OpenSslUse() {
+    std::uint32_t seen = state_.load();
+    while ((seen & kFreed) == 0 && !state_.compare_exchange_weak(seen, seen + 1)) continue;
+    allowed_ = (seen & kFreed) == 0;
+  }
+  OpenSslUse(const OpenSslUse&) = delete;
+  ~OpenSslUse() {
+    if (allowed_) --state_;
+  }
+
+  bool allowed() const { return allowed_; }
+  void require() const {
+    if (!allowed_) fail(Errc::unavailable, "the process is exiting, and OpenSSL has been freed");
+  }
+
+  static void end_all() {
+    for (state_ |= kFreed; state_ != kFreed;) std::this_thread::sleep_for(std::chrono::milliseconds(1));
+  }
+  static void forget_other_threads() { state_ &= kFreed; }
+
+ private:
+  static constexpr std::uint32_t kFreed = 1U << 31;
+  static inline constinit std::atomic<std::uint32_t> state_{0};  // The lower bits count the uses.
+
+  bool allowed_;
+};
+
 // A child's thread has another number, and so cannot unlock it.
 void renew_in_child() {
 #ifdef __SANITIZE_THREAD__
@@ -36,6 +69,7 @@ void renew_in_child() {
   __tsan_mutex_post_unlock(&setting_up, 0);
 #endif
   new (&setting_up) std::shared_mutex;
+  OpenSslUse::forget_other_threads();
 }
 
 [[maybe_unused]] const int made_at_load =
@@ -86,6 +120,7 @@ int find_key(SSL* ssl, const unsigned char* /*identity*/, std::size_t /*size*/, 
 // statics that are made from here on.
 [[gnu::constructor(101)]] void keep_openssl_at_exit() {
   OPENSSL_init_crypto(OPENSSL_INIT_NO_ATEXIT, nullptr);
+  OPENSSL_atexit(OpenSslUse::end_all);
 }
 
 // Never freed either.
@@ -103,9 +138,15 @@ SSL_CTX* shared_context() {
   return shared;
 }
 
+void free_connection(SSL* ssl) {
+  if (const OpenSslUse use; use.allowed()) SSL_free(ssl);
+}
+
 }  // namespace
 
 Key Tls::derive_key(std::string_view secret) {
+  const OpenSslUse use;
+  use.require();
   const std::shared_lock lock(setting_up);
   shared_context();
   Key key;
@@ -114,7 +155,9 @@ Key Tls::derive_key(std::string_view secret) {
   return key;
 }
 
-Tls::Tls(Side side, const Key& key) : key_(key), ssl_(nullptr, SSL_free) {
+Tls::Tls(Side side, const Key& key) : key_(key), ssl_(nullptr, free_connection) {
+  const OpenSslUse use;
+  use.require();
   const std::shared_lock lock(setting_up);
   ssl_.reset(SSL_new(shared_context()));
   require(ssl_ != nullptr);
@@ -147,6 +190,8 @@ void Tls::shake_hands() {
 
 void Tls::decrypt(View sealed, Bytes& plain) {
   if (sealed.empty()) return;
+  const OpenSslUse use;
+  use.require();
   std::size_t size = 0;
   BIO* const arrived = SSL_get_rbio(ssl_.get());
   require(BIO_write_ex(arrived, sealed.data(), sealed.size(), &size) == 1);
@@ -166,6 +211,8 @@ void Tls::decrypt(View sealed, Bytes& plain) {
 }
 
 void Tls::encrypt(View plain, Bytes& sealed) {
+  const OpenSslUse use;
+  use.require();
   std::size_t size = 0;
   if (!plain.empty() && SSL_write_ex(ssl_.get(), plain.data(), plain.size(), &size) != 1) {
     // The connection has failed already, or this end is out of memory.

@@ -111,3 +111,25 @@ def test_a_named_index_is_stored_however_its_numbers_are_spaced(table):
     with pytest.raises(errors.InvalidArgument, match="'id' was a pandas index"):
         sales.append(pa.Table.from_pandas(frames[1]))
     assert stored(sales)["id"] == [1, 2, 4, 7, 8]
+
+
+def test_pandas_index_is_stored_as_nulls(table):
+    sales = table.dataset("sales", {"cents": "int64"})
+    table.dataset("sales").add_column("order", "int64")
+    frame = pandas.DataFrame({"cents": [10, 20]}, index=pandas.RangeIndex(501, 503))
+    for name in "order", "invoice", "n\u00b0", 0:
+        with pytest.raises(errors.InvalidArgument, match="was a pandas index"):
+            sales.append(pa.Table.from_pandas(frame.rename_axis(name)))
+    sales.append(frame.rename_axis("order"))
+    with pytest.raises(errors.InvalidArgument, match="no column named 'invoice'"):
+        sales.append(frame.rename_axis("invoice"))
+    sales.append(frame.assign(order=[7, 8]).set_index("order", drop=False))
+    assert stored(sales) == {"cents": [10, 20, 10, 20], "order": [501, 502, 7, 8]}
+
+
+@pytest.mark.parametrize("users", [[70, 81, 95], pandas.RangeIndex(7, 10)], ids=["listed", "evenly spaced"])
+def test_pandas_index_named_as_column_vanishes(table, users):
+    counts = table.dataset("counts", {"user": "int64"})
+    with pytest.raises(errors.InvalidArgument, match="both a column and the index are named 'user'"):
+        counts.append(pandas.DataFrame({"user": [2, 1, 1]}, index=users).rename_axis("user"))
+    assert stored(counts) == {"user": []}

@@ -1,5 +1,8 @@
 // How long writers wait for a backup, in the simulator's time.
+#include <gtest/gtest-spi.h>
+
 #include "capacity/backup.hpp"
+#include "fablock/source.hpp"
 #include "table/open_domain.hpp"
 #include "tests/column/scene.hpp"
 #include "tests/support/temporary.hpp"
@@ -32,7 +35,7 @@ class Writers {
         Result<Guard> guard = domains[pick()].lock();
         longest_wait = std::max(longest_wait, world.now() - asked);
         writer.sleep_for(hold);
-        std::ignore = append(guard.value(), bytes("row"));
+        if (appends) std::ignore = append(guard.value(), bytes("row"));
       }
     }));
   }
@@ -43,7 +46,7 @@ class Writers {
     const BackedUp done = write_backup(path_, peer.pool(), world.layout(), [&](detail::Pool& target) {
       return back_up_table(peer, target, detail::kNever, bytes_in_pause);
     });
-    EXPECT_THAT(done.held, testing::IsEmpty());
+    EXPECT_EQ(done.held, long_held);
     world.run_for(50ms);
   }
   std::ptrdiff_t copies_of(std::string_view row, std::string_view column) const {
@@ -55,6 +58,8 @@ class Writers {
   sim::Process& writer = world.start_process();
   std::vector<Domain> domains;
   Duration longest_wait{};
+  bool appends = true;
+  Texts long_held;
 
  private:
   const TemporaryFolder folder_;
@@ -79,6 +84,39 @@ TEST(BackupsPause, DoesNotLastAsLongAsASlowHold) {
     scene.back_up();
     EXPECT_LT(scene.longest_wait / 1ms, kLongestWait / 1ms);
   }
+}
+
+// The first domain has plain bytes, and its holder has changed them since the backup began. Says whether the
+// second, which is empty, can be locked while they are copied.
+bool can_lock_beside_plain_bytes(bool holder_stays) {
+  Writers scene({}, 2);
+  Guard guard = scene.writer.async([&] { return scene.domains[0].lock().value(); }).get();
+  guard.write(0, bytes("plain")).value();
+  const detail::Address plain = detail::Access::holding(guard)->entry().extent.address;
+  scene.appends = false;
+  if (holder_stays) {
+    scene.long_held = {"c0"};
+  } else {
+    guard.unlock().value();
+    scene.add(1ms, [] { return 0; });
+  }
+  std::optional<bool> locked;
+  scene.copier.at_mark("backup.moment", [&] {
+    scene.copier.before_read(
+        plain, [&] { locked = scene.writer.async([&] { return bool(scene.domains[1].lock(50ms)); }).get(); });
+  });
+  scene.back_up();
+  return locked.value();
+}
+
+TEST(BackupsPause, BackupCopiesPlainBytesUnderOthersLocks) {
+  EXPECT_TRUE(can_lock_beside_plain_bytes(/*holder_stays=*/false));
+}
+
+// A known issue.
+TEST(BackupsPause, BackupCopiesALongHoldersBytesUnderOthersLocks) {
+  const bool locked = can_lock_beside_plain_bytes(/*holder_stays=*/true);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(locked), "locked");
 }
 
 TEST(BackupsPause, EndsBeforeManyNewRowsAreCopied) {
@@ -107,6 +145,21 @@ TEST(BackupsPause, IsRepeatedIfThoseRowsAreMovedFirst) {
   scene.back_up(/*bytes_in_pause=*/0);
   EXPECT_EQ(scene.copies_of("moved", "c1"), 1);
   EXPECT_GT(scene.copies_of("row", "c0"), 0);
+}
+
+TEST(BackupsPause, BackupMissesSourceRemovedAfterItsMoment) {
+  Writers scene({}, 1);
+  scene.add(2ms, [] { return 0; });
+  const Column column(scene.domains[0]);
+  scene.writer.async([&] { column.source("file")->append(bytes("loaded"), 1).value(); }).get();
+  bool removed = false;
+  scene.copier.at_mark("backup.put_off", [&] {
+    removed = scene.writer.async([&] { return column.append(bytes("done")) && column.remove_source("file"); })
+                  .get();
+  });
+  scene.back_up(/*bytes_in_pause=*/0);
+  ASSERT_TRUE(removed);
+  EXPECT_EQ(scene.copies_of("done", "c0"), 1);  // The copy has no source, so it must have the note.
 }
 
 }  // namespace

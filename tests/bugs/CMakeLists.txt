@@ -25,6 +25,14 @@ set_target_properties(bug_static_cut_section PROPERTIES OUTPUT_NAME static_cut_s
                       RUNTIME_OUTPUT_DIRECTORY ${CMAKE_CURRENT_BINARY_DIR}/programs)
 add_dependencies(bug_programs bug_static_cut_section)
 
+# The C interface as a shared library, for the table of calls to load.
+file(CONFIGURE OUTPUT c_interface.cpp CONTENT "")
+add_library(bug_c_interface MODULE ${CMAKE_CURRENT_BINARY_DIR}/c_interface.cpp)
+target_link_libraries(bug_c_interface PRIVATE -Wl,--whole-archive fablock -Wl,--no-whole-archive)
+set_target_properties(bug_c_interface PROPERTIES OUTPUT_NAME c_interface PREFIX "" SUFFIX ""
+                      LIBRARY_OUTPUT_DIRECTORY ${CMAKE_CURRENT_BINARY_DIR}/programs)
+add_dependencies(bug_programs bug_c_interface)
+
 file(GLOB modules CONFIGURE_DEPENDS test_*.py)
 foreach(module IN LISTS modules)
   cmake_path(GET module STEM name)

@@ -18,9 +18,17 @@ def promised(kept, otherwise):
         raise BrokenPromise(otherwise)
 
 
+def promised_outcome(outcome, *right, bug):
+    """`bug` is what the bug gives instead of a right outcome, which is "done" by default.
+    Any other is an error."""
+    __tracebackhide__ = True
+    assert outcome in (*(right or ["done"]), bug), outcome
+    promised(outcome != bug, f"the outcome was {outcome}")
+
+
 def known_bug(test=None, *, steady=True):
     """Marks an open bug, which the README's known issues list. One that is not steady shows only by luck."""
-    mark = pytest.mark.xfail(reason="a known issue", strict=steady, raises=BrokenPromise if steady else None)
+    mark = pytest.mark.xfail(reason="a known issue", strict=steady, raises=BrokenPromise)
     return mark(test) if test else mark
 
 

@@ -44,6 +44,13 @@ class Mirrors:
         for number in numbers or range(3):
             self.processes[number].end(sign)
 
+    def move(self, number, address=None):
+        """Replaces that mirror of the first stripe with an empty one, at a new address."""
+        self.stop(number)
+        self.addresses[0][number] = address or f"127.0.0.1:{reserve_port(self.scene)}"
+        self.files[number] = self.scene.folder / f"moved{number}"
+        self.start(number).settle()
+
     def said(self, number):
         return pathlib.Path(f"{self.files[number]}.log").read_text(errors="replace")
 

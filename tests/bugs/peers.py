@@ -53,8 +53,12 @@ class Peer:
         assert outcome == "done", (outcome, self.value, code)
         return self.value
 
+    def try_turn(self, name, seconds=STUCK):
+        """The outcome of locking and unlocking."""
+        return self.attempt(f"table.lock({name!r}, {seconds}).unlock()")
+
     def can_lock(self, name, seconds=STUCK):
-        return self.attempt(f"table.lock({name!r}, {seconds}).unlock()") == "done"
+        return self.try_turn(name, seconds) == "done"
 
     def holding(self, name):
         self.run(f"guard = table.lock({name!r})")

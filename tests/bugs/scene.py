@@ -81,6 +81,12 @@ class Scene(contextlib.ExitStack):
         self.folder.chmod(0o755)
         self.callback(shutil.rmtree, self.folder, ignore_errors=True)
 
+    def set_environment(self, monkeypatch):
+        monkeypatch.setenv("PYTHONPATH", str(BUILD / "python"))
+        monkeypatch.setenv("PYTHONDONTWRITEBYTECODE", "1")
+        monkeypatch.setenv("XDG_STATE_HOME", str(self.folder / "state"))
+        monkeypatch.delenv("FABLOCK_SECRET_FILE", raising=False)
+
     def start(self, *command, **options):
         child = self.enter_context(Child(command, **options))
         self.callback(self._end_group, child)

@@ -219,7 +219,7 @@ def test_a_file_that_is_older_than_its_mark_stops_a_restore(scene, served):
     promised(scene.attempt("restore", region)[0] == 65, "it did not ask")
     assert fingerprint(scene) == before
     stops_for(scene, "remembers later state", region)
-    scene.fablock("restore", old)  # No mark knows of it under that name.
+    stops_for(scene, "remembers later state", old)
 
 
 @pytest.mark.parametrize("by", ["URL", "path"])

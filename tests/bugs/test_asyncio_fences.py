@@ -10,7 +10,7 @@ import fablock
 import pytest
 from fablock import aio
 
-from known import promised
+from known import known_bug, promised, promised_outcome
 from links import Link
 from scene import PATIENCE
 from servers import Server
@@ -570,10 +570,14 @@ def test_another_lock_does_not_free_a_deposed_leaders_task(table, depose, lost):
     assert True not in outcomes and outcomes[-1] is False
 
 
-@pytest.mark.parametrize("independent", [False, True])
+@pytest.mark.parametrize("independent", [pytest.param(False, marks=known_bug()), True])
 def test_connection_fenced_for_good_by_flow_control(table, depose, independent):
     """A callback has the context in which it was set up, as a transport's has after resume_reading()."""
     column = table.column("log").independent() if independent else table.column("log")
+
+    async def handle():
+        """The first tries may only tell of the revocation."""
+        return [await outcome(aio.append(column, b"row")) for _ in range(3)][-1]
 
     async def main():
         with pytest.raises(fablock.Revoked):
@@ -582,10 +586,11 @@ def test_connection_fenced_for_good_by_flow_control(table, depose, independent):
                 depose()
         loop = asyncio.get_running_loop()
         request = loop.create_future()
-        loop.call_soon(lambda: request.set_result(asyncio.ensure_future(lands(column))), context=context)
+        loop.call_soon(lambda: request.set_result(asyncio.ensure_future(handle())), context=context)
         return await (await request)
 
-    promised(run(main()) == independent, "a later request had the wrong outcome")
+    last = run(main())
+    promised_outcome("done" if isinstance(last, fablock.Receipt) else last, bug=fablock.Revoked)
 
 
 def test_handlers_row_lost_for_anothers_finished_block(region, table, depose):

@@ -1,5 +1,6 @@
 """A live region can be backed up, and the backup put into service."""
 import os
+import re
 import time
 
 import pytest
@@ -129,15 +130,38 @@ def test_damaged_name_blocks_every_backup(scene, part, options):
     assert part == "vacant state" or scene.fablock("cat", backup, "unlucky-name") == "of unlu"
 
 
-@known_bug
-def test_ruined_name_blocks_every_backup(scene):
-    """Two bits are past mending. The restore keeps the domain under another name."""
+@pytest.mark.parametrize("part", ["name", "extent", "state", "origin",
+                                  pytest.param("origin and writer", marks=known_bug())])
+def test_ruined_name_blocks_every_backup(scene, part):
+    """Two bits are past mending. A restore makes of the backup what it makes of the original."""
     region = scene.region("--fabric", "direct", peers=2, domains=8)
     scene.fablock("append", region, "unlucky-name", stdin="a row")
+    if part == "origin and writer":
+        Peer(scene, region).holding("unlucky-name").process.end()
     [at] = find_all(region, b"unlucky-name")
-    flip(region, at + 2, 0)
-    flip(region, at + 3, 0)
-    backs_up(scene, region)
+    at += {"name": 2, "extent": 56, "state": 9 - LINE}.get(part, 24 - LINE)
+    flip(region, at, 0)
+    flip(region, at + 1, 0)
+    status, said = scene.attempt("backup", region, backup := scene.folder / "backup")
+    assert status is not None and (backup.exists() or "catalogue entry 1 is damaged" in said), said
+    promised(backup.exists(), said)
+    endings = [scene.attempt("restore", "--accept-loss", path)[0] for path in (backup, region)]
+    assert endings[0] == endings[1]
+    assert (listing := scene.fablock("ls", backup)) == scene.fablock("ls", region)
+    [name] = re.findall(r"unlucky-name|recovered-\S+", listing)
+    assert scene.fablock("cat", backup, name) == "a row"
+
+
+@known_bug
+@pytest.mark.parametrize("at", [0x200840 + 25, 0x203000 + 11], ids=["root", "lock"])
+def test_flipped_catalogue_lock_blocks_backups(scene, at):
+    region = scene.region(peers=2, domains=16, size="64M")
+    scene.fablock("append", region, "events", stdin="a row")
+    flip(region, at, 3)
+    assert scene.attempt("check", region)[0] != 0
+    status, said = scene.attempt("backup", "--no-locks", region, scene.folder / "backup")
+    assert status in (0, 65), said
+    promised(status == 0, said)
 
 
 @pytest.mark.parametrize("damaged", [b"first-name", b"second-name"], ids=["first", "second"])
@@ -204,3 +228,18 @@ def test_backup_forgets_hosts(scene):
     assert on("vault", "backup", "--no-locks", region, backup)[0] == 0
     assert on("alpha", "restore", backup)[0] == 0
     promised((ending := on("beta", "run", backup, "job", "--", "true"))[0] == 0, ending)
+
+
+@known_bug(steady=False)
+def test_old_death_and_ruined_origin_block_backups(scene):
+    """The domain has no rows, and has been marked clean since its holder died."""
+    region = scene.region("--fabric", "direct", peers=4, domains=8)
+    Peer(scene, region).holding("unlucky-name").process.end()
+    heir = Peer(scene, region).holding("unlucky-name")
+    heir.run("guard.write(0, b'hello'); guard.mark_clean(); guard.unlock(); table.close()")
+    origin = find_all(region, b"unlucky-name")[0] + 24 - LINE
+    flip(region, origin, 0)
+    flip(region, origin + 1, 0)
+    status, said = scene.attempt("backup", region, scene.folder / "backup")
+    assert status == 0 or "its last writer did not finish" in said, said
+    promised(status == 0, said)

@@ -12,6 +12,7 @@ from known import promised
 from mirrors import Mirrors
 from scene import FABLOCK, PATIENCE, eventually, within
 from servers import Relay, Server
+from test_wrapped_jobs import kill_every_fablock_of
 
 FREEZERS = "/sys/fs/cgroup/freezer"
 
@@ -85,11 +86,9 @@ def test_needed_restore_leaves_command_running(scene, cure):
     """Mirrors that lost two disks are cured. That ends a command whose guardians were both killed."""
     mirrors = Mirrors(scene).init().start().settle()
     job = scene.spawn("run", "--lease", 600, mirrors.url, "job", "--",
-                      "sh", "-c", "sleep 600 & echo $PPID $!; wait")
-    keeper, command = map(int, job.hear().split())
-    job.pause()
-    os.kill(keeper, signal.SIGKILL)
-    job.kill()
+                      "sh", "-c", "sleep 600 & echo $!; wait")
+    command = int(job.hear())
+    kill_every_fablock_of(job)
     mirrors.stop(1, 2, sign=signal.SIGKILL)
     for file in mirrors.files[1:]:
         file.unlink()

@@ -38,8 +38,8 @@ def test_damaged_record_halves_transaction_in_backup(scene):
         writer.process.end()
         flip(region, record + 1, 3)
         copy(region, original := region + ".original")
+        assert restored(original)[0]
         status, said = scene.attempt("backup", region, backup := region + ".backup")
         assert status == 0, said
-        assert restored(original)[0]
         whole, *shown = restored(backup)
         promised(whole, f"the backup has half of a transaction: {shown}")

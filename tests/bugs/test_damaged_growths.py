@@ -1,7 +1,7 @@
 """A flipped bit in a column's entry costs no confirmed row, even if its holder tries to grow it."""
 import pytest
 
-from known import known_bug, promised
+from known import promised, promised_outcome
 
 HOLDER = """
 import contextlib, fablock, mmap, sys
@@ -52,8 +52,7 @@ GROWER = HOLDER[:HOLDER.index('    if sys.argv[2]')] + """
 """
 
 
-@known_bug(steady=False)
 def test_damage_reported_as_unavailable(scene):
     scene.python(GROWER, scene.region(peers=4, domains=16, size="64M")).finish()
     error = (scene.folder / "region.error").read_text()
-    promised(error.startswith("False Corrupt"), error)
+    promised_outcome(error.partition("(")[0], "False Corrupt", bug="True Unavailable")

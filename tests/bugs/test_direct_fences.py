@@ -103,7 +103,9 @@ def test_direct_container_restart_on_a_new_mount_locked_out(scene):
     kill_a_container(scene, region := direct(scene, name="overlay/region"))
     overlay.remount()
     restarted = Peer(scene, inside=CONTAINER)
-    promised(restarted.attempt(f"fablock.Table({region!r}, join_timeout={STUCK})") == "done", restarted.value)
+    outcome = restarted.attempt(f"fablock.Table({region!r}, join_timeout={STUCK})")
+    assert outcome == "done" or "could not fence it" in str(restarted.value), (outcome, restarted.value)
+    promised(outcome == "done", restarted.value)
 
 
 def test_direct_debugged_holder_keeps_lock(scene):

@@ -2,6 +2,7 @@
 import contextlib
 import pathlib
 import sys
+import time
 
 import fablock
 import pytest
@@ -99,3 +100,72 @@ def test_examples_misread_typed_rows(scene, language):
     for line in b"put pens 1,000\n", b"put pens\n", b"put pens 1 000\n", b"put pens %d\n" % 2**63:
         promised(ask(line)[0] != 0, f"the dictionary took {line}")
     assert ask(b"get pens") == (0, "7\n")
+
+
+class Ingest:
+    """A worker of examples/pipeline, on a log that starts with that text."""
+
+    def __init__(self, scene, language, text):
+        self.region, self.log = scene.region(), scene.folder / "partition"
+        self.scene, self.language = scene, language
+        with fablock.Table(self.region) as table:
+            table.dataset("sales", dict.fromkeys(["sale", "shop", "cents"], "int64 not null"))
+            table.dataset("totals", {"shop": "int64"})
+        self.log.write_bytes(text)
+        self.start()
+
+    def start(self):
+        program = example("pipeline-stages" if self.language == "cpp" else "pipeline/stages", self.language)
+        self.worker = self.scene.start(*program, "ingest", self.region, self.log)
+
+    def sales(self):
+        return self.scene.fablock("cat", self.region, "sales").split()[1:]
+
+    def comes_to(self, *sales):
+        return within(PATIENCE / 3, lambda: self.sales() == list(sales))
+
+
+@in_both_languages
+@pytest.mark.parametrize("line", [b"1 4 12.50", b"1 4 1,250", b"1 4 1_250", b"1 4-5", b"1 4 5 6"])
+def test_pipeline_example_misreads_log(scene, language, line):
+    ingest = Ingest(scene, language, line + b"\n")
+    eventually(lambda: ingest.worker.poll() is not None or ingest.sales())
+    promised(ingest.sales() == [], f"it stored {ingest.sales()}")
+    assert "not a sale" in ingest.worker.finish()[1]
+
+
+@in_both_languages
+def test_pipeline_example_misreads_log_as_people_save_it(scene, language):
+    ingest = Ingest(scene, language, b"\xef\xbb\xbf1 4 5\r\n\r\n  \n2\t4  -6 \r\n")
+    promised(ingest.comes_to("1,4,5", "2,4,-6"), ingest.sales())
+
+
+@in_both_languages
+def test_pipeline_example_misreads_log_that_is_rotated(scene, language):
+    ingest = Ingest(scene, language, b"1 4 5\n")
+    assert ingest.comes_to("1,4,5")
+    ingest.worker.end()
+    ingest.log.write_bytes(b"2 4 5\n3 4 5\n")
+    ingest.start()
+    promised(ingest.comes_to("1,4,5", "2,4,5", "3,4,5"), ingest.sales())
+
+    with ingest.log.open("ab") as old:
+        old.write(b"4 4 5\n")
+    new = scene.folder / "new"
+    new.write_bytes(b"5 4 5\n")
+    new.rename(ingest.log)
+    promised(ingest.comes_to(*(f"{sale},4,5" for sale in range(1, 6))), ingest.sales())
+
+
+@in_both_languages
+def test_pipeline_example_loses_sales_at_rotation(scene, language):
+    ingest = Ingest(scene, language, b"1 4 5\n")
+    assert ingest.comes_to("1,4,5")
+    with ingest.log.open("ab", buffering=0) as old:
+        ingest.log.rename(scene.folder / "rotated")
+        ingest.log.touch()
+        for sale in range(2, 5):
+            time.sleep(0.1)
+            old.write(b"%d 4 5\n" % sale)
+    ingest.log.write_bytes(b"5 4 5\n")
+    promised(ingest.comes_to(*(f"{sale},4,5" for sale in range(1, 6))), ingest.sales())

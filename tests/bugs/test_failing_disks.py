@@ -37,6 +37,13 @@ def lose_the_last_writes(scene, volume, region):
     return highest
 
 
+def drop_out_after_the_counts(volume, region):
+    with open(region, "r+b") as file, mmap.mmap(file.fileno(), 4096, offset=(2 << 20) - 8192) as counts:
+        counts.flush()
+    volume.drop_out()
+    volume.remount()
+
+
 def sync_as_another_program(volume, region):
     with open(region, "rb") as file, contextlib.suppress(OSError):
         os.fsync(file.fileno())
@@ -85,10 +92,7 @@ def test_half_written_back_disk_repeats_epochs(scene, last_peer):
     peer = scene.python(HOLDER, region)
     highest = int(peer.hear())
     peer.end() if last_peer == "killed" else peer.finish(stdin=b"\n")
-    with open(region, "r+b") as file, mmap.mmap(file.fileno(), 4096, offset=(2 << 20) - 8192) as counts:
-        counts.flush()
-    volume.drop_out()
-    volume.remount()
+    drop_out_after_the_counts(volume, region)
     assert_needs_a_restore(scene, region, highest)
 
 
@@ -188,9 +192,11 @@ def test_paused_peer_lets_refused_write_pass(scene):
 @known_bug(steady=False)
 @needs_volumes
 def test_hidden_write_back_goes_unnoticed_without_a_count(scene):
-    """Only ext4 has one, and only in /sys."""
+    """Only ext4 has one, and only in /sys. The kernel drops the pages before a peer can write them again."""
     volume, region = region_on_a_failing_disk(scene, "killed")
     sync_as_another_program(volume, region)
+    with open(region, "rb") as file:
+        os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
     with without_sysfs():
         assert_needs_a_restore(scene, region, 0)
 

@@ -2,8 +2,10 @@
 
 A row is refused if a guard that was open at its call is lost, unless the row is independent. So is the row of
 a task that was started in a block which has since been lost, unless the process holds its domains again.
+A plain thread's row is refused too from the end of a lost block until the loop's next lock.
 """
 import asyncio
+import concurrent.futures
 import contextlib
 import contextvars
 import dataclasses
@@ -68,6 +70,8 @@ class Model:
         self.domains = dict(zip(NAMES, table.domains(NAMES)))
         self.blocker = other.lock("rows")
         self.actors, self.rows, self.landed, self.sent = [Actor(())], [], [], 0
+        self.pool, self.dropped = concurrent.futures.ThreadPoolExecutor(1), []
+        self.pool.submit(int).result()
 
     def open_blocks(self):
         return [block for actor in self.actors for block in actor.own]
@@ -93,12 +97,14 @@ class Model:
                     return locking
 
         actor.own[block] = await actor.do(lock)
+        self.dropped.clear()
         actor.inherited -= {old for old in actor.inherited if not old.open and old.names <= block.names}
 
     async def leave(self, actor):
         if actor.own:
             block, locking = actor.own.popitem()
             block.open = False
+            self.dropped.append(block)
             with pytest.raises(fablock.Revoked) if block.lost else contextlib.nullcontext():
                 await actor.do(lambda: locking.__aexit__(None, None, None))
 
@@ -115,16 +121,16 @@ class Model:
         await self.send(lambda order: actor.do(lambda: asyncio.to_thread(order)), actor.inherited)
 
     async def submit_by_plain_thread(self, _):
-        await self.send(lambda order: asyncio.get_running_loop().run_in_executor(None, order), ())
+        await self.send(lambda order: asyncio.wrap_future(self.pool.submit(order)), (), self.dropped)
 
-    async def send(self, run, inherited):
+    async def send(self, run, inherited, dropped=()):
         self.sent += 1
         which, independent = self.chance.randrange(len(self.columns)), self.sent % 5 == 0
         row, column = bytes([which]) + b"%d" % self.sent, self.columns[which]
         submission = await run(lambda: (column.independent() if independent else column).submit(row))
         held = {name for block in self.open_blocks() for name in block.names}
         outlived = [block for block in inherited if block.lost and not block.names <= held]
-        self.rows.append((row, submission, [] if independent else self.open_blocks() + outlived))
+        self.rows.append((row, submission, [] if independent else [*self.open_blocks(), *outlived, *dropped]))
 
     async def revoke(self, _):
         before = self.table.identity
@@ -142,6 +148,7 @@ class Model:
                 self.landed.append(row)
             promised((row in self.landed) == is_due, f"row {row} {'was refused' if is_due else 'landed'}")
         self.rows.clear()
+        self.dropped.clear()
         self.blocker = self.other.lock("rows")
 
     async def run(self, steps):

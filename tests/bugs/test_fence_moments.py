@@ -111,6 +111,8 @@ def test_call_that_a_signal_restarts_keeps_its_fence(scene, change):
     leader.run("""
         import contextlib, signal
         def drop(*_):
+            print('["interrupted", 0, 0, 0]', flush=True)
+            sys.stdin.readline()
             with contextlib.suppress(fablock.Revoked):
                 guard.unlock()
             print('["dropped", 0, 0, 0]', flush=True)
@@ -118,9 +120,11 @@ def test_call_that_a_signal_restarts_keeps_its_fence(scene, change):
     """)
     leader.begin(change)
     eventually(lambda: scene.domain(region, "plans")["waiters"])
+    leader.process.send_signal(signal.SIGUSR1)
+    assert leader.outcome() == "interrupted"
     scene.fablock("revoke", region, scene.domain(region, "leader")["holder"]["seat"])
     Peer(scene, region).holding("leader")
-    leader.process.send_signal(signal.SIGUSR1)
+    leader.process.say()
     assert leader.outcome() == "dropped"
     busy.run("guard.unlock()")
     promised(leader.outcome() == "Revoked", change)

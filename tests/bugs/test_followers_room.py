@@ -1,13 +1,12 @@
 """The mirrors' disks have long been nearly full, so a refusal must cost their one writer no lock."""
 import os
 
-from known import known_bug, needs_namespaces, promised
+from known import needs_namespaces, promised
 from mirrors import Mirrors
 from peers import Peer
 from volumes import small_disk
 
 
-@known_bug(steady=False)
 @needs_namespaces
 def test_followers_checkpoint_ends_lone_writers_life(scene):
     mirrors, disks = Mirrors(scene), [small_disk(scene, "300M", f"disk{number}") for number in range(3)]
@@ -23,6 +22,8 @@ def test_followers_checkpoint_ends_lone_writers_life(scene):
     writer.holding("leader")
     for _ in range(10):
         writer.attempt("while True: events.append(bytes(5 << 20))")
-        promised(writer.attempt("guard.check()") == "done", writer.value)
+        outcome = writer.attempt("guard.check()")
+        assert outcome in ("done", "NoSpace", "Revoked"), (outcome, writer.value)
+        promised(outcome == "done", writer.value)
         writer.attempt("with events.domain.lock() as owner: owner.truncate()")
         writer.run("time.sleep(1.5)")

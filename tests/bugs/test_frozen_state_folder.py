@@ -1,5 +1,5 @@
 """The state folder's marks are only extra witnesses, so its disk should hold nobody up."""
-from known import known_bug, promised
+from known import known_bug, promised_outcome
 from peers import STUCK
 from volumes import Volume, needs_volumes, run
 
@@ -15,4 +15,4 @@ def test_frozen_state_folder_blocks_joins(scene, monkeypatch):
         ending = scene.attempt("append", region, "events", stdin="a row", seconds=STUCK)
     finally:
         run("fsfreeze", "--unfreeze", volume.folder)  # Until then not even SIGKILL would end it.
-    promised(ending[0] == 0, ending)
+    promised_outcome(ending[0], 0, bug=None)

@@ -1,6 +1,7 @@
 """A holder awaits the first of several tasks, which all wait for its lock."""
-from known import known_bug, promised
-from peers import STUCK, Peer
+import pytest
+from known import promised, promised_outcome
+from peers import Peer
 from scene import PATIENCE
 
 PROGRAM = """
@@ -20,17 +21,54 @@ PROGRAM = """
 """
 
 
-def outcome_of(scene, race, seconds):
+def outcome_of(scene, race):
     holder = Peer(scene, scene.region())
     holder.run(PROGRAM)
-    return holder.attempt(f"asyncio.run(hold({race}))", seconds)
+    return holder.attempt(f"asyncio.run(hold({race}))", PATIENCE)
 
 
 def test_race_of_submitters_hangs_holder(scene):
-    promised(outcome_of(scene, "first(submit(), submit())", PATIENCE) == "InvalidArgument", "it hangs")
+    promised(outcome_of(scene, "first(submit(), submit())") == "InvalidArgument", "it hangs")
 
 
-@known_bug
 def test_race_inside_a_race_hangs_holder(scene):
     race = "first(first(append(), append()), append())"
-    promised(outcome_of(scene, race, STUCK) == "InvalidArgument", "it hangs")
+    promised_outcome(outcome_of(scene, race), "InvalidArgument", bug="hung")
+
+
+def test_an_inner_race_that_can_end_has_nobody_refused(scene):
+    race = "first(first(append(), asyncio.sleep(1.5)), append())"
+    promised_outcome(outcome_of(scene, race), bug="InvalidArgument")
+
+
+@pytest.mark.parametrize("hand_on", ["bare", "pop_all"])
+@pytest.mark.parametrize("by_an_older_task", [False, True])
+def test_a_stack_that_an_older_task_will_end_has_nobody_refused(scene, hand_on, by_an_older_task):
+    holder = Peer(scene, scene.region())
+    holder.run(PROGRAM + """
+    from contextlib import AsyncExitStack
+    async def bare():
+        stack = AsyncExitStack()
+        await stack.enter_async_context(aio.lock(column.domain))
+        return stack
+    async def pop_all():
+        async with AsyncExitStack() as stack:
+            await stack.enter_async_context(aio.lock(column.domain))
+            return stack.pop_all()
+    async def close(stacks):
+        stack = await stacks.get()
+        await asyncio.sleep(0.6)
+        await stack.aclose()
+    async def append_after(event):
+        await event.wait()
+        await append()
+    async def main(hand_on, by_an_older_task):
+        stacks, held = asyncio.Queue(), asyncio.Event()
+        closer, older = asyncio.ensure_future(close(stacks)), asyncio.ensure_future(append_after(held))
+        stacks.put_nowait(await hand_on())
+        held.set()
+        await (older if by_an_older_task else append())
+        await closer
+    """)
+    outcome = holder.attempt(f"asyncio.run(main({hand_on}, {by_an_older_task}))")
+    promised_outcome(outcome, bug="InvalidArgument")

@@ -8,7 +8,7 @@ import sys
 import pytest
 
 from cgroups import Cgroup, cgroup_of, needs_cgroups
-from known import known_bug, needs_namespaces, needs_root, promised, works
+from known import needs_namespaces, needs_root, promised, works
 from peers import CONTAINER, Peer
 from scene import FABLOCK, PATIENCE, eventually, within
 from servers import Relay, Server
@@ -117,17 +117,6 @@ def test_descriptor_ends_work_that_has_left_the_cgroup(scene):
     scene.grant(region, "job")
     promised(not is_running(worker), "the worker runs on")
     assert stranger.finish(stdin=b"\n")[0] == 0
-
-
-@known_bug
-@needs_cgroups
-def test_work_leaves_cgroup_and_closes_descriptor(scene):
-    region = scene.region()
-    job = scene.spawn("run", region, "job", "--", *HIDES, *Cgroup(scene).entry, *WORK)
-    worker = worker_of(scene, job)
-    kill_every_fablock_of(job)
-    scene.grant(region, "job")
-    promised(not is_running(worker), "the worker runs on")
 
 
 @needs_root
@@ -254,7 +243,8 @@ def test_freeze_misses_work_of_another_user(scene):
     """As under sudo, the job has a process that the keeper may not signal."""
     relay = Relay(scene, Server(scene, shared_region(scene), "--memory").start())
     service, other = Cgroup(scene, owner=USER), as_under_sudo(scene)
-    job = users_run(scene, "--lease", 4, relay.url, "job", "--", *other, *WORK, inside=service.entry)
+    job = users_run(scene, "--allow-sudo", "--lease", 4, relay.url, "job", "--", *other, *WORK,
+                    inside=service.entry)
     worker = worker_of(scene, job)
 
     def is_frozen():
@@ -274,8 +264,8 @@ def test_freeze_misses_work_of_another_user(scene):
 def test_work_that_cannot_be_frozen_keeps_the_lock(scene, cgroup):
     server = Server(scene, shared_region(scene), "--memory").start()
     relay = Relay(scene, server)
-    job = users_run(scene, "--lease", LEASE, relay.url, "job", "--", "sh", "-c", '"$@"; true', "sh",
-                    *as_under_sudo(scene), *WORK,
+    job = users_run(scene, "--allow-sudo", "--lease", LEASE, relay.url, "job", "--",
+                    "sh", "-c", '"$@"; true', "sh", *as_under_sudo(scene), *WORK,
                     inside=Cgroup(scene, owner=USER).entry if cgroup == "left" else ())
     worker = worker_of(scene, job)
     if cgroup == "left":  # As pam_systemd moves it.
@@ -342,17 +332,6 @@ def test_run_leaves_no_cgroup_behind(scene, ending):
     assert not service.children()
 
 
-@known_bug
-@needs_namespaces
-def test_other_host_takes_over_from_unseen_orphan(scene):
-    region = scene.region()
-    job = scene.spawn("run", "--lease", LEASE, region, "job", "--", *WORK)
-    worker = worker_of(scene, job)
-    kill_every_fablock_of(job)
-    assert Peer(scene, region, inside=CONTAINER).can_lock("job", PATIENCE / 2)
-    promised(not is_running(worker), "the worker runs on")
-
-
 @needs_namespaces
 @pytest.mark.parametrize("user", ["root", "ordinary"])
 def test_pid_namespace_dies_with_the_keeper(scene, user):
@@ -363,10 +342,7 @@ def test_pid_namespace_dies_with_the_keeper(scene, user):
     arguments = "--pid-namespace", "--lease", 600, region, "job", "--", *HIDES, "setsid", *WORK
     job = scene.spawn("run", *arguments) if user == "root" else users_run(scene, *arguments)
     worker = worker_of(scene, job)
-    keeper = next(one for one in list(family(job.pid))[1:] if name_of(one) == "fablock")
-    job.pause()
-    os.kill(keeper, signal.SIGKILL)
-    job.kill()
+    kill_every_fablock_of(job)
     promised(within(PATIENCE, lambda: not is_running(worker)), "the worker runs on")
     assert scene.grant(region, "job")[1]
 

@@ -5,6 +5,7 @@ import signal
 from known import promised
 from peers import Peer
 from scene import PATIENCE
+from test_wrapped_jobs import parent_of, stop
 
 
 def test_search_for_job_silences_neighbour(scene):
@@ -14,6 +15,7 @@ def test_search_for_job_silences_neighbour(scene):
     job = scene.spawn("run", region, "job", "--", "sh", "-c", "echo $PPID; exec sleep 600")
     keeper = int(job.hear())
     job.pause()
+    stop(parent_of(keeper))
     os.kill(keeper, signal.SIGKILL)
     assert neighbour.outcome() == "searching"
     job.resume()

@@ -8,10 +8,11 @@ import pytest
 
 from cgroups import needs_cgroups
 from files import copy
-from known import needs_root, promised
-from peers import STUCK, Peer
+from known import known_bug, needs_namespaces, needs_root, promised
+from peers import CONTAINER, STUCK, Peer
 from scene import FABLOCK, PATIENCE, eventually, within
 from servers import Server
+from test_wrapped_jobs import parent_of, stop
 
 SHAPE = "--peers", 8, "--domains", 64, "--size", "256M"  # A served region keeps its own.
 
@@ -31,6 +32,7 @@ class Job:
         self.front = scene.start(program, "run", "--lease", lease, region, "job", "--",
                                  "flock", "--no-fork", self.token, "sh", "-c", script, self.token, **how)
         self.keeper = int(self.front.hear())
+        self.reaper = parent_of(self.keeper)
         self.keepers_handle = os.pidfd_open(self.keeper)
         scene.callback(self._end)
 
@@ -42,15 +44,19 @@ class Job:
             pass
         os.close(self.keepers_handle)
 
-    def stop_guardians(self):
-        """The front goes first, or it would continue the keeper."""
+    def stop_keepers_ancestors(self):
+        """Each would continue its child, or end the job once that was killed."""
         self.front.pause()
+        stop(self.reaper)
+
+    def stop_guardians(self):
+        self.stop_keepers_ancestors()
         os.kill(self.keeper, signal.SIGSTOP)
 
     def kill_guardians(self):
-        self.front.pause()
-        os.kill(self.keeper, signal.SIGKILL)
-        os.kill(self.front.pid, signal.SIGKILL)
+        self.stop_keepers_ancestors()
+        for process in self.keeper, self.reaper, self.front.pid:
+            os.kill(process, signal.SIGKILL)
 
     def gone(self):
         with self.token.open() as token:
@@ -181,9 +187,7 @@ def test_stopped_run_overlaps(scene):
     promised(within(PATIENCE / 3, job.gone), "the command outlives the lease")
 
 
-@needs_cgroups
-def test_a_keeper_under_a_debugger_has_its_command_killed_by_the_revoker(scene):
-    region = scene.region()
+def job_under_a_debugger(scene, region):
     job = Job(scene, region, lease=3)
     debugger = scene.python("""
         import ctypes
@@ -193,7 +197,21 @@ def test_a_keeper_under_a_debugger_has_its_command_killed_by_the_revoker(scene):
     """, f"/proc/{job.keeper}/task")
     if debugger.hear() != "True":
         pytest.skip("needs the right to trace a process")
+    return job
+
+
+@needs_cgroups
+def test_a_keeper_under_a_debugger_has_its_command_killed_by_the_revoker(scene):
+    job = job_under_a_debugger(scene, region := scene.region())
     scene.grant(region, "job")
+    promised(job.gone(), "the command outlives the next grant")
+
+
+@known_bug(steady=False)
+@needs_namespaces
+def test_other_host_takes_over_from_stopped_keeper(scene):
+    job = job_under_a_debugger(scene, region := scene.region())
+    assert Peer(scene, region, inside=CONTAINER).can_lock("job", PATIENCE / 2)
     promised(job.gone(), "the command outlives the next grant")
 
 
@@ -227,12 +245,12 @@ def test_run_outlives_lock_in_other_group(scene):
 
 @needs_root
 def test_killed_keeper_overlaps_other_user(scene):
-    """A waiter that may not kill the command leaves it to the front, which is slow here."""
+    """A waiter that may not kill the command leaves it to the reaper, which is slow here."""
     region, program = region_for_all(scene), scene.shared_build() / "bin/fablock"
     job = Job(scene, region, program=program, **as_user(scene, USER, USER))
     heir = scene.start(program, "run", region, "job", "--", "echo", "granted", **as_user(scene, OTHER, OTHER))
     eventually(lambda: len(scene.status(region)["peers"]) == 2)
-    job.front.pause()
+    job.stop_keepers_ancestors()
     os.kill(job.keeper, signal.SIGKILL)
     promised(heir.hear(2) is None, "the lock was granted beside the command")
     job.front.resume()

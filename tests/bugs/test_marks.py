@@ -240,3 +240,18 @@ def test_marks_pile_up_in_memory(scene):
         with contextlib.suppress(FileNotFoundError):
             twins += bytes(job) in twin.read_bytes()
     promised(twins <= 5, f"{twins} twins are left")
+
+
+def test_unused_first_stripe_of_format_2_is_served_blank(scene):
+    """Format 2 made this region with two stripes, and never opened it."""
+    archive = pathlib.Path(__file__).parent / "regions/v2-unused.tar.gz"
+    subprocess.run(["tar", "-xf", archive, "--no-same-owner", "-C", scene.folder], check=True)
+    used, spare = scene.folder / "region", scene.folder / "spare"
+    copy(used, spare)
+    servers = [Server(scene, used, "--stripe", stripe, "--no-steward").start() for stripe in range(2)]
+    Peer(scene, url := url_of(*servers)).holding("nightly").process.pause()
+    servers[0].process.end(signal.SIGTERM)
+    servers[0].path = spare
+    servers[0].start()
+    status, said = scene.attempt("ls", url, env=os.environ | {"XDG_STATE_HOME": str(scene.folder / "new")})
+    promised(status != 0 and "stripe 0 is served from a file that was never used" in said, said)

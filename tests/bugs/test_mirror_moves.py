@@ -1,7 +1,10 @@
 """Mirrors move to other addresses."""
+import json
 import shutil
 
-from known import known_bug, promised
+import pytest
+
+from known import known_bug, promised, promised_outcome
 from mirrors import Mirrors
 from peers import Peer
 from scene import PATIENCE, eventually
@@ -50,16 +53,38 @@ def test_a_reader_with_no_seat_follows_its_mirrors(scene):
         promised(reader.attempt("len(events.read())") == "done", reader.value)
 
 
-@known_bug
 def test_three_moves_strand_idle_reader(scene):
     mirrors = Mirrors(scene).init().start().settle()
     reader = reader_of_one_row(scene, mirrors)
     for number in range(3):
         move(scene, mirrors, number)
-    promised(reader.attempt("len(events.read())") == "done", reader.value)
+    promised_outcome(reader.attempt("len(events.read())"), bug="Unavailable")
 
 
-@known_bug
+def test_top_loses_mirrors_that_all_moved(scene):
+    def next_addresses():
+        seen = json.loads(top.hear())["mirrors"]
+        return [each["address"] for each in seen if each["role"] != "unreachable"]
+
+    mirrors = Mirrors(scene).init().start().settle()
+    top = scene.spawn("top", "--json", mirrors.url)
+    for number in range(3):
+        move(scene, mirrors, number)
+        promised(any(next_addresses() == mirrors.addresses[0] for _ in range(30)), f"it lost mirror {number}")
+
+
+@pytest.mark.parametrize("sign", ["their-column", pytest.param('"follower"', marks=known_bug(steady=False))])
+def test_status_takes_stray_mirror_for_region(scene, sign):
+    """Two addresses of the URL are dead, and the third has a mirror of another region."""
+    theirs = Mirrors(scene).init().start().settle()
+    scene.fablock("append", "-w", PATIENCE, theirs.url, "their-column", stdin="row")
+    dead = [f"127.0.0.1:{reserve_port(scene)}" for _ in range(2)]
+    url = "tcp://" + "+".join([*dead, theirs.addresses[0][2]])
+    status, said = scene.attempt("status", "--all", "--json", url)
+    assert status is not None
+    promised(sign not in said, said)
+
+
 def test_old_machine_with_no_file_ousts_moved_mirror(scene):
     old, new = Mirrors(scene).init().start().settle(), Mirrors(scene)
     old.stop(2)
@@ -70,6 +95,10 @@ def test_old_machine_with_no_file_ousts_moved_mirror(scene):
     old.start(2)
     eventually(lambda: "has replaced it" in old.said(2) + new.said(2))
     promised("has replaced it" not in new.said(2), "the moved mirror has stopped for good")
+
+    old.stop(2)
+    old.start(2, options=["--moved"]).settle()
+    eventually(lambda: "has replaced it" in new.said(2))
 
 
 def test_twins_oust_each_other(scene):

@@ -22,6 +22,16 @@ def takes_a_row(scene, mirrors):
     return scene.attempt("append", "-w", 2, mirrors.url, "events", stdin="x" * (512 << 10), seconds=5)[0] == 0
 
 
+def stays_caught_up(mirrors):
+    """A follower that has found a little room has no remark either, until its backlog has used that up."""
+    def falls_short():
+        seen = mirrors.look()
+        return not seen or any(one["role"] not in ("leader", "follower") or one["note"] or one["lag"] != 0
+                               for one in seen)
+
+    return not within(2.5, falls_short)
+
+
 def fill_up(scene, mirrors):
     assert not all(takes_a_row(scene, mirrors) for _ in range(200))
 
@@ -53,7 +63,7 @@ def test_full_follower_of_two_stripes_never_refilled(scene):
         scene.fablock("append", mirrors.url, column, stdin="x" * (4 << 20))
     for column in "ab":
         scene.fablock("truncate", mirrors.url, column)
-    promised(within(PATIENCE, mirrors.settled), mirrors.look())
+    promised(within(PATIENCE, lambda: stays_caught_up(mirrors)), mirrors.look())
 
 
 @needs_namespaces

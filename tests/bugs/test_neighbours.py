@@ -8,7 +8,7 @@ import time
 
 import pytest
 
-from known import known_bug, needs_namespaces, promised, works
+from known import known_bug, needs_namespaces, promised, promised_outcome, works
 from peers import CONTAINER, STUCK, Peer
 from scene import PATIENCE, within
 
@@ -87,7 +87,7 @@ def test_confined_survivor_waits_for_busy_processor(scene):
     """The same, on a processor that is never idle."""
     scene.start(*on(PROCESSORS[0]), "nice", "-19", "sh", "-c", "while :; do :; done")
     survivor = survivor_of_a_paused_holder(scene)
-    promised(survivor.can_lock("busy"), survivor.value)
+    promised_outcome(survivor.try_turn("busy"), bug="Timeout")
 
 
 @known_bug(steady=False)

@@ -10,6 +10,7 @@ import pytest
 
 from files import copy
 from known import needs_root, promised
+from machines import empty_the_memory
 from servers import Server, url_of
 
 SMALL = dict(peers=4, domains=8, size="16M")
@@ -79,6 +80,7 @@ def test_old_copy_passes_without_mark(scene, place, monkeypatch):
     copy(scene.folder / "old", place.path)
     for mark in place.marks():
         os.unlink(mark)
+    empty_the_memory(place.path)
     assert "is missing" in place.refused_until_a_restore(highest, is_old=False)
 
 

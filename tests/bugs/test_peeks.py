@@ -1,7 +1,7 @@
 """Peeks and first reads, where a writer has died or is in the way."""
 import time
 
-from known import promised
+from known import known_bug, promised
 from peers import Peer, pause_in_a_creation
 from scene import eventually
 
@@ -69,3 +69,17 @@ def test_guards_repair_ignores_stop_and_deadline(scene):
         writer.process.end()
         scene.attempt("revoke", region, seat)  # Only the paused creator may have watched for its exit.
         promised((outcome := reader.outcome()) in ("done", "Cancelled"), outcome)
+
+
+@known_bug(steady=False)
+def test_peek_calls_revoked_holders_domain_clean_after_a_rival(scene):
+    """A rival has overwritten the holder's claim, and no peer is left to sweep."""
+    region = scene.region()
+    holder = Peer(scene, region)
+    holder.run("with table.lock('config') as guard: guard.write(0, b'old')")
+    seat = holder.holding("config").seat
+    assert scene.attempt("run", "-n", region, "config", "--", "true")[0] == 1
+    holder.process.pause()
+    scene.fablock("revoke", region, seat)
+    dirty = Peer(scene).run(f"fablock.DomainReader({str(region)!r}, 'config').peek([(0, 3)]).dirty")
+    promised(dirty, "the peek calls the domain clean")

@@ -7,7 +7,7 @@ from known import known_bug, promised
 from servers import Server
 
 
-@known_bug(steady=False)
+@known_bug
 def test_refused_unused_file_is_changed(scene):
     region, unused = scene.region(), scene.folder / "unused"
     subprocess.run(["cp", "--sparse=always", region, unused], check=True)

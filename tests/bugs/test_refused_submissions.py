@@ -1,12 +1,11 @@
 """Rows that were refused together give their pages back."""
 import pytest
 
-from known import known_bug, needs_namespaces, promised
+from known import needs_namespaces, promised_outcome
 from peers import Peer
 from volumes import small_disk
 
 
-@known_bug(steady=False)
 @needs_namespaces
 @pytest.mark.parametrize("fabric", ["shim", "direct"])
 def test_refused_submit_many_fills_disk(scene, fabric):
@@ -16,4 +15,4 @@ def test_refused_submit_many_fills_disk(scene, fabric):
     writer.run("big.append(b'first'); other.append(b'first')")
     assert writer.attempt("big.submit_many([bytes(1000)] * 50_000).wait()") == "NoSpace"
     writer.run("with big.domain.lock() as guard: guard.truncate()")
-    promised(writer.attempt("other.append(bytes(10 << 20))") == "done", writer.value)
+    promised_outcome(writer.attempt("other.append(bytes(10 << 20))"), bug="NoSpace")

@@ -2,12 +2,12 @@
 import os
 import pathlib
 import signal
-import subprocess
 
 import pytest
 
 from files import copy
 from known import promised
+from machines import Machine
 from mirrors import Mirrors
 from peers import Peer
 from scene import eventually
@@ -17,26 +17,6 @@ from volumes import Volume, fill, needs_volumes, run, small_disk
 SMALL = dict(peers=8, domains=8, size="32M")
 SHAPE = [f"--{key}={value}" for key, value in SMALL.items()]
 LIMIT = 1024  # Files in either folder.
-
-
-class Machine:
-    """A server's folder, with its region's file and its own state folder."""
-
-    def __init__(self, scene, name="machine"):
-        self.folder = scene.folder / name
-        self.folder.mkdir()
-        self.own = dict(env=os.environ | {"XDG_STATE_HOME": str(self.folder / "state")})
-
-    def snapshot(self):
-        subprocess.run(["cp", "-a", "--sparse=always", self.folder, f"{self.folder}.snapshot"], check=True)
-
-    def go_back(self):
-        """Its files keep their inodes, as they do when a disk goes back."""
-        snapshot = pathlib.Path(f"{self.folder}.snapshot")
-        for file in self.folder.rglob("*"):
-            if file.is_file() and not (snapshot / file.relative_to(self.folder)).exists():
-                file.unlink()
-        subprocess.run(["cp", "-a", "--sparse=always", f"{snapshot}/.", self.folder], check=True)
 
 
 class Lone(Machine):
@@ -314,3 +294,16 @@ def test_unusable_state_folder_holds_nobody_up(scene, monkeypatch, fault):
     assert peer.process.finish()[0] == 0
     lone.while_stopped(lone.go_back)
     expect_stopped(scene, lone.url)
+
+
+def test_move_to_other_stripes_old_port_closes_region(scene):
+    """The servers of two stripes swap their addresses, and neither has gone back."""
+    region = scene.region("--stripes", 2, **SMALL)
+    servers = [Server(scene, region), Server(scene, region)]
+    for order in servers, servers[::-1], servers:
+        for stripe, server in enumerate(order):
+            server.start("--stripe", stripe)
+        status, said = scene.attempt("run", url_of(*order), "job", "--", "true")
+        promised(status == 0, said)
+        for server in order:
+            server.process.end(signal.SIGTERM)

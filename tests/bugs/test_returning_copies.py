@@ -10,6 +10,7 @@ import pytest
 
 from files import copy, overwrite
 from known import needs_namespaces, promised
+from machines import empty_the_memory
 from mirrors import Mirrors
 from scene import FABLOCK, eventually
 from servers import Server
@@ -169,6 +170,7 @@ def test_unused_copies_wipe_first_releases_file(scene):
     # Format 1 had no marks, and counted no visits.
     overwrite(region, VISITS_AT, bytes(8))
     shutil.rmtree(scene.folder / "state")
+    empty_the_memory(region)
     moved = region.rename(scene.folder / "of format 1")
     mirrors.files[2] = moved
     read = scene.attempt("cat", mirrors.start().settle().url, "a")

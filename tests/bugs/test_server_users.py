@@ -2,7 +2,7 @@
 import os
 import textwrap
 
-from known import needs_root, promised
+from known import known_bug, needs_root, promised
 from mirrors import Mirrors
 from servers import Server
 
@@ -67,3 +67,15 @@ def test_replaced_mirror_forgets_file_mode(scene):
     mirrors.start(0).settle()
     mode = mirrors.files[0].stat().st_mode & 0o777
     promised(mode == 0o666, f"the new file has mode {mode:o}")
+
+
+@known_bug
+def test_server_refuses_service_in_its_group(scene):
+    """The caller has the file's group among its credentials, and not in the group database."""
+    region = scene.region()
+    os.chown(region, 0, 61234), os.chmod(region, 0o660)
+    caller = scene.start(scene.shared_build() / "bin/fablock", "ls", Server(scene, region).start().url,
+                         user=61234, group=61234, extra_groups=[], cwd="/", env={})
+    status, said = caller.finish()
+    assert status == 0 or "group database" in said, said
+    promised(status == 0, said)

@@ -3,7 +3,7 @@ import time
 
 import pytest
 
-from known import known_bug, needs_namespaces, promised
+from known import needs_namespaces, promised
 from peers import STUCK, Peer
 from scene import PATIENCE, eventually, within
 from servers import Server
@@ -72,6 +72,26 @@ def test_open_calls_passing_errors_lasting(scene):
     promised(late.run("refusal.transient"), "it is called lasting, though the same call has succeeded")
 
 
+def test_memory_shortage_aborts_open(scene):
+    region, allocator = scene.region(), str(scene.program("no_memory"))
+    peer = Peer(scene, inside=("env", f"LD_PRELOAD={allocator}"))
+    peer.run(f"import ctypes; allocator = ctypes.CDLL({allocator!r})")
+    for spared in range(4):
+        peer.run(f"allocator.refuse_large_allocations_everywhere(ctypes.c_long({spared}))")
+        outcome = peer.attempt(f"""
+            try:
+                table = fablock.Table({region!r})
+            except MemoryError:
+                pass
+            finally:
+                allocator.allow_allocations()
+        """)
+        promised(outcome in ("done", "System"), outcome)
+        if outcome == "System":  # It comes from the thread that takes the seat.
+            return peer.run(f"fablock.Table({region!r}).lock('any').unlock()")
+    pytest.fail("the library's thread met no shortage")
+
+
 def submit_with_no_descriptors(scene, call):
     """The row must wait for a holder, so it needs the library's own tasks. Gives both peers."""
     region = scene.region()
@@ -103,7 +123,6 @@ def test_descriptor_shortage_drops_joint_row(scene):
     promised(sender.attempt("submission.wait()") == "done", sender.value)
 
 
-@known_bug(steady=False)
 def test_thread_shortage_strands_submitted_row(scene):
     """A submitted row needs no further call, though no thread could start when it was sent."""
     region = scene.region()

@@ -3,7 +3,7 @@ import resource
 
 import pytest
 
-from known import known_bug, promised
+from known import promised_outcome
 from peers import Peer
 from scene import eventually
 from servers import Server
@@ -13,7 +13,6 @@ READS = {"column": "fablock.ColumnReader(url, 'events').read",
          "dataset": "fablock.DatasetReader(url, 'set').snapshot"}
 
 
-@known_bug(steady=False)
 @pytest.mark.parametrize("kind", READS)
 def test_failed_disk_strands_readers(scene, kind):
     server = Server(scene, scene.region()).start()
@@ -32,4 +31,4 @@ def test_failed_disk_strands_readers(scene, kind):
     server.process.end()
     server.start()
     eventually(lambda: scene.attempt("cat", server.url, "events")[0] == 0)
-    promised("done" in [reader.attempt("read()") for _ in range(5)], reader.value)
+    promised_outcome([reader.attempt("read()") for _ in range(5)][-1], bug="Refused")

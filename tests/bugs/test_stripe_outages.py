@@ -6,14 +6,14 @@ import subprocess
 
 import pytest
 
-from known import known_bug, promised
+from known import known_bug, promised, promised_outcome
 from links import Link, serve_stripes
 from peers import STUCK, Peer
 from scene import eventually
 from servers import Server, url_of
 
 
-@known_bug(steady=False)
+@known_bug
 def test_dead_holder_waits_for_stripe(scene):
     """A dead holder's domain on a healthy stripe is reclaimed while another stripe is out."""
     servers = serve_stripes(scene)
@@ -22,7 +22,7 @@ def test_dead_holder_waits_for_stripe(scene):
     assert survivor.can_lock("healthy") and holder.can_lock("healthy")
     servers[1].process.end()
     holder.holding("healthy").process.end()
-    promised(survivor.can_lock("healthy"), survivor.value)
+    promised_outcome(survivor.try_turn("healthy"), bug="Timeout")
 
 
 def test_loss_notice_misses_stripe(scene):

@@ -147,6 +147,21 @@ def test_short_lived_programs_never_free_silent_holder(scene):
     promised(within(PATIENCE, gets_the_lock), "every try finds the lock held")
 
 
+@known_bug(steady=False)
+def test_killed_tries_never_free_silent_holder(scene):
+    """None of the programs closes its table. On a crowded machine one may stay for the holder's lease."""
+    region = scene.region()
+    Peer(scene, region, lease=2).holding("nightly").process.pause()
+
+    def gets_the_lock():
+        program = Peer(scene, region)
+        granted = program.can_lock("nightly", 0.01)
+        program.process.end()
+        return granted
+
+    promised(within(6, gets_the_lock), "every try finds the lock held")
+
+
 def test_run_n_waits_three_seconds_for_stranger(scene):
     """A peer that nobody can fence holds nothing. A try beside it must not wait for a live holder."""
     region = scene.region("--fabric", "direct", "--hosts", "alpha,beta")
@@ -229,7 +244,7 @@ def test_execute_only_install_doubles_signals(scene):
     promised(not within(1, one_has_died), "the witness has died")
 
 
-@known_bug(steady=False)
+@known_bug
 def test_run_swallows_term_sent_by_fuser(scene):
     """A stop script signals what `fuser /path/to/fablock` lists, which goes by what is mapped."""
     job = scene.spawn("run", scene.region(), "job", "--", "sh", "-c", "echo held; read line")

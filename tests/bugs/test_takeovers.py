@@ -60,14 +60,18 @@ def test_killed_standby_never_swept(scene):
 
 
 def test_damaged_seat_keeps_lock_silently(scene):
-    """Nobody can revoke the holder in a damaged seat, and a waiter is told why."""
+    """While a seat with both words damaged keeps a lock, a waiter is told why. Its peer's death frees it."""
     region = scene.region()
-    holder = Peer(scene, region).holding("job")
+    holder = Peer(scene, region, lease=600).holding("job")
     seat = holder.seat
-    holder.process.end()
-    flip(region, 4096 + (1024 + 3 * seat) * LINE, 4)
+    holder.process.pause()
+    for word in range(2):
+        flip(region, 4096 + (1024 + 3 * seat) * LINE + 8 * word, 4)
     ending = scene.attempt("run", "-w", STUCK, region, "job", "--", "true")
     promised("fablock restore" in ending[1], ending)
+    holder.process.end()
+    ending = scene.attempt("run", "-w", STUCK, region, "job", "--", "printenv", "FABLOCK_DIRTY")
+    promised(ending == (0, "1\n"), ending)
 
 
 def test_direct_paused_repairer_holds_domain(scene):

@@ -1,6 +1,4 @@
 """A rollback that leaves no witness loses writes, which nothing can prevent. But it repeats no epoch."""
-import contextlib
-import glob
 import json
 import os
 import pathlib
@@ -14,7 +12,8 @@ import fablock
 import pytest
 
 from files import copy
-from known import needs_namespaces, promised
+from known import known_bug, needs_namespaces, promised
+from machines import empty_the_memory, twins_of
 from mirrors import Mirrors
 from scene import FABLOCK, eventually
 from servers import Server
@@ -39,19 +38,6 @@ class Snapshot:
         shutil.copytree(self.saved / "state", self.state, copy_function=copy, symlinks=True)
         for file in self.files:
             copy(self.saved / file.name, file)
-
-
-def twins_of(path):
-    found = []
-    for twin in map(pathlib.Path, glob.glob(f"/dev/shm/fablock-marks-{os.geteuid()}/*")):
-        with contextlib.suppress(FileNotFoundError):
-            found += [twin] * (path.encode() in twin.read_bytes())
-    return found
-
-
-def empty_the_memory(path):
-    for twin in twins_of(path):
-        twin.unlink()
 
 
 @pytest.fixture
@@ -98,6 +84,7 @@ def test_machine_snapshot_repeats_epochs(scene, region, served):
 def test_container_rollback_repeats_epochs(scene, region):
     """Each container has a state folder and memory of its own, neither of which lasts."""
     def start_and_grant():
+        empty_the_memory(region)
         return grant(scene, region, XDG_STATE_HOME=tempfile.mkdtemp(dir=scene.folder))
 
     start_and_grant()
@@ -144,6 +131,7 @@ def test_two_mirrors_that_go_back_together_repeat_no_epoch(scene):
     highest = grant(scene, mirrors.url)
     mirrors.stop(0, 1, sign=signal.SIGKILL)
     snapshot.put_back()
+    empty_the_memory(scene.folder)
     epoch = grant(scene, mirrors.start().settle().url)
     promised(epoch > highest, f"epoch {epoch} follows {highest}")
 
@@ -169,6 +157,18 @@ def test_cold_domain_after_hot_one_repeats_epochs(scene, region):
     highest = start_and_grant()
     snapshot.put_back()
     promised(start_and_grant() > highest, "an epoch was granted again")
+
+
+@known_bug(steady=False)
+def test_hot_domain_repeats_epochs_after_rollback(scene, region):
+    """A machine that makes under 1,024 grants a second does not show it."""
+    scene.grant(region, "scratch")
+    snapshot = Snapshot(scene, "region*")
+    outrun_the_clock(region, remove=False)
+    highest = scene.grant(region, "scratch")[0]
+    snapshot.put_back()
+    empty_the_memory(region)
+    promised(scene.grant(region, "scratch")[0] > highest, "an epoch was granted again")
 
 
 def test_floor_inflates_grant_rate(scene, region):

@@ -4,7 +4,7 @@ import time
 
 import pytest
 
-from known import known_bug, promised
+from known import promised
 from links import Link, serve_stripes
 from peers import Peer, outcomes, pause_in_a_creation
 from servers import Server, url_of
@@ -17,7 +17,6 @@ def with_columns(peer, names):
     return peer
 
 
-@known_bug(steady=False)
 def test_crowded_append_passed_more_than_n_times(scene):
     """Nor is an append whose core is crowded passed more often than there are peers."""
     region = scene.region(peers=3)
@@ -68,7 +67,13 @@ def test_joint_row_deadlocks_other_order(scene):
     """The same, if the column that it holds is the later. Each append used to stall for 10 s."""
     peer = with_columns(Peer(scene, scene.region()), "ab").holding("b")
     peer.run("threading.Thread(target=fablock.submit_all, args=([a, b], [b'1', b'2'])).start()")
-    promised(peer.attempt("for _ in range(12): time.sleep(0.3); a.append(b'audit')") == "done", peer.value)
+    outcome = peer.attempt("""
+        for _ in range(12):
+            time.sleep(0.3)
+            with a.domain.lock() as held:
+                held.append(b'audit')
+    """)
+    promised(outcome == "done", peer.value)
 
 
 def test_joint_rows_deadlock_two_peers(scene):

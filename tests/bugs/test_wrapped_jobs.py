@@ -31,10 +31,21 @@ def family(pid):
             yield from family(int(child))
 
 
+def parent_of(pid):
+    return int(pathlib.Path(f"/proc/{pid}/stat").read_text().rpartition(") ")[2].split()[1])
+
+
+def stop(pid):
+    os.kill(pid, signal.SIGSTOP)
+    eventually(lambda: state_of(pid) == "T")
+
+
 def kill_every_fablock_of(job):
-    own = [one for one in family(job.pid) if pathlib.Path(f"/proc/{one}/comm").read_text() == "fablock\n"]
+    """None of them gets to act. A parent is stopped first, or it would continue its child."""
+    names = "fablock", "run-reaper"
+    own = [one for one in family(job.pid) if pathlib.Path(f"/proc/{one}/comm").read_text().strip() in names]
     for process in own:
-        os.kill(process, signal.SIGSTOP)
+        stop(process)
     for process in reversed(own):
         os.kill(process, signal.SIGKILL)
 

@@ -1,5 +1,8 @@
 fablock_tests(inspect_tests fablock_inspect)
 
+add_executable(cli_crowd programs/crowd.cpp)
+target_link_libraries(cli_crowd PRIVATE fablock_internal)
+
 file(GLOB modules CONFIGURE_DEPENDS test_*.py)
 foreach(module IN LISTS modules)
   cmake_path(GET module STEM name)

@@ -3,6 +3,7 @@ import json
 import os
 import pathlib
 import re
+import signal
 import subprocess
 import time
 
@@ -18,6 +19,13 @@ def fablock(*arguments, stdin=b"", status=0):
     done = subprocess.run([FABLOCK, *map(str, arguments)], input=stdin, capture_output=True, timeout=PATIENCE)
     assert status is None or done.returncode == status, done.stderr
     return done
+
+
+def restore_older_copy(path):
+    """Its only loss may be that its original has gone on."""
+    losses = fablock("restore", path, status=EX_DATAERR).stderr.splitlines()[1:-1]
+    assert len(losses) == 1 and losses[0].endswith(b"remembers later state"), losses
+    fablock("restore", "--accept-loss", path)
 
 
 def eventually(condition):
@@ -44,6 +52,23 @@ def gone(pid):
     return state(pid) in (None, "Z", "X")
 
 
+def stop_with_ancestors(front, process):
+    """Stops `fablock run` from its front down to that process. Each would continue its child."""
+    if process != front:
+        stop_with_ancestors(front, parent_of(process))
+    os.kill(process, signal.SIGSTOP)
+    eventually(lambda: state(process) == "T" or gone(process))
+
+
+def parent_of(pid):
+    return int(process_field(pid, 1))
+
+
+def url_said_by(server):
+    return next(found[0] for line in server.stdout
+                if (found := re.search(r"tcp://[\d.]+:\d+", line.decode())))
+
+
 class Region:
     """A region, with the processes that a test starts on it."""
 
@@ -58,8 +83,7 @@ class Region:
     def serve(self, *options):
         self.server = self.start("serve", self.path, "--listen", "127.0.0.1:0", "--memory", "--threads", 2,
                                  *options, stderr=subprocess.STDOUT)
-        self.name = next(found[0] for line in self.server.stdout
-                         if (found := re.search(r"tcp://[\d.]+:\d+", line.decode())))
+        self.name = url_said_by(self.server)
 
     def __str__(self):
         return self.name

@@ -2,6 +2,8 @@
 import json
 import os
 import pathlib
+import re
+import shutil
 import signal
 import subprocess
 import tempfile
@@ -115,11 +117,14 @@ def test_status_and_metrics_show_each_fill_and_what_is_left(region):
 @pytest.mark.parametrize("kind", ["shim", "direct", "served"])
 def test_looking_needs_only_read_permission_and_gives_no_more(kind):
     def as_nobody(*arguments):
-        # Through a descriptor, since that user may not be let into the build's folder.
+        # That user may not be let into the checkout, which has the program and the sanitizers' suppressions.
+        environment = {name: re.sub(r"(?<=suppressions=)[^:]*", lambda file: shutil.copy(file[0], folder),
+                                    value)
+                       for name, value in os.environ.items()}
         with open(FABLOCK, "rb") as program:
             return subprocess.run([f"/proc/self/fd/{program.fileno()}", *map(str, arguments)], input=b"",
                                   pass_fds=[program.fileno()], user=65534, group=65534, extra_groups=[],
-                                  capture_output=True)
+                                  capture_output=True, env=environment)
 
     with tempfile.TemporaryDirectory(dir="/var/tmp") as name:
         folder = pathlib.Path(name)

@@ -6,7 +6,8 @@ import signal
 
 import pytest
 
-from harness import EX_DATAERR, EX_TEMPFAIL, EX_USAGE, PATIENCE, eventually, fablock, gone, state
+from harness import (EX_DATAERR, EX_TEMPFAIL, EX_USAGE, PATIENCE, fablock,
+                     restore_older_copy, gone, parent_of, stop_with_ancestors)
 
 
 @pytest.fixture
@@ -40,7 +41,7 @@ def test_a_copy_of_a_region_in_use_needs_a_restore_and_the_original_carries_on(d
     holder = direct.hold("job")
     copies = [shutil.copy(direct.path, direct.path + suffix) for suffix in (".restored", ".formatted")]
     assert b"restore" in fablock("append", copies[0], "events", stdin=b"row", status=EX_DATAERR).stderr
-    fablock("restore", copies[0])
+    restore_older_copy(copies[0])
     fablock("append", copies[0], "events", stdin=b"row")
     fablock("init", "--force", "--size", "1G", copies[1])
     holder.communicate(timeout=PATIENCE)
@@ -68,13 +69,14 @@ def test_a_wait_is_bounded_while_an_unfenced_peer_holds_the_domain(regions):
     script = "echo $PPID; exec cat"
     holder = region.start("run", "--host", "beta", "--lease", 1, region, "events", "--", "sh", "-c", script)
     keeper = int(holder.stdout.readline())
-    holder.send_signal(signal.SIGSTOP)  # Or it would revoke the keeper.
-    eventually(lambda: state(holder.pid) == "T")
+    stop_with_ancestors(holder.pid, parent_of(keeper))  # Or they would revoke the keeper.
     os.kill(keeper, signal.SIGKILL)
     words = ["--host", "alpha", "-w", "2", region, "events"]
     waiters = [region.start(*command) for command in
                [["run", *words, "--", "true"], ["truncate", *words], ["rm", *words]]]
     assert [waiter.wait(PATIENCE) for waiter in waiters] == [1, EX_TEMPFAIL, EX_TEMPFAIL]
+    holder.send_signal(signal.SIGCONT)
+    assert holder.wait(PATIENCE) == EX_TEMPFAIL
 
 
 def test_without_a_confirmed_fence_the_revocation_is_held_up_and_status_says_why(regions):

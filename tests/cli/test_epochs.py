@@ -9,7 +9,7 @@ import subprocess
 
 import pytest
 
-from harness import EX_USAGE, FABLOCK, fablock
+from harness import EX_USAGE, FABLOCK, fablock, restore_older_copy
 
 SHAPE = "--peers", 4, "--domains", 8, "--size", "16M"
 REGION_AT = 2 << 20
@@ -86,7 +86,7 @@ def test_copies_elsewhere_share_the_originals_note(pool, tmp_path):
     highest = append(pool)
     for name in "first", "second":
         copy = shutil.copy(tmp_path / "backup/pool", tmp_path / name)
-        fablock("restore", copy)
+        restore_older_copy(copy)
         earlier, highest = highest, append(copy)
         assert_higher(highest, earlier)
         os.unlink(note(copy))

@@ -7,7 +7,8 @@ import subprocess
 
 import pytest
 
-from harness import EX_OSERR, EX_TEMPFAIL, FABLOCK, PATIENCE, eventually, fablock, gone, process_field, state
+from harness import (EX_OSERR, EX_TEMPFAIL, FABLOCK, PATIENCE, eventually, fablock, gone, parent_of, state,
+                     stop_with_ancestors)
 
 # A command with a child, and with a daemon that has left its session and lost its parent. All ignore SIGTERM.
 FAMILY = """trap '' TERM HUP; sleep 600 & child=$!
@@ -17,7 +18,7 @@ SURVIVORS = 'echo $FABLOCK_DIRTY; for pid; do grep -s "^State:.[^ZX]" /proc/$pid
 
 
 def keeper_of(holder):
-    return int(process_field(holder.numbers[0], 1))
+    return parent_of(holder.numbers[0])
 
 
 def kill_run(holder):
@@ -36,27 +37,29 @@ def stop_run(holder):
     holder.send_signal(signal.SIGSTOP)
 
 
-def stop_both(holder):
-    """The front goes first, or it would continue the keeper. On a short lease that soon wakes and exits."""
-    keeper = keeper_of(holder)
-    for pid in holder.pid, keeper:
-        os.kill(pid, signal.SIGSTOP)
-        eventually(lambda: state(pid) == "T" or gone(pid))
+def stop_all(holder):
+    """On a short lease the keeper soon wakes and exits."""
+    stop_with_ancestors(holder.pid, keeper := keeper_of(holder))
     return keeper
 
 
-def kill_both(holder):
+def kill_together(holder):
+    keeper = stop_all(holder)
+    for pid in keeper, parent_of(keeper), holder.pid:
+        os.kill(pid, signal.SIGKILL)
+
+
+def kill_all(holder):
     if "/fablock-job-" not in pathlib.Path(f"/proc/{holder.numbers[0]}/cgroup").read_text():
         pytest.skip("needs the right to make a cgroup")
-    os.kill(stop_both(holder), signal.SIGKILL)
-    holder.kill()
+    kill_together(holder)
 
 
 def stop_process_group(holder):
     os.killpg(holder.pid, signal.SIGSTOP)
 
 
-@pytest.mark.parametrize("blow", [kill_run, kill_process_group, kill_keeper, kill_both])
+@pytest.mark.parametrize("blow", [kill_run, kill_process_group, kill_keeper, kill_all])
 def test_after_a_kill_every_process_is_gone_before_the_next_grant(region, blow):
     holder = region.hold("job", FAMILY, start_new_session=True)
     heir = region.queue("job", "sh", "-c", SURVIVORS, "sh", *holder.numbers)
@@ -65,7 +68,7 @@ def test_after_a_kill_every_process_is_gone_before_the_next_grant(region, blow):
     assert holder.wait(PATIENCE) == (EX_TEMPFAIL if blow is kill_keeper else -signal.SIGKILL)
 
 
-@pytest.mark.parametrize("blow", [stop_run, stop_process_group, stop_both])
+@pytest.mark.parametrize("blow", [stop_run, stop_process_group, stop_all])
 def test_after_a_long_stop_every_process_is_gone_before_the_next_grant(regions, served, blow):
     region = regions(served, dead_after_ms=1000)
     holder = region.hold("job", FAMILY, lease=1, start_new_session=True)
@@ -78,7 +81,7 @@ def test_after_a_long_stop_every_process_is_gone_before_the_next_grant(regions, 
 
 def test_a_newcomer_ends_what_is_left_of_a_job_even_if_it_has_dropped_its_environment(region):
     holder = region.hold("job", "(env -i setsid sleep 600 >/dev/null 2>&1 & echo $$ $!); sleep 600")
-    kill_both(holder)
+    kill_all(holder)
     assert b'"dirty":true' in fablock("append", "--json", region, "job", stdin=b"row").stdout
     assert all(map(gone, holder.numbers))
 
@@ -87,7 +90,7 @@ def test_a_job_outlasts_a_pause_of_many_times_the_regions_dead_after(regions, se
     region = regions(served, dead_after_ms=50)
     holder = region.start("run", region, "job", "--", "sh", "-c", "echo $$; exec cat")
     holder.numbers = [int(holder.stdout.readline())]
-    stop_both(holder)
+    stop_all(holder)
     fablock("run", "-w", "0.5", region, "job", "--", "true", status=1)
     holder.send_signal(signal.SIGCONT)
     assert holder.communicate(b"alive", timeout=PATIENCE)[0] == b"alive"
@@ -118,12 +121,9 @@ def test_a_stopped_keeper_is_continued(region):
     assert holder.returncode == 0
 
 
-def test_the_command_itself_dies_even_if_both_other_processes_are_killed_together(region):
+def test_the_command_itself_dies_even_if_all_other_processes_are_killed_together(region):
     holder = region.hold("job", "echo $$; exec sleep 600")
-    holder.send_signal(signal.SIGSTOP)
-    os.waitpid(holder.pid, os.WUNTRACED)
-    kill_keeper(holder)
-    holder.kill()
+    kill_together(holder)
     eventually(lambda: gone(holder.numbers[0]))
 
 
@@ -132,7 +132,7 @@ def test_a_revocation_waits_for_a_slow_keeper_to_end_every_process_before_the_ne
     heir = region.start("append", "--lines", "--json", region, "job")
     heir.stdin.write(b"row\n")
     eventually(lambda: any(peer["waits"] or peer["queued_threads"] for peer in region.status()["peers"]))
-    keeper = stop_both(holder)
+    keeper = stop_all(holder)
     revoker = region.start("revoke", "--grace", PATIENCE, "--pid", holder.pid, region)
     assert not select.select([heir.stdout], [], [], 0.5)[0]
     os.kill(keeper, signal.SIGCONT)
@@ -143,7 +143,7 @@ def test_a_revocation_waits_for_a_slow_keeper_to_end_every_process_before_the_ne
 
 def test_a_keeper_that_does_not_answer_is_revoked_after_the_grace(region):
     holder = region.hold("job", FAMILY)
-    stop_both(holder)
+    stop_all(holder)
     fablock("revoke", "--grace", "0.05", "--pid", holder.pid, region)
     assert all(map(gone, holder.numbers))
     assert region.dirty("job")

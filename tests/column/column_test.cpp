@@ -109,16 +109,21 @@ TEST_F(Columns, AnAppendTouchesOnlyItsOwnLinesAndReadsNothing) {
   Guard guard = column.domain().lock().value();
   const detail::Address start = scene.entry("x").extent.address;
   const auto written = std::make_shared<std::set<detail::Address>>();
-  scene.world.on_step([written, start](sim::Process&, const sim::Step& step) {
+  const auto read = std::make_shared<std::vector<detail::Address>>();
+  scene.world.on_step([written, read, start](sim::Process&, const sim::Step& step) {
     if (step.address < start) return;
-    EXPECT_NE(step.kind, sim::Step::read);
+    if (step.kind == sim::Step::read) return read->push_back(step.address - start);
     written->insert(step.address - start);
   });
+  // Only a life's first draft reads the line at the tail. See catalogue/lost_commits.hpp.
+  const Draft abandoned(guard, bytes(pattern(64)));
+  EXPECT_THAT(std::exchange(*read, {}), ElementsAre(0));
   const std::uint64_t before = scene.world.thread_accesses();
   Draft draft(guard, bytes(pattern(64)));
   EXPECT_EQ(scene.world.thread_accesses() - before, 2U);
   EXPECT_TRUE(draft.commit_and_unlock());
   EXPECT_THAT(*written, ElementsAre(0, 64));
+  EXPECT_TRUE(read->empty());
 }
 
 TEST_F(Columns, AnAppendReportsADirtyNoticeAndClearsItOnlyIfAsked) {

@@ -15,6 +15,12 @@ bool holds_secret(Scene& scene, const detail::Extent& extent) {
   return all.find("secret") != std::string::npos;
 }
 
+bool is_erasing(Scene& scene) {
+  const detail::DomainEntry entry = find_domain(scene.world.memory(), scene.world.layout(), "a").value();
+  const detail::Line line = read_line(scene.world.memory(), head_line(scene.world.layout(), entry.index));
+  return decode_head_line(scene.world.layout(), entry, line).erasing;
+}
+
 TEST(Erasing, ATruncationWipesWhatItDropsAndNothingElse) {
   Scene scene;
   const Column column = scene.join().column("x", 3 * kPage);
@@ -256,11 +262,7 @@ TEST(Erasing, NoCallWaitsForThatOfADeadTruncator) {
   scene.revoke(truncator);
   waiting.get();
 
-  const detail::DomainEntry entry = find_domain(scene.world.memory(), scene.world.layout(), "a").value();
-  const auto erasing = [&] {
-    const detail::Line line = read_line(scene.world.memory(), head_line(scene.world.layout(), entry.index));
-    return decode_head_line(scene.world.layout(), entry, line).erasing;
-  };
+  const auto erasing = [&] { return is_erasing(scene); };
   ASSERT_TRUE(erasing());
   for (int append = 0; append < 300 && erasing(); ++append, scene.world.run_for(10ms)) {
     const detail::Time began = scene.world.now();
@@ -268,6 +270,34 @@ TEST(Erasing, NoCallWaitsForThatOfADeadTruncator) {
     EXPECT_LT(scene.world.now() - began, 25ms);
   }
   EXPECT_FALSE(erasing());
+}
+
+// The first truncator leaves its erasing for later, since a peer waits. So should the second.
+TEST(Erasing, TruncationErasesDeadTruncatorsRowsInOneHold) {
+  if (kSanitized) GTEST_SKIP() << "too slow under a sanitizer";
+  constexpr std::uint64_t kColumnBytes = 64 << 20;  // Too much for the brief erasing of a repair.
+  Scene scene(1, {.peers = 6, .domains = 2, .size = 4 * kColumnBytes});
+  Peer &truncator = scene.join(), &other = scene.join();
+  const Column column = truncator.column("a", kColumnBytes), theirs = other.column("a", kColumnBytes);
+  column.append(bytes(pattern(kColumnBytes / 2))).value();
+  const Position second = column.append(bytes("row")).position;
+  Guard guard = column.domain().lock().value();
+  auto waiting = other.process.async([&] { return theirs.domain().lock(); });
+  scene.world.run_for(1ms);
+  truncate(guard, second).value();
+  truncator.process.kill();
+  scene.revoke(truncator);
+  Guard next = waiting.get().value();
+  const Peer& waiter = scene.join();
+  auto third = waiter.process.async([&] { waiter.table.find("a")->lock().value(); });
+  scene.world.run_for(1ms);
+
+  ASSERT_TRUE(is_erasing(scene));
+  truncate(next).value();
+  EXPECT_TRUE(is_erasing(scene));
+  next.unlock().value();
+  third.get();
+  EXPECT_FALSE(is_erasing(scene));
 }
 
 // Three full columns, whose rows have different lengths. Gives the positions of their second rows.

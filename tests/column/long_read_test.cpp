@@ -66,11 +66,16 @@ TEST_F(LongRead, IsToldOfATruncationBetweenTwoWindows) {
   const auto start = scene.world.now();
   reader.read().value();
   const auto length = scene.world.now() - start;
-  auto reading = other.process.async([&] { return reader.read(); });
+  const Position head = reader.bounds()->head;
+  auto reading = other.process.async([&] { return reader.read({.from = head}); });
+  auto with_no_start = other.process.async([&] { return reader.read(); });
   scene.world.run_for(length / 2);
-  ASSERT_FALSE(reading.done());
+  ASSERT_FALSE(reading.done() || with_no_start.done());
   truncate_all(writer);
   EXPECT_TRUE(reading.get().is(Errc::truncated));
+  const Rows left = with_no_start.get().value();
+  EXPECT_TRUE(left.rows.empty());
+  EXPECT_EQ(left.next, reader.bounds()->tail);
 }
 
 }  // namespace

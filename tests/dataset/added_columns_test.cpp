@@ -31,6 +31,17 @@ TEST(AddedColumns, WritersOfEveryAgeKeepTheirValuesWhoeverPacks) {
   }
 }
 
+TEST(AddedColumns, TupleGoesToAnothersAddedColumn) {
+  Scene scene(1, kRegion);
+  Widening::open(scene.join().table).add_column("country", "string").value();
+  const Dataset dataset = Widening::open(scene.join().table);
+  dataset.add_column("email", "string").value();
+  dataset.append({1, "mine"}).value();
+  dataset.append({2, "NZ", "both"}).value();
+  EXPECT_EQ(Widening::read(dataset.snapshot().value()),
+            (Widening::RowTexts{{"1", "", "mine"}, {"2", "NZ", "both"}}));
+}
+
 TEST(AddedColumns, AnEarlierSnapshotKeepsItsColumns) {
   Scene scene(1, kRegion);
   const Dataset dataset = Widening::open(scene.join().table);

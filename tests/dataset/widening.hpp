@@ -29,9 +29,9 @@ class Widening {
 
   std::size_t width() const { return width_; }
   bool can_widen() const { return width_ <= kAdded.size(); }
+  // It names the earlier columns too, since its rows have values for them.
   void widen(const Dataset& dataset) {
-    const auto [name, type] = kAdded.at(width_++ - 1);
-    dataset.add_column(name, type).value();
+    for (const auto& [name, type] : std::span(kAdded).first(width_++)) dataset.add_column(name, type).value();
   }
 
   // A large row goes in a block of its own.

@@ -235,6 +235,17 @@ TEST_F(Direct, OverwritingShutsOutTheOldPeersOfEveryHost) {
   EXPECT_EQ(open()->spec().backend, Backend::shim);
 }
 
+// A crowded machine can only make the wait longer.
+TEST_F(Direct, OverwritingWaitsASecondForAHostThatDoesNotAnswer) {
+  create(direct_spec(), true, {system_platform().host_name(), "west"});
+  const auto victim = start_western_peer();
+  victim->pause();
+  const detail::Time began = system_platform().now();
+  create(kSpec, true);
+  EXPECT_GE(system_platform().now() - began, std::chrono::seconds(1));
+  EXPECT_EQ(open()->spec().backend, Backend::shim);
+}
+
 TEST_F(Direct, AHostAnswersEvenOnceItHasFoundItsFileGone) {
   const auto west = open({.host = "west"});
   const auto fabric = west->attach(kWestSeat, 1);

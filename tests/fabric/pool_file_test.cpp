@@ -254,6 +254,12 @@ int fill_the_disk(const std::string& region, Backend backend, bool blank) {
   return found == row ? 0 : 4;
 }
 
+#ifdef __SANITIZE_THREAD__
+constexpr auto kNoMount = "the sanitizer's own thread rules out a user namespace";
+#else
+constexpr auto kNoMount = "this system allows no private mount to fill";
+#endif
+
 TEST_F(PoolFiles, AFullDiskIsAnErrorAndNeverASignal) {
   constexpr int kCannotMount = 77;
   for (const Backend backend : {Backend::shim, Backend::direct}) {
@@ -261,7 +267,7 @@ TEST_F(PoolFiles, AFullDiskIsAnErrorAndNeverASignal) {
       Child child([&] {
         return mount_small_disk(folder_.path()) ? fill_the_disk(path_, backend, blank) : kCannotMount;
       });
-      if (child.wait() == kCannotMount) GTEST_SKIP() << "this system allows no private mount to fill";
+      if (child.wait() == kCannotMount) GTEST_SKIP() << kNoMount;
       EXPECT_EQ(child.wait(), 0);
     }
   }
@@ -282,7 +288,7 @@ TEST_F(PoolFiles, APageThatAnotherPeerGaveBackIsAskedForAgain) {
     std::ofstream(path_ + ".ballast") << std::string(4 << 20, 'x');
     return attempt([&] { write_word(*writer, page, 1); }).is(Errc::no_space) ? 0 : 1;
   });
-  if (child.wait() == kCannotMount) GTEST_SKIP() << "this system allows no private mount to fill";
+  if (child.wait() == kCannotMount) GTEST_SKIP() << kNoMount;
   EXPECT_EQ(child.wait(), 0);
 }
 

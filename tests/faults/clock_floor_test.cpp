@@ -62,6 +62,20 @@ TEST_P(ClockFloor, RaisesEpochsOnceForEachStartAndNotInANewRegion) {
   EXPECT_EQ(grant(), raised + 1);
 }
 
+// A third mirror may lead through such a restart, which is then no new start.
+TEST_P(ClockFloor, RisesAtARestartOfTheMajorityUnlessTheLeaderOutlastsIt) {
+  Epoch last = grant();
+  for (int hours = 1; hours <= 3; ++hours) {
+    world_.shift_date(1h);
+    const bool new_start = std::ranges::count(majority(), &world_.servers().leader(0)) != 0;
+    for (sim::Server* server : majority()) server->kill();
+    world_.servers().start_all();
+    const Epoch next = grant();
+    EXPECT_GT(next, std::exchange(last, next));
+    EXPECT_GE(next, new_start ? detail::EpochTick(hours * 1h).count() : 0);
+  }
+}
+
 TEST_P(ClockFloor, KeepsEpochsFromRepeatingAfterARollback) {
   grant();
   // The third mirror hears of nothing before the first rollback. It would notice a second.

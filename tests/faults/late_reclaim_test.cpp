@@ -1,10 +1,9 @@
 // Promise 4 at its limits: behind slow links and paused sweepers, and at scale. A reclaim that is a known
 // issue is an expected failure.
-#include <gtest/gtest-spi.h>
-
 #include "fablock/column.hpp"
 #include "sim/net/servers.hpp"
 #include "tests/faults/crowd.hpp"
+#include "tests/support/known.hpp"
 
 namespace fablock::test {
 namespace {
@@ -23,8 +22,6 @@ Duration time_a_reclaim(Crowd& crowd) {
   EXPECT_TRUE(crowd.reclaimed_within(8 * kLimit));
   return crowd.world.now() - revoked_at->value();
 }
-
-void expect_late(Duration took) { EXPECT_NONFATAL_FAILURE(EXPECT_LT(took, kLimit), "kLimit"); }
 
 // From the sweeper's first access. It has not opened the domains, and has made no repair before.
 TEST(PromptReclaim, TakesSevenRoundTrips) {
@@ -111,21 +108,23 @@ TEST_F(AnothersDomain, IsNoLeftoverIfItsOwnerWasServing) {
 
 TEST(LateReclaim, SlowLinkReclaimsLate) {
   Crowd crowd({.seats = 4, .domains = 64, .dead_after = 10s, .world = served(40ms)});
-  expect_late(time_a_reclaim(crowd));
+  expect_late(time_a_reclaim(crowd), kLimit, 400ms);
 }
 
 TEST(LateReclaim, PausedSweeperReclaimsLate) {
   Crowd crowd({.seats = 4, .domains = 3, .dead_after = 10s, .world = served(10ms)});
   sim::Process& sweeper = crowd.peers.back()->process;
   sweeper.at_mark("repair.dead_holder", [&] { sweeper.pause_for(1s); });
-  expect_late(time_a_reclaim(crowd));
+  expect_late(time_a_reclaim(crowd), kLimit, 500ms);
 }
 
 // The death falls to a peer that has paused, before anybody has missed its beats.
 TEST(PromptReclaim, PausedSweeperReclaimsLateThoughItNeverBegan) {
-  Crowd crowd({.seats = 6, .domains = 3, .dead_after = 10s, .world = served(14ms)});
-  crowd.peers.back()->process.pause_for(3s);
-  EXPECT_LT(time_a_reclaim(crowd), kLimit);
+  for (std::uint64_t seed = 1; seed <= (kSanitized ? 4 : 100); ++seed) {
+    Crowd crowd({.seats = 6, .domains = 3, .dead_after = 10s, .world = served(14ms, seed)});
+    crowd.peers.back()->process.pause_for(3s);
+    EXPECT_LT(time_a_reclaim(crowd) / 1ms, kLimit / 1ms) << "seed " << seed;
+  }
 }
 
 // The same among peers that beat seldom, wherever the pause falls between their beats.
@@ -171,7 +170,9 @@ Duration time_a_torn_reclaim(Duration waited) {
 
 TEST(PromptReclaim, PausedWaiterBlocksTornReclaim) { EXPECT_LT(time_a_torn_reclaim(1ms), kLimit); }
 
-TEST(LateReclaim, WaiterThatPausesAtOnceBlocksTornReclaim) { expect_late(time_a_torn_reclaim(0ms)); }
+TEST(LateReclaim, WaiterThatPausesAtOnceBlocksTornReclaim) {
+  expect_late(time_a_torn_reclaim(0ms), kLimit, 1s + kLimit);
+}
 
 // More of its threads sleep behind long holds than its heartbeat looks out for.
 TEST(Standby, StandbyOfManyTakesOverLate) {
@@ -230,7 +231,7 @@ TEST_F(SpentRepairer, RepairerWithNoLifeLeftHoldsDomain) { EXPECT_LT(time_bobs_t
 
 TEST_F(SpentRepairer, HoldsDomainIfNoSurvivorHasALifeLeft) {
   use_up_repair_lives(bob);
-  expect_late(time_bobs_turn());
+  expect_late(time_bobs_turn(), kLimit, 1s + kLimit);
 }
 
 // Of 64 peers that share one server's link, some die at once and are found by their silence. Gives the
@@ -317,7 +318,7 @@ TEST(LateReclaim, LoneSurvivorWithOneCoreReclaimsLate) {
   const sim::Process& survivor = crowd.peers.back()->process;
   const Duration before = survivor.background_time();
   time_a_reclaim(crowd);
-  expect_late((survivor.background_time() - before) * (kDomains / kHeld));
+  expect_late((survivor.background_time() - before) * (kDomains / kHeld), kLimit, 500ms);
 }
 
 }  // namespace

@@ -2,10 +2,12 @@
 
 That memory is coherent. So this tests the mapping, the hosts and their fences, and no flush.
 """
+import json
 import pathlib
 import re
 import subprocess
 import threading
+import uuid
 from collections.abc import Callable, Iterator
 
 import pytest
@@ -31,6 +33,7 @@ def prepare_guests(command: pathlib.Path) -> pathlib.Path:
         {root}/bin/busybox depmod -b guest $version
         cp {CHECKOUT}/tests/hardware/guest-init guest/init
         cc -o guest/bin/without-huge-pages {CHECKOUT}/tests/hardware/without_huge_pages.c
+        cc -shared -fPIC -o guest/lib/pause-at-store.so {CHECKOUT}/tests/hardware/pause_at_store.c
         cp {root}/bin/busybox {root}/usr/bin/ndctl {command} guest/bin
         export LD_LIBRARY_PATH={root}/usr/lib/x86_64-linux-gnu:{root}/lib/x86_64-linux-gnu
         ldd guest/bin/{{ndctl,fablock}} | awk '/=>/ {{ print $3 }}' | sort -u | xargs cp -t guest/lib
@@ -45,12 +48,12 @@ def kernel() -> pathlib.Path:
 
 
 class Guest:
-    def __init__(self, name: str, kernel: pathlib.Path, memory: pathlib.Path) -> None:
+    def __init__(self, name: str, kernel: pathlib.Path, memory: pathlib.Path, serial: int) -> None:
         self.machine = subprocess.Popen(
             f"qemu-system-x86_64 -accel tcg -cpu max -machine pc,nvdimm=on -m 512M,slots=1,maxmem=2G "
             f"-object memory-backend-file,id=pool,share=on,size=256M,align=128M,mem-path={memory} "
             f"-device nvdimm,memdev=pool -nodefaults -nic none -display none -serial stdio -no-reboot "
-            f"-kernel {kernel} -initrd {SCRATCH}/initrd -append".split()
+            f"-uuid {uuid.UUID(int=serial)} -kernel {kernel} -initrd {SCRATCH}/initrd -append".split()
             + [f"console=ttyS0 loglevel=0 panic=-1 name={name}"],
             stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True, errors="replace", bufsize=1)
         self.watchdog = threading.Timer(PATIENCE, self.machine.kill)
@@ -83,15 +86,16 @@ class Guest:
         self.machine.communicate()
 
 
-Boot = Callable[[str], Guest]
+Boot = Callable[..., Guest]
 
 
 @pytest.fixture
 def boot(kernel: pathlib.Path, tmp_path: pathlib.Path) -> Iterator[Boot]:
     guests: list[Guest] = []
 
-    def start(name: str) -> Guest:
-        guests.append(Guest(name, kernel, tmp_path / "memory"))
+    def start(name: str, serial: int = 0) -> Guest:
+        """With no serial number, its firmware has no id."""
+        guests.append(Guest(name, kernel, tmp_path / "memory", serial))
         return guests[-1]
 
     yield start
@@ -142,6 +146,35 @@ def test_a_format_that_cannot_fence_a_host_leaves_the_region_working(boot: Boot)
     assert alpha.run(f"fablock cat {DAX} rows").split() == ["kept", "more"]
     alpha.run(f"FABLOCK_FENCE_COMMAND=true {INIT} --force")
     assert grant(alpha, "job") == "dirty 0"
+
+
+def test_cloned_machine_takes_paused_holder_for_dead(boot: Boot) -> None:
+    original = boot("alpha", serial=1)
+    original.run(INIT)
+    original.hold("job")
+    original.power_off()  # No other machine can tell this from a pause.
+    clone = boot("alpha", serial=2)
+    assert "another machine" in clone.run(f"fablock run -w 20 {DAX} job -- true", status=64)
+    clone.power_off()
+    restarted = boot("alpha", serial=1)
+    restarted.run(f"fablock revoke -w 600 --grace 0 --of-host alpha {DAX}")
+    assert grant(restarted, "job") == "dirty 1"
+
+
+def test_paused_revoke_writes_into_next_table(boot: Boot) -> None:
+    alpha = boot("alpha")
+    alpha.run(init := INIT.replace("alpha,beta", "alpha --peers 2"))
+    alpha.run(f"(echo row; sleep 3600) | fablock append --lines {DAX} rows & "
+              f"until fablock cat {DAX} rows | grep -qx row; do sleep 0.1; done")
+    alpha.run(f"LD_PRELOAD=/lib/pause-at-store.so fablock revoke -w 5 --of-host alpha {DAX} & tool=$!; "
+              "until grep -q ') T ' /proc/$tool/stat; do sleep 0.1; done")
+    alpha.run(init + " --force")
+    for domain in "one", "two":
+        alpha.hold(domain)
+    alpha.run("kill -CONT $tool; wait $tool; true")
+    peers = json.loads(alpha.run(f"fablock status --json {DAX}").splitlines()[-1])["peers"]
+    assert [peer["revocation_held_up"] for peer in peers] == [None, None]
+    alpha.run(f"fablock check {DAX}")
 
 
 def test_forced_format_keeps_old_rows(boot: Boot, tmp_path: pathlib.Path) -> None:

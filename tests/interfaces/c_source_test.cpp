@@ -78,5 +78,35 @@ TEST(CSource, CommitsOffsetsWithRowsOfEveryKind) {
   fablock_close(table);
 }
 
+TEST(CSource, CSourceSkipsRefusedRow) {
+  const TemporaryFolder folder;
+  const std::string path = folder.file("region");
+  Table::format(path, {.peers = 2, .domains = 4, .size = 16 << 20, .dead_after = std::chrono::minutes(10)})
+      .value();
+  fablock_table* table = nullptr;
+  fablock_domain* domain = nullptr;
+  fablock_column* column = nullptr;
+  ASSERT_EQ(fablock_open(path.c_str(), nullptr, &table), 0);
+  ASSERT_EQ(fablock_domain_open(table, "rows", 0, kPatience, &domain), 0);
+  ASSERT_EQ(fablock_column_open(domain, 0, &column), 0);
+  fablock_source* source = nullptr;
+  fablock_receipt receipt;
+  const std::vector<std::function<int()>> bad_calls{
+      [&] { return fablock_source_append(source, nullptr, 3, 1, kPatience, &receipt); },
+      [&] { return fablock_source_append(source, "row", 3, 1, kPatience, nullptr); },
+      [&] { return fablock_source_submit(source, nullptr, 3, 1, kPatience, nullptr, 0, nullptr); },
+      [&] { return fablock_source_submit_many(source, nullptr, 1, 1, kPatience, nullptr, 0, nullptr); },
+      [&] { return fablock_source_append_stream(source, nullptr, 1, kPatience, &receipt); }};
+  for (const std::function<int()>& bad_call : bad_calls) {
+    ASSERT_EQ(fablock_column_source(column, "a", kPatience, &source), 0);
+    EXPECT_EQ(bad_call(), EINVAL);
+    EXPECT_EQ(fablock_source_append(source, "row", 3, 2, kPatience, &receipt), EPIPE);
+    fablock_source_close(source);
+  }
+  fablock_column_close(column);
+  fablock_domain_close(domain);
+  fablock_close(table);
+}
+
 }  // namespace
 }  // namespace fablock::test

@@ -1,5 +1,4 @@
 // A word server that is far, slow or briefly away is not a silent one, in the simulator.
-#include <gtest/gtest-spi.h>
 #include <poll.h>
 
 #include "fablock/raw.hpp"
@@ -7,6 +6,7 @@
 #include "table/open_domain.hpp"
 #include "tests/leader/two_stripes.hpp"
 #include "tests/raw/plain.hpp"
+#include "tests/support/known.hpp"
 
 namespace fablock::test {
 namespace {
@@ -244,7 +244,7 @@ TEST_F(TwoStripes, TwoStallsDoubleTheGrace) {
   }
   const Time deadline = world.now();
   ASSERT_TRUE(lock_all(domains, deadline).is(Errc::timeout));
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(world.now() - deadline, 250ms), "world.now() - deadline");
+  expect_late(world.now() - deadline, 250ms, 350ms);
 }
 
 TEST_F(TwoStripes, LongReadIgnoresCtrlC) {

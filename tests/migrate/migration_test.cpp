@@ -1,6 +1,7 @@
-// Regions that versions 1 to 3 wrote, copied into the simulator. tests/cli/regions/make says what is in
+// Regions that versions 1 to 4 wrote, copied into the simulator. tests/cli/regions/make says what is in
 // them.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "catalogue/catalogue.hpp"
 #include "catalogue/deeds.hpp"
@@ -196,6 +197,35 @@ TEST_P(Migration, IsUnharmedByAMigratorThatStalledAtAnyStep) {
   at_every_step_of_the_first([](OldWorld&, sim::Process& first) { first.pause(); });
 }
 
+// An operator has revoked the old holder, and no joiner has counted that yet.
+std::uint32_t revocations_after_a_migration(bool killed) {
+  OldWorld world(Image("v3"), 1);
+  const auto door = [&](Seat seat) { return read_doors(world.memory(), world.old, std::array{seat}).at(0); };
+  Seat seat = 0;
+  while (door(seat).life.value() <= world.revoked_through(seat)) ++seat;
+  const Life life = door(seat).life.value();
+  world.onlooker.pool()->revoke(seat, {life, seat, Cause::by_operator});
+  world.run_for(1ms);
+  if (killed) {
+    sim::Process& first = world.start_process();
+    first.before_write(Layout::seat(seat).door(), [&] { first.kill(); });
+    const auto joining = first.async([&] { return first.open(); });
+    EXPECT_TRUE(world.run_until([&] { return !first.alive(); }));
+    EXPECT_NE(first.identity().seat, seat) << "it was killed as it joined";
+  }
+  const Table table = world.start_process().open().value();
+  static_assert(kCountedCauses.back() == Cause::by_operator);
+  return door(seat).revocations.back().count;
+}
+
+// A known issue.
+TEST(KilledMigrator, LosesUncountedRevocations) {
+  ASSERT_EQ(revocations_after_a_migration(/*killed=*/false), 1U);
+  const std::uint32_t kept = revocations_after_a_migration(/*killed=*/true);
+  ASSERT_LE(kept, 1U);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(kept, 1U), "kept");
+}
+
 TEST_P(Migration, ShowsOlderProgramsNoHeaderThatTheyWouldOpen) {
   OldWorld world(image, 1);
   std::vector<Format> formats{image.format};
@@ -204,15 +234,21 @@ TEST_P(Migration, ShowsOlderProgramsNoHeaderThatTheyWouldOpen) {
   });
   world.start_process().open().value();
   using enum Format;
-  const std::array<std::vector<Format>, 3> expected{{{version_1, leaving_1, leaving_2, leaving_3, current},
-                                                     {version_2, leaving_2, leaving_3, current},
-                                                     {version_3, leaving_3, current}}};
+  const std::array<std::vector<Format>, 4> expected{
+      {{version_1, leaving_1, leaving_2, leaving_3, leaving_4, current},
+       {version_2, leaving_2, leaving_3, leaving_4, current},
+       {version_3, leaving_3, leaving_4, current},
+       {version_4, leaving_4, current}}};
   EXPECT_EQ(formats, expected.at(version_of(image.format) - 1));
 }
 
 TEST(ChainedMigration, GoesOnWhereTheMigratorOfAnEarlierReleaseStopped) {
-  const std::array<std::pair<std::string, std::uint64_t>, 3> version_words{
-      {{"v1", 0xe3d5205a'00000002}, {"v1", 0x037e5fd1'00000003}, {"v2", 0xe3d5205a'00000003}}};
+  const std::array<std::pair<std::string, std::uint64_t>, 6> version_words{{{"v1", 0xe3d5205a'00000002},
+                                                                            {"v1", 0x037e5fd1'00000003},
+                                                                            {"v2", 0xe3d5205a'00000003},
+                                                                            {"v1", 0x037e5fd1'00000004},
+                                                                            {"v2", 0xe3d5205a'00000004},
+                                                                            {"v3", 0x077bb141'00000004}}};
   for (const auto& [name, word] : version_words) {
     const Image image(name);
     OldWorld world(image, 1);
@@ -524,7 +560,8 @@ TEST_F(LostFirstStripe, ForeseesTheLossAndChangesNothingIfTheOthersWereNeverMigr
 }
 
 INSTANTIATE_TEST_SUITE_P(, Migration,
-                         testing::Values("v1", "v1-striped", "v2", "v2-striped", "v3", "v3-striped"));
+                         testing::Values("v1", "v1-striped", "v2", "v2-striped", "v3", "v3-striped", "v4",
+                                         "v4-striped"));
 
 }  // namespace
 }  // namespace fablock::test

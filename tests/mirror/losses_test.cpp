@@ -149,8 +149,9 @@ TEST_F(Losses, FilesWhoseLastWritesHaveNoNameWait) {
 
 TEST_F(Losses, FilesWithOneLastWriteAreFoundedHoweverOftenOneWasStarted) {
   stripe_.emplace(world_, slow_first_copy());
-  for (const Number number : {0, 1}) stripe_->put_lone_file(number, {1, 2});
-  stripe_->start_idly(1, Lineage::kMaxTerms + 4);
+  stripe_->put_lone_file(0, {1, 2});
+  stripe_->put_lone_file(1, {1, 2}, Lineage::kMaxTerms - 256);
+  stripe_->start_idly(1, 256 + 4);
   expect_recovery();
 }
 

@@ -27,17 +27,41 @@ class Pledged : public Scenario {
   }
 };
 
-TEST_F(Pledged, MirrorsRestartInTurnWithOldAndEmptyDisks) {
+TEST_F(Pledged, MirrorsRestartInTurn) {
+  begin_without_the_third();
+  for (const Number number : {1, 0}) {
+    stripe_->kill(number);
+    stripe_->start(number);
+    await_new_writes();
+    await_pledges();
+  }
+  expect_recovery();
+}
+
+TEST_F(Pledged, AnEmptyDiskWaitsForTheThirdHoweverOftenItStarts) {
+  begin_without_the_third();
+  restart_empty(1);
+  expect_that_it_waits(1);
+  EXPECT_THAT(host(1).mirror->status().note, testing::HasSubstr("waits for mirror 2"));
+  stripe_->kill(1);
+  stripe_->start(1);
+  expect_that_it_waits(1);
+  expect_recovery();
+}
+
+TEST_F(Pledged, AnOldDiskWaitsForTheThirdHoweverOftenItStarts) {
   begin_without_the_third();
   const MemoryDisk old = host(0).disk;
-  restart_empty(1);
-  await_pledges();
+  stripe_->kill(0);
+  stripe_->start(0);
   await_new_writes();
   stripe_->kill(0);
   host(0).disk = old;
-  stripe_->start(0);
-  await_new_writes();
-  await_pledges();
+  for (int start = 0; start < 2; ++start) {
+    stripe_->start(0);
+    expect_that_it_waits(0);
+    stripe_->kill(0);
+  }
   expect_recovery();
 }
 
@@ -62,6 +86,21 @@ TEST_F(Pledged, AMirrorThatHasMovedWaits) {
   stripe_->replace(1);
   expect_that_it_waits(1);
   expect_recovery();
+}
+
+TEST_F(Pledged, StaleUrlKeepsPledgedMirrorsDown) {
+  begin();
+  stripe_->kill(1);
+  stripe_->replace(1);
+  run_until([&] { return all_whole(); });
+  stripe_->kill(2);
+  await_pledges();
+  stripe_->kill(0);
+  stripe_->start_with_old_url(0, /*moved=*/1);
+  expect_that_it_waits(0);
+  stripe_->start(2);
+  EXPECT_TRUE(writes_within(3s));
+  EXPECT_TRUE(all_whole());
 }
 
 TEST_F(Pledged, AShortSilenceBindsNobody) {
@@ -93,9 +132,19 @@ TEST_F(Pledged, AMirrorShunsTheThirdUntilItsHolderReleasesIt) {
 
 TEST_F(Pledged, AStartIsBoundByThePledgeThatItUses) {
   begin_without_the_third();
-  restart_empty(1);
+  stripe_->kill(1);
+  stripe_->start(1);
   run_until([&] { return host(1).report().standing != Standing::starting; });
   EXPECT_TRUE(host(1).report().pledged);
+}
+
+TEST_F(Pledged, AnEmptyDiskIsBoundByThePledgeThatItCannotUse) {
+  begin_without_the_third();
+  restart_empty(1);
+  expect_that_it_waits(1);
+  stripe_->start(2);
+  run_until([&] { return host(1).report().pledged != 0; });
+  expect_recovery();
 }
 
 // Mirror 0 pledges to mirror 1.

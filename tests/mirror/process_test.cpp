@@ -166,7 +166,6 @@ TEST_F(Mirrors, RestartInTurnWhileTheThirdIsAway) {
       return other && other->numbers.report.vouches_for(mirror);
     }));
     cluster_.stop(mirror);
-    if (mirror == 1) fs::remove(cluster_.file(mirror));
     cluster_.start(mirror);
     load_->await_progress();
   }
@@ -186,6 +185,20 @@ TEST_F(Mirrors, WaitForAnAbsentOneAfterARestartAndSayForWhom) {
   EXPECT_TRUE(says({"top", "-n", "1"}, "unreachable"));
   EXPECT_TRUE(says({"metrics", "--label=r"}, "fablock_stripe_up{region=\"r\",stripe=\"0\"} 0"));
   EXPECT_TRUE(says({"metrics", "--label=r"}, "fablock_mirror_up{mirror=\"2\",region=\"r\",stripe=\"0\"} 0"));
+  cluster_.start(2);
+  load_->expect_unharmed();
+}
+
+// Mirror 1 may be killed before its pledge is held, or after.
+TEST_F(Mirrors, LoseNothingIfOneIsKilledJustAfterAnother) {
+  cluster_.process(2).kill();
+  load_->await_progress();
+  cluster_.process(1).kill();
+  cluster_.start(1);
+  ASSERT_TRUE(eventually([&] {
+    const std::string said = cluster_.run({"status", cluster_.url()}).output;
+    return said.find("waits for mirror 2") != std::string::npos || !cluster_.status().contains("unavailable");
+  }));
   cluster_.start(2);
   load_->expect_unharmed();
 }

@@ -29,14 +29,14 @@ Tail long_log() {
 
 TEST(Raft, RestartedMirrorOverflowsBuffer) {
   const Ballot ballot{kTerm + 2, 2};
-  Raft raft(0, ballot, long_log(), 20);
+  Raft raft(0, ballot, long_log());
   EXPECT_EQ(raft.ballot(), ballot);
   EXPECT_EQ(raft.committed(), kBase);
   EXPECT_EQ(raft.campaign(true).value_or(VoteRequest{}).last, kLast);
 }
 
 TEST(Raft, TheLogThatItStartsWithDecidesItsVoteAndCanBeOverwritten) {
-  Raft raft(0, {kTerm + 2}, long_log(), 20);
+  Raft raft(0, {kTerm + 2}, long_log());
   const Position shorter{kLast.index - 1, kTerm};
   EXPECT_FALSE(raft.vote(2, {.term = kTerm + 2, .last = shorter}).granted);
   EXPECT_TRUE(raft.vote(2, {.term = kTerm + 2, .last = kLast}).granted);
@@ -47,7 +47,7 @@ TEST(Raft, TheLogThatItStartsWithDecidesItsVoteAndCanBeOverwritten) {
 
 // Debian's build leaves out the assertion that such an entry has a batch, but still frees it.
 TEST(Raft, RaftAssertionAbortsMirror) {
-  Raft raft(0, {kTerm + 2}, long_log(), 20);
+  Raft raft(0, {kTerm + 2}, long_log());
   const Append append{.term = kTerm + 2, .previous = kLast, .entry_term = kTerm + 2};
   ASSERT_EQ(raft.append(2, append), Raft::Match::taken);
 
@@ -66,7 +66,7 @@ TEST(Raft, RaftAssertionAbortsMirror) {
 }
 
 TEST(Raft, AnElectionThatComesToNothingIsFollowedByATrial) {
-  Raft raft(0, {kTerm + 2}, long_log(), 20);
+  Raft raft(0, {kTerm + 2}, long_log());
   raft.campaign(false);
   const Ballot ballot = raft.ballot();
   EXPECT_EQ(ballot, (Ballot{kTerm + 3, 0}));
@@ -75,19 +75,19 @@ TEST(Raft, AnElectionThatComesToNothingIsFollowedByATrial) {
 }
 
 TEST(Raft, AnInvitationEndsATrial) {
-  Raft raft(0, {kTerm + 2}, long_log(), 20);
+  Raft raft(0, {kTerm + 2}, long_log());
   EXPECT_TRUE(raft.campaign(true).value_or(VoteRequest{}).trial);
   raft.campaign(false);
   EXPECT_EQ(raft.term(), kTerm + 3);
 }
 
 TEST(Raft, ALeaderThatHearsNothingStepsDownAfterItsPatience) {
-  Raft raft(0, {kTerm + 2}, long_log(), 20);
+  Raft raft(0, {kTerm + 2}, long_log());
   raft.campaign(false);
   raft.count(1, {.term = raft.term(), .granted = 1});
   raft.acknowledged(1, kLast.index);
   int ticks = 0;
-  for (; raft.leading() && ticks < 100; ++ticks) raft.tick();
+  for (; raft.leading() && ticks < 100; ++ticks) raft.tick(20);
   EXPECT_NEAR(ticks, 20, 1);
 }
 

@@ -59,6 +59,7 @@ REMOVALS = {
     "dropping pledges with the log": ("{with.said, with.heard}", "with"),
     "taking up the pledge": ("!raft_", "false"),
     "calling the holder": ("needs_proof", "false"),
+    "no pledge for a lost disk": ("has_taken_part_", "true"),
     "the floor of a pledge": ("if (stands_in)", "if (false)"),
     "blank lines in each term": ("volatile_lines_.clear()", ""),
     "a carry's name": (" == note", ".has_value()"),

@@ -1,4 +1,7 @@
 // Mirrors whose links, disks or memory are not enough for what their clients send.
+#include <gtest/gtest-spi.h>
+
+#include "fabric/word/room_watch.hpp"
 #include "tests/mirror/scenario.hpp"
 
 namespace fablock::detail::server::search {
@@ -107,6 +110,39 @@ TEST_F(Strain, SlowFollowerTakesTheLead) {
   run_until([&] { return stripe_->leader() == 0; });
 }
 
+TEST_F(Strain, UnreachableMirrorTakesAndKeepsTheLead) {
+  begin();
+  stripe_->kill(0);
+  time_to_replace(0);
+  world_.refuses_calls = host(0).machine;
+  stripe_->start(0);
+  const Term before = term();
+  world_.run_for(10s);
+  EXPECT_TRUE(all_whole());
+  EXPECT_EQ(term(), before);
+  world_.refuses_calls.reset();
+  run_until([&] { return stripe_->leader() == 0; });
+}
+
+// The clients that are connected to it already go on, as those of its own machine would.
+TEST_F(Strain, UnreachableMirrorKeepsALeadThatItHasWon) {
+  begin();
+  const auto seek_for = [&](Duration length) {
+    for (const Time until = world_.now() + length; world_.now() < until; world_.run_for(10ms)) {
+      if (stripe_->leader() == 0) host(1).mirror->note_turned_away(/*stream=*/1);
+    }
+  };
+  const Term before = term();
+  seek_for(3s);
+  EXPECT_EQ(term(), before) << "one client that is cut off has deposed a leader that all others reach";
+  world_.refuses_calls = host(0).machine;
+  stripe_->kill(1);
+  stripe_->start(1);
+  seek_for(10s);
+  EXPECT_EQ(stripe_->leader(), 1);
+  EXPECT_EQ(term(), before + 1);
+}
+
 // Each command asks every mirror once, and is a stream of its own.
 TEST_F(Strain, StatusPollsPassTheLeadAround) {
   begin();
@@ -157,6 +193,92 @@ TEST_F(Strain, UnevenDisksHangMirrors) {
   EXPECT_THAT(sender.refusal(), HasSubstr("disk is full"));
   world_.run_for(2s);
   for (const Number number : {1, 2}) EXPECT_GT(host(number).disk.free_bytes(), 1 << 20);
+}
+
+// A peer that keeps asking whether there is room for a new page.
+class RoomAsker : public Client {
+ public:
+  RoomAsker(World& world, Judge& judge, const std::vector<Machine>& servers)
+      : Client(world, judge, kOwnMachine + 1, servers) {
+    pace_ = 1ms;
+    patience_ = 100ms;
+    open_stream(word::Role::peer, kWriters, 1);
+  }
+
+  bool was_told_no() const { return was_told_no_; }
+
+ private:
+  void act() override {
+    if (unanswered() != 0) return;
+    request(word::message(word::Verb::room, AddressRange{kStripeBytes - kPageBytes, kStripeBytes}),
+            [this](const Judge::Past& /*before*/, word::Reader answer) {
+              const auto room = answer.take<word::RoomAnswer>();
+              was_told_no_ |= room.offered < room.wanted;
+            });
+  }
+  void on_revoked() override { throw Violation("the asker was revoked"); }
+
+  bool was_told_no_ = false;
+};
+
+// Mirror 2 has room for its log, and none for new pages.
+class OneFullDisk : public Strain {
+ protected:
+  void SetUp() override {
+    begin();
+    cut_usual_clients_off();
+    host(2).disk.set_capacity(host(2).disk.stored_bytes() + (2 << 20));
+    world_.run_for(1s);
+  }
+  void start_clients() {
+    sender_.emplace(world_, stripe_->judge(), servers(), /*pages_in_a_run=*/1);
+    asker_.emplace(world_, stripe_->judge(), servers());
+  }
+  void expect_no_refusal() {
+    const std::uint64_t written = sender_->answers(), asked = asker_->answers();
+    world_.run_for(4s);
+    EXPECT_EQ(sender_->refusal(), "");
+    EXPECT_FALSE(asker_->was_told_no());
+    EXPECT_GT(sender_->answers(), written);
+    EXPECT_GT(asker_->answers(), asked);
+  }
+
+  std::optional<Sender> sender_;
+  std::optional<RoomAsker> asker_;
+};
+
+TEST_F(OneFullDisk, HandOverRefusesRowsForOneFullDisk) {
+  stripe_->stop(0);
+  stripe_->start(0);
+  start_clients();
+  run_until([&] { return host(0).report().standing == mirror::Standing::candidate; });
+  host(1).process->stall_disk(500ms);
+  expect_no_refusal();
+}
+
+TEST_F(OneFullDisk, APausedLeaderCostsNoRow) {
+  start_clients();
+  world_.run_for(200ms);
+  const Term before = term();
+  host(0).process->pause(500ms);
+  expect_no_refusal();
+  EXPECT_GT(term(), before);
+}
+
+TEST_F(OneFullDisk, AQuickRestartCostsNoRow) {
+  start_clients();
+  world_.run_for(200ms);
+  stripe_->kill(1);
+  world_.run_for(1s);
+  stripe_->start(1);
+  expect_no_refusal();
+}
+
+TEST_F(OneFullDisk, RowsAreRefusedOnceAnotherMirrorIsGivenUp) {
+  start_clients();
+  stripe_->kill(1);
+  run_until([&] { return asker_->was_told_no() && !sender_->refusal().empty(); });
+  EXPECT_THAT(sender_->refusal(), HasSubstr("disk is full"));
 }
 
 TEST_F(Strain, SmallestMirrorStaysFullForGood) {
@@ -297,6 +419,18 @@ TEST_F(Strain, ReturningFollowerFillsMemory) {
     return host(2).mirror->replica().applied() >= end;
   });
   EXPECT_FALSE(had_twice_its_share);
+}
+
+// The manual asks for 1 GiB. A leader whose follower is down can reach all of these limits at once.
+TEST(MirrorMemory, MirrorOutgrowsItsGigabyte) {
+  const std::size_t pages = StoreOptions{}.cache_bytes / kPageBytes;
+  const std::size_t in_pages = (pages + PageBudget{pages, pages}.unchanged_beside(pages)) * kPageBytes;
+  const std::size_t limits = in_pages + FrontEnd::kMaxVolatileBytes + FrontEnd::kMaxBufferedBytesOfASteward +
+                             mirror::Tuning{}.tail_bytes;
+  EXPECT_LE(limits, 1U << 30);
+  // A real leader and its steward were measured to take this much beyond those limits.
+  static const std::size_t in_all = limits + (319 << 20);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(in_all, 1U << 30), "in_all");
 }
 
 // Mirror 2 is being filled with a stripe that is six times its cache, and its disk has stalled.

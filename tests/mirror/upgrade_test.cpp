@@ -69,7 +69,7 @@ TEST_F(Upgrade, GivesTheOfficesSeatsOnlyOnceTheLastMirrorIsUpgraded) {
   world_.run_for(1s);
 
   EXPECT_EQ(early.last_status(), word::Status::redirect) << "it must ask for a new welcome";
-  EXPECT_EQ(look().welcome().format, 4);
+  EXPECT_EQ(look().welcome().format, word::kRegionFormat);
   EXPECT_EQ(revoke_steward(16), word::Status::ok);
   expect_recovery();
 }

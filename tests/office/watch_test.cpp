@@ -76,9 +76,9 @@ TEST_F(StewardWatch, IsPatientForAWhileWithAStewardWhoseBeatWasLate) {
   watch_for(100ms);
   steward.process.pause_for(40ms);
   EXPECT_EQ(watch_for(100ms), 100ms);
-  steward.process.pause_for(300ms);
+  steward.process.pause_for(200ms);
   EXPECT_EQ(watch_for(3s), 3s);
-  steward.process.pause_for(300ms);
+  steward.process.pause_for(200ms);
   EXPECT_LT(watch_for(1s), 125ms);
 }
 

@@ -123,7 +123,8 @@ def test_status_gives_each_peers_version(command, table):
 
 
 def test_a_named_tuple_finds_a_column_that_another_peer_has_added(command, table, other):
-    events = table.dataset("events", {"user": "int64", "page": "string"})
+    table.dataset("events", {"user": "int64", "page": "string"})
+    events = table.dataset("events")
     other.dataset("events").add_column("country", "string")
     events.append(collections.namedtuple("Row", "user country")(1, "NZ"))
     assert command("cat", "events") == "user,page,country\n1,,NZ\n"

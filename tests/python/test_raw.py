@@ -100,3 +100,19 @@ def test_a_transaction_needs_every_guard_held(table, domain):
         with pytest.raises(TypeError):
             transaction.under(None)
     assert domain.peek([(100, 5)]) == [b"hello"]
+
+
+def test_retried_transaction_commits_nothing(table):
+    with table.column("rows", 4096).domain.lock() as guard:
+        guard.append(bytes(3000))
+        transaction = fablock.Transaction().append(guard, bytes(3000))
+        with pytest.raises(errors.ColumnFull):
+            transaction.commit()
+        guard.grow(8192)
+        for _ in range(2):
+            with pytest.raises(errors.InvalidArgument, match="add its steps again"):
+                transaction.commit()
+            transaction.under(guard)
+        transaction.append(guard, bytes(3000)).commit()
+        transaction.commit()
+    assert len(table.column("rows").read()) == 2

@@ -73,13 +73,6 @@ TEST(PeekRace, WhatACrashLeftHalfDoneIsCalledDirty) {
   });
 }
 
-void stall_sweeper(sim::Process& process) {
-  const auto until_killed = [&process] {
-    while (process.alive()) process.wait(nullptr, detail::kNever);
-  };
-  process.at_step(0, until_killed, "fablock-sweep");
-}
-
 // A writer that has stopped halfway through a hold, among survivors whose sweep never gets to its domain.
 struct Unswept {
   explicit Unswept(Scene& scene) : world(scene.world), writer(scene.join()), reader(scene.join()) {

@@ -239,6 +239,7 @@ TEST_F(RestlessWriter, RestlessWritersDriveAPeekToTheLock) { EXPECT_EQ(peek_alon
 TEST_F(RestlessWriter, LongChainOfReadsKeepsWritersOut) {
   const int kept_out = peek_along(20);
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(kept_out, 0), "kept_out");
+  EXPECT_LE(kept_out, 1);
 }
 
 }  // namespace

@@ -34,4 +34,11 @@ inline DomainReader seatless(sim::Process& process, std::string_view name) {
       std::make_shared<detail::SeatlessDomain>(process.platform(), process.pool(), name));
 }
 
+inline void stall_sweeper(sim::Process& process) {
+  const auto until_killed = [&process] {
+    while (process.alive()) process.wait(nullptr, detail::kNever);
+  };
+  process.at_step(0, until_killed, "fablock-sweep");
+}
+
 }  // namespace fablock::test

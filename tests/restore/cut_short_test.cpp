@@ -2,165 +2,18 @@
 // unbroken one does, having saved the same rows and named the same losses.
 #include <random>
 
-#include "catalogue/column_lines.hpp"
-#include "catalogue/lines.hpp"
-#include "fablock/raw.hpp"
-#include "membership/join.hpp"
-#include "restore/restore.hpp"
-#include "tests/column/scene.hpp"
-#include "tests/dataset/ids.hpp"
-#include "tests/restore/watched_pool.hpp"
+#include "tests/restore/site.hpp"
 
 namespace fablock::test {
 namespace {
 
-using detail::Address;
-using detail::kLineBytes;
-using detail::text;
 using testing::Contains;
 using testing::HasSubstr;
-using testing::IsEmpty;
 using testing::IsSupersetOf;
-using Image = std::vector<std::byte>;
 
-constexpr FormatOptions kShape{.peers = 3, .domains = 10, .size = 1 << 19, .dead_after = 10s, .stripes = 2};
 constexpr std::uint64_t kDatasetBytes = 16 << 10;
-
-// What lies outside the region, and so outlasts a restore.
-struct Outside final : detail::RestoreNotes {
-  detail::Recalled recall(std::uint64_t) override { return {floors, true}; }
-  void keep(std::uint64_t, const detail::Floors& kept) override { floors = kept; }
-
-  detail::Floors floors;
-  std::set<std::string> saved, losses;
-};
-
-class Site : public Scene {
- public:
-  Site() : Scene(1, kShape) {}
-
-  Image copy(Address from = 0, std::uint64_t size = kShape.size) {
-    Image image(size);
-    world.memory().load(from, image);
-    return image;
-  }
-  void put_back(const Image& image, Address from = 0, std::uint64_t size = kShape.size) {
-    world.memory().store(from, std::span(image).subspan(from, size));
-  }
-  void put_back_stripe(const Image& image, std::uint32_t stripe) {
-    put_back(image, stripe * world.layout().stripe_bytes(), world.layout().stripe_bytes());
-  }
-  void flip(Address line, std::initializer_list<unsigned> bits) {
-    Image bytes = copy(line, kLineBytes);
-    for (const unsigned bit : bits) bytes[bit / 8] ^= std::byte{1} << bit % 8;
-    world.memory().store(line, bytes);
-  }
-  void zero(Address line) { world.memory().store(line, Image(kLineBytes)); }
-  detail::DomainLines lines(std::string_view name) { return world.layout().domain(entry(name).index); }
-
-  // Its death comes just before it writes that line.
-  void crash_at(Peer& peer, Address line, const std::function<void()>& body) {
-    peer.process.before_write(line, [&] { peer.process.kill(sim::Fate::lost); });
-    const auto task = peer.process.async(body);
-    world.run_until([&] { return task.done(); });
-    ASSERT_FALSE(peer.process.alive());
-  }
-
-  void end_every_life() {
-    for (std::uint32_t number = 0; number < processes_; ++number) world.process(number).kill();
-    for (detail::Seat seat = 0; seat < kShape.peers; ++seat)
-      world.revoke(seat, detail::next_life(world.revoked_through(seat)).value());
-    world.run_for(1ms);
-  }
-  Peer& join() { return ++processes_, Scene::join(); }
-
-  // `before_write` may kill the process. False if it did.
-  bool restore(
-      const std::function<void(sim::Process&, Address)>& before_write = {},
-      const std::function<void()>& synced = [] {}) {
-    sim::Process& process = world.start_process(100 + processes_++);
-    if (before_write) {
-      world.on_step([&process, before_write](sim::Process& stepping, const sim::Step& step) {
-        if (&stepping == &process && step.kind == sim::Step::write) before_write(process, step.address);
-      });
-    }
-    const auto save = [&](std::span<const detail::TakenRow> rows) {
-      process.stop_if_dead();
-      for (const detail::TakenRow& row : rows)
-        outside.saved.insert(row.domain + ": " + as_text(row.contents));
-    };
-    const auto note = [&](std::uint64_t, std::span<const detail::Loss> losses) {
-      process.stop_if_dead();
-      for (const detail::Loss& loss : losses)
-        outside.losses.insert(without_numbers(loss.domain + ": " + loss.what));
-    };
-    auto task = process.async([&] {
-      const std::shared_ptr<detail::Pool> pool = process.pool();
-      WatchedPool watched(*pool, [&](detail::AddressRange) { synced(); });
-      restore_table(process.platform(), watched, outside, {.save = save, .note = note});
-    });
-    world.run_until([&] { return task.done(); });
-    if (process.alive()) task.get();
-    return process.alive();
-  }
-
-  // All that a peer can learn of the domains and of the tokens.
-  Texts contents() {
-    Texts found = faults();
-    const Table table = join().table;
-    const auto settle_all = [&] {
-      for (const Token& token : tokens) {
-        const Result<Outcome> outcome = settle(table, token);
-        found.push_back(!outcome                         ? "unsettled"
-                        : *outcome == Outcome::committed ? "committed"
-                                                         : "not committed");
-      }
-    };
-    settle_all();
-    for (const detail::DomainEntry& entry : list_domains(world.memory(), world.layout()))
-      found.push_back(text(entry.name, " of ", entry.extent.size, ":", use(table, entry)));
-    settle_all();
-    return found;
-  }
-
-  Outside outside;
-  std::vector<Token> tokens;
-
- private:
-  // A second run's gap is further on.
-  static std::string without_numbers(std::string loss) {
-    std::erase_if(loss, [](char letter) { return std::isdigit(letter) != 0; });
-    return loss;
-  }
-
-  std::string use(const Table& table, const detail::DomainEntry& entry) const {
-    std::string found;
-    if (entry.dataset) {
-      const Dataset dataset = samples(table, 0, entry.name);
-      for (const auto& [row, id] : sim::read_samples(dataset.snapshot().value()).value())
-        found += text(' ', id, row == RowNumber(id) ? "" : "*");
-      // Each look-up follows the blocks' links.
-      for (RowNumber row = 0; row < 400; row += 25)
-        EXPECT_FALSE(dataset.snapshot({.from = row}).is(Errc::corrupt));
-      return found;
-    }
-    Guard guard = table.find(entry.name)->lock().value();
-    EXPECT_TRUE(guard.dirty());
-    EXPECT_GT(guard.epoch(), outside.floors.epoch);
-    if (const Receipt added = append(guard, bytes("new"))) {
-      EXPECT_GE(added.position, outside.floors.position);
-      const auto read = [&](const Range& range) { return read_rows(guard, range); };
-      for (const std::string& row : read_to_the_end(read, {.skip_damage = true})) found += ' ' + row;
-      truncate(guard).value();
-      return found;
-    }
-    found.resize(8);
-    guard.read(0, std::as_writable_bytes(std::span(found))).value();
-    return " bytes " + found.substr(0, found.find('\0'));
-  }
-
-  std::uint32_t processes_ = 0;
-};
+constexpr FormatOptions kShapeWithAnnexes{
+    .peers = kShape.peers, .domains = 2, .size = 1 << 20, .dead_after = 10s};
 
 void write_both(const Table& table, std::string_view word) {
   std::vector<Guard> guards = lock_all(table.domains(Texts{"one", "two"}, kPage).value()).value();
@@ -177,6 +30,7 @@ struct Story {
   std::function<void(Site&)> tell;
   Texts contents;
   Texts saved{};
+  FormatOptions shape = kShape;
 
   friend std::ostream& operator<<(std::ostream& out, const Story& story) { return out << story.name; }
 };
@@ -281,6 +135,51 @@ void full_dataset(Site& site) {
   site.flip(line_with(site, next - 3), {200, 500});
 }
 
+// One source loses its last batch, and the other all that it has sent since a drop.
+void lost_batches(Site& site) {
+  const Dataset dataset = samples(site.join().table, kDatasetBytes);
+  feed(*dataset.source("b"), 30, 30);
+  dataset.drop_before(30).value();
+  feed(*dataset.source("a"), 90, 30);
+  feed(*dataset.source("b"), 130, 100);
+  for (sim::SampleId id = 1000; id < 1020; ++id) append_samples(dataset, id, 1).value();
+  site.end_every_life();
+  for (int source = 0; source < 2; ++source) site.zero(line_with(site, 77));
+}
+
+void lost_records(Site& site) {
+  Peer& ann = site.join();
+  write_both(ann.table, "old");
+  site.crash_at(ann, site.entry("two").extent.address, [&] { write_both(ann.table, "new"); });
+  site.end_every_life();
+  for (const char* name : {"one", "two"}) site.zero(site.lines(name).record());
+}
+
+// Shows killed-restore-shows-deleted-bytes. "large" takes the deleted domain's index, and "y" its page.
+void deleted_bytes(Site& site) {
+  const Table table = site.join().table;
+  table.domains(Texts{"payroll", "b", "c"}, kPage)->front().lock()->write(0, bytes("paid")).value();
+  const Address page = site.entry("payroll").extent.address;
+  const Image backup = site.copy();
+  table.remove("payroll").value();
+  for (const char* name : {"large", "larger"}) table.domain(name, 2 * kPage).value();
+  for (const char* name : {"x", "y"}) table.domain(name, kPage).value();
+  ASSERT_EQ(site.entry("y").extent.address, page);
+  site.end_every_life();
+  site.put_back_stripe(backup, 1);
+}
+
+// Shows restore-erases-synced-rows-of-dataset. The table has reached the disk, and the extent has not.
+void lost_packing(Site& site) {
+  const Dataset::Source source = samples(site.join().table, kDatasetBytes).source("a").value();
+  feed(source, 5);
+  const Image synced = site.copy();
+  feed(source, 60);
+  site.end_every_life();
+  const detail::Extent extent = site.entry("events").extent;
+  site.put_back(synced, extent.address, extent.size);
+}
+
 const std::array kStories{
     Story{"CrashedWriters",
           crashed_writers,
@@ -302,6 +201,10 @@ const std::array kStories{
          "both of 4096: early late new", "origin of 4096: early late new", "state of 4096: early late new",
          "recovered-6-1 of 4096: early late new", "old of 4096: early new"},
         {"old: late"}},
+    Story{"LostRecords", lost_records, {"one of 4096: bytes new", "two of 4096: bytes new"}},
+    Story{"LostBatches", lost_batches, {"(a at 60) (b at 30)"}, {}, kShapeWithAnnexes},
+    Story{"DeletedBytes", deleted_bytes, {"y of 4096: new"}},
+    Story{"LostPacking", lost_packing, {": 1* 2* 3* 4* 5* (a at 5)"}, {}, kShapeWithAnnexes},
     Story{"DamagedDataset", damaged_dataset, {" 29 130 ", " 219 220 222*"}},
     Story{"FullDataset", full_dataset, {" 0 1 2 ", "* "}}};
 
@@ -313,7 +216,7 @@ class CutShort : public testing::TestWithParam<Story> {
   };
 
   void SetUp() override {
-    Site site;
+    Site site(GetParam().shape);
     GetParam().tell(site);
     site.end_every_life();
     site.outside.saved.clear();
@@ -355,7 +258,7 @@ TEST_P(CutShort, KilledRestoreLosesNothingInsideAnyWrite) {
   std::vector<std::size_t> telling;
   {
     // Zeros over zeros tell nothing, and are most of the writes.
-    Site site;
+    Site site(GetParam().shape);
     load(site, start);
     site.restore(
         [&](sim::Process&, Address line) { writes.emplace_back(site.copy(line, kLineBytes), line); });
@@ -368,7 +271,7 @@ TEST_P(CutShort, KilledRestoreLosesNothingInsideAnyWrite) {
   EXPECT_GT(telling.size(), 50U);
   for (std::size_t trial = 0; trial < 3 * telling.size() && !HasFailure(); trial += kSanitized ? 11 : 1) {
     SCOPED_TRACE(text("write ", telling[trial / 3], " of line ", writes[telling[trial / 3]].second));
-    Site site;
+    Site site(GetParam().shape);
     load(site, start);
     std::size_t count = 0;
     EXPECT_FALSE(site.restore([&](sim::Process& process, Address) {
@@ -389,7 +292,7 @@ TEST_P(CutShort, PowerLossInRestoreLosesNothingWhicheverLinesLand) {
   };
   std::vector<Stretch> stretches{{start}};
   {
-    Site site;
+    Site site(GetParam().shape);
     load(site, start);
     Image seen = start.image;
     const auto look_at = [&](Address line) {
@@ -417,7 +320,7 @@ TEST_P(CutShort, PowerLossInRestoreLosesNothingWhicheverLinesLand) {
         if (random() % 6 <= trial % 5)
           std::ranges::copy(versions[random() % versions.size()], &left.image[line]);
       }
-      Site site;
+      Site site(GetParam().shape);
       load(site, left);
       expect_same_end(site);
     }

@@ -116,14 +116,16 @@ void use(const Furnished& rig, const Judge& judge) {
 void restore_and_use(Furnished& rig) {
   const detail::Restored restored = rig.restore();
   const bool entry_lost = names(restored, "");
-  const bool row_damaged =
-      !restored.losses.empty() && restored.losses.front().what.find("damaged rows") != std::string::npos;
+  const auto damaged = std::ranges::find_if(restored.losses, [](const detail::Loss& loss) {
+    return loss.what.find("damaged rows") != std::string::npos;
+  });
+  const bool row_damaged = damaged != restored.losses.end();
   EXPECT_TRUE(row_damaged || rig.faults().empty()) << rig.faults().front();
   const Table table = rig.open();
   for (const auto& [name, rows] : kColumns) {
     if (entry_lost && !table.find(name)) continue;
     const Column column(table.find(name).value());
-    if (!names(restored, name) || !row_damaged) {
+    if (!row_damaged || damaged->domain != name) {
       EXPECT_EQ(texts_of(column), rows);
     }
     EXPECT_GT(column.append(bytes("more")).epoch, rig.epoch);

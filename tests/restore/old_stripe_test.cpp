@@ -63,5 +63,39 @@ TEST_F(OldStripe, ForeseesTheLossOfBytesThatNoLineAccountsFor) {
               testing::Contains(testing::Field(&Loss::what, testing::HasSubstr("stripe 1 has 1 page"))));
 }
 
+void put(const Table& table, const char* name, std::string_view word) {
+  table.find(name)->lock()->write(0, bytes(word)).value();
+}
+
+std::string word_in(const Rig& rig, const char* name) {
+  std::string found(4, '\0');
+  rig.open().find(name)->lock()->read(0, std::as_writable_bytes(std::span(found))).value();
+  return found;
+}
+
+TEST(DeletedBytes, OldStripeGivesDomainDeletedBytes) {
+  FormatOptions shape = Rig::shape(2);
+  shape.domains = 12;
+  Rig rig(shape);
+  // Every other domain is on stripe 1, where the walls keep the rest from growing in place.
+  for (const auto& [name, pages] :
+       {std::pair{"leaver", 4}, {"wall1", 1}, {"newcomer", 1}, {"wall2", 1}, {"payroll", 5}, {"wall3", 1}}) {
+    rig.open().domain(name, pages * Rig::kPage).value();
+    rig.open().domain(text("beside-", name), Rig::kPage).value();
+  }
+  put(rig.open(), "leaver", "mine");
+  put(rig.open(), "payroll", "paid");
+  const Rig::Copy snapshot = rig.copy_stripe(1);
+  const Address payroll = rig.entry("payroll").extent.address;
+  rig.open().remove("payroll").value();
+  rig.open().find("leaver")->grow(5 * Rig::kPage).value();
+  ASSERT_EQ(rig.entry("leaver").extent.address, payroll);
+  rig.open().find("newcomer")->grow(2 * Rig::kPage).value();
+  rig.put_back(snapshot);
+  EXPECT_TRUE(names(rig.restore(), "leaver"));
+  EXPECT_EQ(word_in(rig, "leaver"), "mine");
+  EXPECT_EQ(word_in(rig, "newcomer"), std::string(4, '\0'));
+}
+
 }  // namespace
 }  // namespace fablock::test

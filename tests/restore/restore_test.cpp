@@ -2,6 +2,7 @@
 #include <random>
 
 #include "tests/restore/rig.hpp"
+#include "tests/support/margin.hpp"
 
 namespace fablock::test {
 namespace {
@@ -23,7 +24,7 @@ TEST(Restoring, OneBackupTwiceRepeatsNoEpochOrPosition) {
     rig.put_back(backup);
     EXPECT_THAT(rig.restore().losses, IsEmpty());
     const Receipt next = rig.column("x").append(bytes("new"));
-    EXPECT_GT(next.epoch, last.epoch);
+    EXPECT_GT(next.epoch, last.epoch + kBeyondTheClock);
     EXPECT_GT(next.position, last.position);
     EXPECT_THAT(rig.rows("x"), ElementsAre("kept", "new"));
     last = next;

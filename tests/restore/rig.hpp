@@ -147,4 +147,10 @@ inline bool names(const detail::Restored& restored, const std::string& domain) {
   return std::ranges::count(restored.losses, domain, &detail::Loss::domain) != 0;
 }
 
+// Whether any loss has those words.
+inline bool says(const detail::Restored& restored, std::string_view words) {
+  return std::ranges::any_of(
+      restored.losses, [&](const detail::Loss& loss) { return loss.what.find(words) != std::string::npos; });
+}
+
 }  // namespace fablock::test

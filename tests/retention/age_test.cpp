@@ -1,4 +1,5 @@
 // A limit of age, and finding rows by their time.
+#include "sim/net/servers.hpp"
 #include "tests/retention/scene.hpp"
 
 namespace fablock::test {
@@ -84,6 +85,78 @@ TEST_F(RowsOfAnAge, GoThoughTheLockAlwaysHasAQueue) {
   world.run_for(4s);
   EXPECT_EQ(bytes_in(column), 0U);
   world.run_for(2s);
+}
+
+TEST(Timekeepers, GiveWayToAPeerWithAShorterLease) {
+  Scene scene(1, slow_table());
+  const auto keeper = [&] {
+    return read_region_clock(scene.world.memory(), scene.world.layout()).keeper.seat;
+  };
+  const Table bystander = scene.world.start_process().open({.lease = 600s}).value();
+  const Column column(bystander.domain("events").value());
+  column.keep({.age = 1s}).value();
+  scene.world.run_for(2s);
+  ASSERT_EQ(keeper(), bystander.identity().seat);
+  const Peer& writer = scene.join();
+  append_numbered(column, 0, 5);
+  scene.world.run_for(3s);
+  EXPECT_EQ(keeper(), writer.table.identity().seat);
+  EXPECT_EQ(bytes_in(column), 0U);
+}
+
+TEST(Timekeepers, ThatAreKilledInTurnOnOtherHostsKeepTheClockGoing) {
+  Scene scene(1, slow_table());
+  Peer* worker = &scene.join();
+  worker->column("events").keep({.age = 30s}).value();
+  append_numbered(worker->column("events"), 0, 5);
+  std::deque<Peer> successors;
+  for (int seconds = 4; seconds <= 36; seconds += 4) {
+    sim::Process& process = scene.world.start_process(seconds / 4);
+    successors.push_back({process, process.open().value()});
+    scene.world.run_for(4s);
+    std::exchange(worker, &successors.back())->process.kill();
+    if (seconds < 30) {
+      EXPECT_NE(bytes_in(worker->column("events")), 0U);
+    }
+  }
+  EXPECT_EQ(bytes_in(worker->column("events")), 0U);
+}
+
+TEST(Timekeepers, HeldColumnsDelayOthersExpiry) {
+  Scene scene(1, {.peers = 2, .domains = 512, .size = 512 << 20, .dead_after = 1s});
+  Peer &keeper = scene.join(), &holder = scene.join();
+  const Column column = keeper.column("events");
+  column.keep({.age = 1s}).value();
+  scene.world.run_for(1s);
+  std::vector<Domain> others;
+  for (int n = 0; n < 400; ++n) {
+    const Column other = holder.column(std::to_string(n));
+    other.keep({.age = 1s}).value();
+    append_numbered(other, 0, 1);
+    others.push_back(other.domain());
+  }
+  const std::vector<Guard> guards = lock_all(others).value();
+  scene.world.run_for(2s);
+  append_numbered(column, 0, 1);
+  scene.world.run_for(3s);
+  EXPECT_EQ(bytes_in(column), 0U);
+}
+
+TEST(Timekeepers, KeepStallsExpiryInLargeRegion) {
+  sim::World world({.servers = {{}}});
+  world.format({.peers = 2, .domains = 16'400, .size = 4ULL << 30, .dead_after = 5s});
+  const Table table = world.start_process().open().value();
+  const Column column(table.domain("events", kPage).value()), other(table.domain("other", kPage).value());
+  std::vector<std::string> names;
+  while (names.size() < 16'384) names.push_back(std::to_string(names.size()));
+  table.domains(names, kPage).value();
+  column.keep({.age = 1s}).value();
+  world.run_for(2s);
+  world.servers().wires().set_distance(world.servers().server(0).machine(), 15ms);
+  other.keep({.bytes = kPage}).value();
+  append_numbered(column, 0, 1);
+  world.run_for(4s);
+  EXPECT_EQ(bytes_in(column), 0U);
 }
 
 TEST_F(RowsOfAnAge, AgeWhileNoPeerOfTheirHostRuns) {

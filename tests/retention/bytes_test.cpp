@@ -186,5 +186,48 @@ TEST(KeptBytes, AreTheOldLimitOrTheNewAfterACrashAtAnyStep) {
   });
 }
 
+TEST(KeptBytes, DeadWritersRowDropsKeptRows) {
+  const std::string row = pattern(kPage / 2);
+  const std::vector<std::function<void(std::span<const Column>)>> ways{
+      [&](auto columns) { std::ignore = columns[0].append(bytes(row)); },
+      [&](auto columns) { std::ignore = append_all(columns, bytes(row)); },
+      [&](auto columns) {
+        if (Result<Guard> guard = columns[0].domain().lock())
+          std::ignore = Draft(*guard, bytes(row)).commit();
+      },
+      [&](auto columns) {
+        if (Result<Guard> guard = columns[0].domain().lock())
+          std::ignore = Transaction().append(*guard, bytes(row)).commit();
+      }};
+  for (const auto& write : ways) {
+    at_every_crash(1, [&](Scene& scene, std::uint64_t step, sim::Fate fate) {
+      Peer &victim = scene.join(), &heir = scene.join();
+      const std::array mine{victim.column("events", 4 * kPage), victim.column("other", 4 * kPage)};
+      const Column theirs = heir.column("events", 4 * kPage);
+      mine[0].keep({.bytes = kPage}).value();
+      append_numbered(mine[0], 0, 24);
+      const Texts before = rows_unlocked(theirs);
+      const bool struck = scene.crash(victim, step, fate, [&] { write(mine); });
+      if (const Texts after = rows_locked(theirs); after.back() != row) {
+        EXPECT_EQ(after, before);
+      }
+      EXPECT_TRUE(struck || bytes_in(theirs) <= kPage);
+      return struck;
+    });
+  }
+}
+
+TEST(KeptBytes, LoseNothingToADraftThatIsAbandoned) {
+  Scene scene(1, slow_table());
+  const Column column = scene.join().column("events", 4 * kPage);
+  column.keep({.bytes = kPage}).value();
+  append_numbered(column, 0, 24);
+  const Texts before = rows_unlocked(column);
+  Guard guard = column.domain().lock().value();
+  const Draft abandoned(guard, bytes(pattern(kPage / 2)));
+  guard.unlock().value();
+  EXPECT_EQ(rows_unlocked(column), before);
+}
+
 }  // namespace
 }  // namespace fablock::test

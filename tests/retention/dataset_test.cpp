@@ -1,4 +1,5 @@
 // Datasets with limits, and held snapshots.
+#include "packed/holds.hpp"
 #include "tests/dataset/ids.hpp"
 #include "tests/retention/scene.hpp"
 
@@ -60,6 +61,16 @@ TEST_F(RetainedDataset, TakesNullsThatAreShortInItsLogAndTooWideForItsBlocks) {
   EXPECT_GT(wide.snapshot()->count().value(), 20U);
 }
 
+TEST_F(RetainedDataset, TakesNullsOfAnOriginalColumnThatAreTooWideForItsBlocks) {
+  const Dataset wide =
+      Dataset::open(writer.table, "wide", {{"id", "int64"}, {"vector", "fixed_size_binary[1536]"}}, kSize)
+          .value();
+  wide.keep({.bytes = kSize}).value();
+  for (std::int64_t id = 0; id < 1000; ++id) wide.append({id, Value()}).value();
+  EXPECT_EQ(wide.bounds()->end, 1000U);
+  EXPECT_GT(wide.snapshot()->count().value(), 30U);
+}
+
 TEST_F(RetainedDataset, LosesOldRowsAndFindsRowsByTheirTime) {
   dataset.keep({.age = 10s}).value();
   append_singly(dataset, 0, 100);
@@ -100,6 +111,70 @@ TEST_F(RetainedDataset, DropsTheRowsBeforeAHoldAndTheRestOnceItsTimeIsUp) {
   EXPECT_EQ(dataset.bounds()->first, 100U);
 }
 
+TEST_F(RetainedDataset, RetriedReleaseEndsNextHold) {
+  const Guard guard = theirs.domain().lock().value();
+  detail::Holding& holding = detail::holding_of(guard);
+  const detail::PlacedHold first = place_hold(holding, 0, detail::kNever);
+  clear_hold(holding.fabric(), first);
+  scene.world.run_for(1us);
+  place_hold(holding, 0, detail::kNever);
+  clear_hold(holding.fabric(), first);
+  EXPECT_TRUE(earliest_hold(holding));
+}
+
+TEST_F(RetainedDataset, ReleasedHoldRefusesOwnDrop) {
+  append_singly(dataset, 0, 10);
+  const Snapshot held = theirs.snapshot({.hold = 60s}).value();
+  auto in_the_way = writer.process.async([&] {
+    const Guard guard = dataset.domain().lock().value();
+    writer.process.sleep_for(2500ms);
+  });
+  scene.world.run_for(10ms);
+  held.release();
+  EXPECT_TRUE(theirs.drop_before(10));
+  in_the_way.get();
+}
+
+TEST(RetainedDatasets, PausedHolderOutlastsItsHold) {
+  for (const int host : {0, 1}) {
+    Scene scene(1, slow_table());
+    const Dataset dataset = samples(scene.join().table, kSize);
+    append_singly(dataset, 0, 100);
+    sim::Process& holder = scene.world.start_process(host);
+    const Snapshot held = samples(holder.open({.lease = 600s}).value(), 0).snapshot({.hold = 10s}).value();
+    holder.pause();
+    EXPECT_TRUE(dataset.drop_before(100).is(Errc::busy));
+    scene.world.run_for(9900ms);
+    EXPECT_TRUE(dataset.drop_before(100).is(Errc::busy));
+    scene.world.run_for(200ms);
+    EXPECT_TRUE(dataset.drop_before(100)) << "the holder is on host " << host;
+    holder.resume();
+  }
+}
+
+TEST(RetainedDatasets, EndingHoldMakesRetentionDropAll) {
+  at_every_step([](std::uint64_t step) {
+    Scene scene(1, slow_table());
+    Peer& writer = scene.join();
+    const Dataset dataset =
+        Dataset::open(writer.table, "events", {{"text", "string"}}, kMinDatasetBytes).value();
+    dataset.keep({.bytes = kMinDatasetBytes / 4 * 3}).value();
+    const Snapshot held = Dataset::find(scene.join().table, "events")->snapshot({.hold = 1h}).value();
+    const std::string row(60, 'x');
+    while (dataset.append({row})) continue;
+    const std::uint64_t full = dataset.snapshot()->count().value();
+    const detail::Address hold = lines_of(scene.world, "events").holds().begin;
+    bool ended = false;
+    writer.process.at_step(
+        step, [&] { ended = true, write_line(scene.world.memory(), hold, {}); }, "main");
+    std::ignore = dataset.append({row});
+    const bool struck = ended;
+    EXPECT_GT(dataset.snapshot()->count().value(), full / 2);
+    scene.world.shut_down();
+    return struck;
+  });
+}
+
 TEST_F(RetainedDataset, IsNotHeldByTheDead) {
   dataset.keep({.bytes = kSize}).value();
   const Snapshot held = theirs.snapshot({.hold = 1h}).value();
@@ -117,6 +192,23 @@ TEST_F(RetainedDataset, RefusesAHoldTooManyAndReusesALineThatIsFreed) {
   EXPECT_GE(held.size(), 32U);
   held.pop_back();
   EXPECT_TRUE(dataset.snapshot({.hold = 1h}));
+}
+
+TEST(RetainedDatasets, DeadWritersBatchDropsKeptRows) {
+  at_every_crash(2, [](Scene& scene, std::uint64_t step, sim::Fate fate) {
+    Peer &victim = scene.join(), &heir = scene.join();
+    const Dataset mine = samples(victim.table, kMinDatasetBytes), theirs = samples(heir.table, 0);
+    mine.keep({.bytes = kMinDatasetBytes / 4}).value();
+    for (sim::SampleId id = 0; id < 200; id += 50) append_samples(mine, id, 50).value();
+    const Ids before = ids_in(theirs);
+    const bool struck = scene.crash(victim, step, fate, [&] { std::ignore = append_samples(mine, 200, 50); });
+    theirs.drop_before(0).value();
+    if (theirs.bounds()->end == 200) {
+      EXPECT_EQ(ids_in(theirs), before);
+    }
+    EXPECT_TRUE(struck || ids_in(theirs).front() > before.front());
+    return struck;
+  });
 }
 
 TEST(RetainedDatasets, AreWholeAfterACrashAtAnyStepOfADrop) {

@@ -42,6 +42,17 @@ TEST(RestoredRetention, HasItsLimitsAndNoMarkAmongLostRows) {
     EXPECT_THAT(texts_of(column, {.from = mark.position}), ElementsAre("new"));
 }
 
+TEST(RestoredRetention, ExpiryAfterRestoreFailsCaughtUpReader) {
+  Rig rig;
+  Dataset::open(rig.open(), "events", {{"id", "int64"}}, 16 << 10)->append({1}).value();
+  rig.restore();
+
+  const Dataset dataset = Dataset::find(rig.open(), "events").value();
+  dataset.drop_before(5).value();  // As the expiry of a mark among lost rows does.
+  EXPECT_EQ(dataset.snapshot()->count().value(), 0U);
+  EXPECT_TRUE(dataset.snapshot({.from = 1}));
+}
+
 TEST(RestoredRetention, HasNoHolderAndNoTimekeeper) {
   Rig rig;
   {

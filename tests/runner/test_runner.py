@@ -1,11 +1,13 @@
 """scripts/test itself: it reports every failure, and its quick loop chooses what a change can break."""
 
+import subprocess
 import sys
+import threading
 
 import psutil
 import pytest
 
-from runner import graph, quick, times
+from runner import graph, hardship, quick, skips, times
 from runner.listing import PYTEST, Test
 
 
@@ -25,6 +27,33 @@ def test_a_failure_is_named_with_its_output_and_is_not_retried(tmp_path):
     assert set(outcome.failed) == {"bad", "crashed", "absent"}
     assert "the cause" in outcome.failed["bad"]
     assert (tmp_path / "runs").read_text() == "once\n"
+
+
+def test_a_skip_must_have_a_listed_reason(tmp_path):
+    (tmp_path / "test_skips.py").write_text(
+        "import pytest\n"
+        "def test_listed(): pytest.skip('too slow under a sanitizer')\n"
+        "def test_other(): pytest.skip('a new excuse')\n")
+    outcome = graph.run([
+        Test("python", [sys.executable, *PYTEST, str(tmp_path)]),
+        shell("listed", "echo 'a.cpp:1: Skipped'; echo too slow under a sanitizer"),
+        shell("other", "echo 'a.cpp:1: Skipped'; echo another excuse", SKIP_REGULAR_EXPRESSION=["Skipped"]),
+    ])
+    complaints = skips.unlisted(outcome.skipped)
+    assert set(complaints) == {"python", "other"}
+    assert complaints["python"].endswith("['a new excuse']") and "another excuse" in complaints["other"]
+
+
+def test_a_stall_stops_a_process_and_lets_it_go_on():
+    with subprocess.Popen(["cat"], stdin=subprocess.PIPE, stdout=subprocess.PIPE) as child:
+        process, states = psutil.Process(child.pid), set()
+        staller = threading.Thread(target=hardship.stall, args=(process, 2))
+        staller.start()
+        while staller.is_alive():
+            states.add(process.status())
+            staller.join(0.01)
+        assert child.communicate(b"still here")[0] == b"still here"
+    assert psutil.STATUS_TRACING_STOP in states or not skips.machine_is_equipped()
 
 
 def test_a_run_of_no_tests_fails():

@@ -146,6 +146,8 @@ TEST(Lineage, TakesAClientsWordForATermThatItHasForgotten) {
   EXPECT_TRUE(lineage.includes(29, 2));
   EXPECT_FALSE(lineage.includes(30, 2));
   EXPECT_FALSE(lineage.includes(29, 3));
+  EXPECT_TRUE(lineage.has_outlived(19));
+  EXPECT_FALSE(lineage.has_outlived(20));
 }
 
 // Each copy keeps the file's inode, so only the mark can tell.

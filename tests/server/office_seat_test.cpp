@@ -25,6 +25,15 @@ TEST(ServedOfficeSeat, StaysRevokedThroughARestart) {
   EXPECT_EQ(pool->revoked_through(kSeat + 1), 0);
 }
 
+TEST(ServedOfficeSeat, NeedsNoOtherStripeThoughItsStewardOpenedTheRegionBeforeAnyPeer) {
+  Served served(striped_table(2));
+  const auto standby = served.pool();
+  ASSERT_TRUE(eventually([&] { return standby->has_office_seats(1); }));
+  served.pool()->attach(0, kLifeStep);
+  served.stop(0);
+  EXPECT_NO_THROW(publish(*standby->attach(kSeat, kLifeStep), data_line(*standby, 0, 1), 1));
+}
+
 TEST(ServedOfficeSeat, CannotWriteToAnotherStripe) {
   const Served served(striped_table(2));
   const auto pool = served.pool();

@@ -41,13 +41,6 @@ Guard lock_in_any_life(const Domain& domain) {
   }
 }
 
-std::vector<Revocation> revocations(Pool& pool) {
-  std::vector<Revocation> all(pool.spec().seats);
-  pool.read_revocations(0, all);
-  std::erase_if(all, [](const Revocation& revocation) { return revocation.life == 0; });
-  return all;
-}
-
 // With answers alone cut off, the peer's beats arrive but stand still.
 class Partition : public testing::TestWithParam<Proxy::Direction> {};
 
@@ -108,6 +101,7 @@ class Outage : public testing::TestWithParam<std::uint32_t> {
  protected:
   Outage() {
     for (int peer = 0; peer < 3; ++peer) tables.push_back(Table::open(url).value());
+    for (const Table& table : tables) identities.push_back(table.identity());
     for (const char* name : {"a", "b"}) domains.push_back(tables[0].domain(name).value());
   }
 
@@ -139,10 +133,27 @@ class Outage : public testing::TestWithParam<std::uint32_t> {
     }
   }
 
+  // A peer gives up a repair life by itself when a repair outlasts its deadline, which costs it nothing.
+  // Those lives lie below its own. No other seat may have any revocation.
+  void expect_no_peers_life_to_have_ended() {
+    const auto pool = open_pool(url, {});
+    std::vector<Revocation> revocations(pool->spec().seats);
+    pool->read_revocations(0, revocations);
+    for (std::size_t peer = 0; peer < tables.size(); ++peer) {
+      const auto [seat, life] = identities[peer];
+      EXPECT_EQ(tables[peer].identity().seat, seat);
+      EXPECT_EQ(tables[peer].identity().life, life);
+      if (revocations[seat].life < life && revocations[seat].cause == Cause::link_lost)
+        revocations[seat] = {};
+    }
+    EXPECT_THAT(revocations, testing::Each(testing::Field(&Revocation::life, 0)));
+  }
+
   TemporaryRegion region{watchful_table(2)};
   ServerProcess first{{region.path(), "--stripe", "0"}}, second{{region.path(), "--stripe", "1"}};
   std::string url = first.url() + "," + second.address();
   std::vector<Table> tables;
+  std::vector<fablock::Identity> identities;
   std::vector<Domain> domains;
 };
 
@@ -153,7 +164,7 @@ TEST_P(Outage, OfAPausedServerEndsWaitsAndNoLife) {
   server().child().resume();
   expect_everyone_to_lock();
   EXPECT_TRUE(held.unlock());
-  EXPECT_THAT(revocations(*open_pool(url, {})), testing::IsEmpty());
+  expect_no_peers_life_to_have_ended();
 }
 
 TEST_P(Outage, OfAKilledServerEndsNoLifeAndLosesNoAppend) {
@@ -165,7 +176,7 @@ TEST_P(Outage, OfAKilledServerEndsNoLifeAndLosesNoAppend) {
   server().start();
   expect_everyone_to_lock();
   EXPECT_TRUE(held.unlock());
-  EXPECT_THAT(revocations(*open_pool(url, {})), testing::IsEmpty());
+  expect_no_peers_life_to_have_ended();
   for (const Domain& domain : domains) EXPECT_EQ(Column(domain).read()->rows.size(), 1);
 }
 

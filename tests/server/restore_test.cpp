@@ -3,6 +3,7 @@
 #include "fabric/life_step.hpp"
 #include "region/header.hpp"
 #include "tests/server/served.hpp"
+#include "tests/support/margin.hpp"
 
 namespace fablock::test {
 namespace {
@@ -43,7 +44,7 @@ TEST(Restore, RevokesEveryLifeRaisesEveryEpochAndMarksEveryDomainDirty) {
   const Table table = served.table();
   const Guard guard = table.find("kept")->lock().value();
   EXPECT_TRUE(guard.dirty());
-  EXPECT_GT(guard.epoch(), std::max(highest, held.epoch()));
+  EXPECT_GT(guard.epoch(), std::max(highest, held.epoch()) + kBeyondTheClock);
   EXPECT_EQ(rows_in(table, "kept"), 1);
   EXPECT_TRUE(table.find("lost").is(Errc::not_found));
   EXPECT_GT(append(table, "lost"), highest);

@@ -2,7 +2,6 @@
 
 import os
 import re
-import subprocess
 import sys
 from functools import cache
 from pathlib import Path
@@ -12,7 +11,7 @@ import pytest
 HERE = Path(__file__).resolve().parent
 sys.path += [str(HERE / "removal"), str(HERE.parents[1] / "scripts")]
 
-from judges import SEARCHER, parse_judge  # noqa: E402
+from judges import SEARCHER, cases_in, parse_judge  # noqa: E402
 from remove import read_catchers, read_lists  # noqa: E402
 from runner import quick  # noqa: E402
 from runner.listing import Test  # noqa: E402
@@ -20,19 +19,6 @@ from test_search import CELL_SEARCH, SEARCHES  # noqa: E402
 
 # Only a search outside the quick loop is known to catch these.
 BEYOND_THE_QUICK_LOOP = set()
-
-
-@cache
-def cases_of(program):
-    """The names of a GoogleTest program's tests."""
-    binary = Path(os.environ["FABLOCK_BUILD"]) / "bin" / program
-    names = set()
-    for line in subprocess.check_output([binary, "--gtest_list_tests"], text=True).splitlines():
-        if not line.startswith(" "):
-            suite = line.split()[0]
-        else:
-            names.add(suite + line.split()[0])
-    return names
 
 
 @cache
@@ -57,7 +43,7 @@ def runs_in_the_quick_loop(judge, changed):
         exists = any(covers(search, judge.arguments) for search in (*SEARCHES, CELL_SEARCH))
         test = Test("sim.search", [], "tests/sim")
     else:
-        exists = judge.arguments in cases_of(judge.program)
+        exists = judge.arguments in cases_in(Path(os.environ["FABLOCK_BUILD"]) / "bin" / judge.program)
         test = Test(judge.arguments, [], folder_of(judge.program))
     return exists and quick.choose([test], [changed]) == [test]
 

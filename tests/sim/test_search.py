@@ -30,6 +30,7 @@ SEARCHES = [
     "swarm --runs 400 --mix offers",
     "swarm --runs 130 --mix mailboxes",
     "swarm --runs 150 --mix stewards",
+    "swarm --runs 150 --mix direct",
     "swarm --runs 150 --mix leaders",
     "swarm --runs 150 --mix helpers",
     "swarm --runs 100 --mix capacity",

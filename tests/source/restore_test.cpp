@@ -4,8 +4,7 @@
 #include "column/annex.hpp"
 #include "column/source_table.hpp"
 #include "packed/block_stamps.hpp"
-#include "tests/restore/rig.hpp"
-#include "tests/source/feeding.hpp"
+#include "tests/source/in_file.hpp"
 
 namespace fablock::test {
 namespace {
@@ -15,13 +14,6 @@ using testing::HasSubstr;
 using testing::IsEmpty;
 
 constexpr std::uint64_t kDatasetBytes = 16 << 10;
-
-template <class Look>
-auto in_file(const Rig& rig, const std::string& name, Look&& look) {
-  const inspect::Region region(rig.path());
-  const detail::DomainEntry entry = rig.entry(name);
-  return look(detail::Ring{*region.fabric, rig.layout, entry, &*region.pool});
-}
 
 detail::Extent space_of(const Rig& rig, const std::string& name) {
   return in_file(rig, name, [](const detail::Ring& ring) { return annex_of(ring).sources; });
@@ -37,8 +29,6 @@ std::pair<detail::Address, detail::Address> last_block_of(const Rig& rig) {
     return std::pair(address(block.position), address(end_of_chunks(store.shape, block)));
   });
 }
-
-void drop_all(const Column& column) { truncate_all({&column, 1}).value(); }
 
 TEST(SourceLimit, IsReachedInARegionOfTheUsualSize) {
   const Rig rig({.peers = 2, .dead_after = 10min, .profile = Profile::free});

@@ -73,6 +73,22 @@ TEST_P(StewardCrash, AKillAtAnyStepIsMadeGood) {
   });
 }
 
+// A row that was never committed lies past the tail. If the record never reached its epoch, the row would be
+// taken for the trace of a lost write.
+TEST_P(StewardCrash, KilledStewardCondemnsSoundColumn) {
+  at_every_step([](std::uint64_t step) {
+    BusyOffice office(hostile(GetParam()));
+    PlainSender& after_a_restart = office.add_sender(/*floor=*/1'000'000);
+    after_a_restart.send(office.x, {"high"});
+    const auto crash = [&] { office.crash(office.first, static_cast<sim::Fate>(GetParam() / 2 % 4)); };
+    const bool struck = office.strike(office.first, step, crash, [&] { return office.all_decided(); });
+    Guard guard = office.owner.column("x").domain().lock().value();
+    const Receipt receipt = append(guard, bytes("next"));
+    EXPECT_TRUE(receipt) << receipt.error->what();
+    return struck;
+  });
+}
+
 TEST_P(StewardCrash, ARevokedStewardThatRunsOnDoesNoHarm) {
   at_every_step([](std::uint64_t step) {
     BusyOffice office(hostile(GetParam()));

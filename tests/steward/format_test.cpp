@@ -214,17 +214,17 @@ TEST_P(MailboxFormat, OnlyANewServerMakesASenderRepeatAFullRing) {
     outbox.add_row(Buffer(10'000));
     outbox.cut({});
   }
-  const auto parcels_written = [&](Time now, Time recovered_at) {
+  const auto parcels_written = [&](Time now, std::uint64_t server_term) {
     batch.clear();
-    outbox.resend_if_due(now, recovered_at, {});
+    outbox.resend_if_due(now, server_term, {});
     outbox.add_writes(batch);
     return std::ranges::count_if(batch.items(), [](const auto& item) { return item.size > 10'000; });
   };
   const Time later{std::chrono::seconds(1)};
-  EXPECT_EQ(parcels_written({}, Time::min()), OfficeMap::kWindow);
-  EXPECT_EQ(parcels_written(later, Time::min()), 1);
-  EXPECT_EQ(parcels_written(later, Time::min()), 0);
-  EXPECT_EQ(parcels_written(later, later), OfficeMap::kWindow);
+  EXPECT_EQ(parcels_written({}, 1), OfficeMap::kWindow);
+  EXPECT_EQ(parcels_written(later, 1), 1);
+  EXPECT_EQ(parcels_written(later, 1), 0);
+  EXPECT_EQ(parcels_written(later, 2), OfficeMap::kWindow);
 }
 
 TEST(SenderCursor, GoesOnWhenTheNumbersWrap) {

@@ -76,11 +76,11 @@ TEST_P(GuardedSender, HasATrueReceiptAndStaysAheadOfItsSuccessorWhereverItIsRevo
   });
 }
 
-TEST_P(GuardedSender, UnlocksAtOnceWithARowOnItsWay) {
+TEST_P(GuardedSender, WaitsAtItsUnlockForARowOnItsWayOnlyOverANetwork) {
   Leading scene(options());
   const Submission submission = scene.submit_to_a_slow_steward(scene.bound);
   EXPECT_TRUE(scene.guard.unlock());
-  EXPECT_FALSE(submission.done());
+  EXPECT_EQ(submission.done(), GetParam());
   EXPECT_TRUE(submission.wait().value());
 }
 
@@ -147,7 +147,7 @@ TEST_P(GuardedSender, KeepsTheVerdictOfAnAppendThatEndedInDoubt) {
   truncate(held).value();
   held.unlock().value();
   for (const Table& table : {scene.leader.table, scene.owner.table})
-    EXPECT_EQ(detail::locate(table, receipt.token, 1s).value(), scene.x.origin + 1);
+    EXPECT_EQ(detail::locate(table, receipt.token, 1s)->value().row.position, scene.x.origin + 1);
 }
 
 }  // namespace

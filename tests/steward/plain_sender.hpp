@@ -68,7 +68,7 @@ class PlainSender {
                                                            pool.costs().network ? 200us : 20us, 500us))) {
       see_answers();
       fill_parcels();
-      outbox_.resend_if_due(now(), pool.recovered_at(), pool.costs().access);
+      outbox_.resend_if_due(now(), stream_->server_term(), pool.costs().access);
       post([&](Posted& next) {
         if (wipes) outbox_.add_wipe(next.batch);
         outbox_.add_writes(next.batch);

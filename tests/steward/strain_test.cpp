@@ -57,6 +57,20 @@ TEST_F(StrainedSteward, IsGivenMoreTimeOnceItsBeatsHaveBeenAnsweredLate) {
   EXPECT_FALSE(is_revoked_in_a_pause_of(200ms));
 }
 
+TEST_F(StrainedSteward, PausedStewardAfterLateBeatStopsRows) {
+  scene.world.servers().server(0).pause_for(80ms);
+  scene.world.run_for(3s);
+  const detail::OfficeState before = watch.look();
+  ASSERT_TRUE(before.served());
+  process.pause_for(2s);
+  const detail::Time began = scene.world.now();
+  while (process.paused() && scene.world.revoked_through(scene.map.own_seat()) < before.term.holder.life) {
+    watch.look();
+    scene.world.run_for(detail::OfficeWatch::kInterval);
+  }
+  EXPECT_LT(scene.world.now() - began, 250ms);
+}
+
 TEST_F(StrainedSteward, ThatDiesKeepsNoColumnFromAFirstTry) {
   const detail::DomainEntry x = scene.column("x");
   scene.world.servers().server(0).pause_for(60ms);

@@ -231,7 +231,7 @@ TEST(Carry, OfNoiseInSealedBlocksIsRefusedOrStaysWithinTheStripe) {
   const Area area = rig.area();
   const CarryNote note{5, 1, 0};
   std::mt19937_64 chance(1);
-  Pages pages(rig.disk, area, kHole, 1 << 20, *std::pmr::new_delete_resource());
+  Pages pages(rig.disk, area, kHole, {256, 256}, *std::pmr::new_delete_resource());
   int taken = 0;
   for (int round = 0; round < 2000; ++round) {
     const auto noise = [&] {

@@ -187,6 +187,52 @@ TEST_F(Leader, BusyReaderShutsOutOperators) {
   EXPECT_FALSE(network.line(readers.back()).paused);
 }
 
+TEST_F(Leader, KeepsOnlySoManyReaders) {
+  word::Attach reader = identity(Role::observer);
+  reader.read_only = 1;
+  const ConnectionId first = attach(reader);
+  loop.advance(1ms);
+  for (std::size_t count = 1; count < FrontEnd::kMaxReaders; ++count) attach(reader);
+  EXPECT_FALSE(network.line(first).closed);
+  attach(reader);
+  EXPECT_TRUE(network.line(first).closed);
+}
+
+TEST(ColdPages, ScatteredReaderDeposesEveryLeader) {
+  constexpr std::size_t kPages = 10 * LoadAllowance::kPages;
+  Bytes words;
+  for (std::uint64_t page = 1; page <= kPages; ++page) word::put(words, page);
+  std::vector<Access> writes, reads;
+  for (std::size_t page = 0; page < kPages; ++page) {
+    writes.push_back(writing(kData + page * kPageBytes, View(words).subspan(8 * page, 8)));
+    reads.push_back({Operation::read, kData + page * kPageBytes, 8});
+  }
+  Bytes relaxed = word::message(Verb::relaxed_run);
+  word::AccessWriter writer;
+  for (const Access& read : reads) writer.put(relaxed, read);
+  Rig rig;
+  rig.restart();
+  ASSERT_THAT(rig.converse(identity(Role::peer), {run(1, writes)}), IsOk());
+
+  for (const auto& [read_only, request] : {std::pair(0, run(0, reads)), {1, run(0, reads)}, {1, relaxed}}) {
+    ASSERT_TRUE(rig.stop());
+    rig.restart();
+    word::Attach client = identity(Role::observer);
+    client.read_only = read_only;
+    const ConnectionId scattered = rig.attach(client), other = rig.attach(identity(Role::observer));
+    rig.loop().run_until_idle();
+    std::deque<Reply>&replies = rig.network().line(scattered).replies,
+    &others = rig.network().line(other).replies;
+    replies.clear(), others.clear();
+    rig.network().say(scattered, request);
+    rig.network().say(other, run(0, {reads.back()}));
+    while (others.empty()) ASSERT_TRUE(rig.loop().run_step());
+    EXPECT_TRUE(replies.empty()) << "the loop did nothing else meanwhile";
+    rig.loop().run_until_idle();
+    EXPECT_THAT(replies, ElementsAre(Gives(words)));
+  }
+}
+
 TEST_F(Leader, ThatIsDeposedRedirectsAndLaterForgetsWhatItHadProposed) {
   const ConnectionId writer = attach(identity(Role::peer)), waiting = network.dial();
   say(writer, run(1, {writing(kData, ones)}));

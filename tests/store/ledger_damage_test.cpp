@@ -61,5 +61,25 @@ TEST(ALedger, RemembersTheLatestStints) {
   EXPECT_FALSE(doubted({.written = old.written, .renewed = false}, "first")) << "format 3 left such marks";
 }
 
+TEST(LostLedger, RefillAfterLostLedgerKeepsDeletedRows) {
+  Rig rig;
+  Store::create(rig.disk, rig.options, 2 * kMinLogBytes);
+  const Area area = rig.area();
+  const Bytes secret = filled(128 << 10, 7);
+  rig.restart();
+  for (std::size_t logged = 0; logged < kMinLogBytes + (1 << 20); logged += secret.size())
+    ASSERT_THAT(rig.write(kData, secret), IsOk());
+  ASSERT_TRUE(rig.stop());
+  rig.disk.discard(area.ledger_at(), TwinRecord::kBytes);
+  rig.restart();
+  ASSERT_THAT(rig.restore(), IsOk());
+  ASSERT_THAT(rig.discard(kData, secret.size()), IsOk());
+  for (int second = 0; second < 5; ++second) {
+    rig.loop().advance(1s);
+    rig.loop().run_until_idle();
+  }
+  EXPECT_FALSE(holds(rig.disk, area, View(secret).first(64)));
+}
+
 }  // namespace
 }  // namespace fablock::test

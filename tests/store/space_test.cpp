@@ -141,6 +141,32 @@ TEST(FullDisk, IsNamedRefusesOnlyNewPagesAndIsFreedByADiscard) {
   EXPECT_THAT(rig.write(end, filled(1 << 16, 1)), IsOk());
 }
 
+TEST(PageMemory, CachedPagesGiveWayToChangedOnes) {
+  struct Counted : std::pmr::monotonic_buffer_resource {
+    void* do_allocate(std::size_t bytes, std::size_t alignment) override {
+      taken += bytes;
+      return monotonic_buffer_resource::do_allocate(bytes, alignment);
+    }
+    std::size_t taken = 0;
+  } memory;
+  constexpr std::size_t kCacheBytes = 32 << 20, kRunBytes = 1 << 17;
+  Rig rig;
+  rig.options.cache_bytes = kCacheBytes;
+  rig.options.page_memory = &memory;
+  rig.restart();
+  for (Address at = kData; at < kData + kCacheBytes; at += kRunBytes)
+    ASSERT_THAT(rig.write(at, filled(kRunBytes, 1)), IsOk());
+  const Bytes one_word = filled(8, 1);
+  std::vector<Bytes> runs;
+  for (Address at = kData + kCacheBytes; at < kData + 2 * kCacheBytes;) {
+    std::vector<Access> scattered;
+    for (; scattered.size() < 64; at += kPageBytes) scattered.push_back(writing(at, one_word));
+    runs.push_back(run(runs.size() + 1, scattered, runs.size()));
+  }
+  ASSERT_THAT(rig.converse(identity(Role::peer), runs), IsOk());
+  EXPECT_LE(memory.taken, kCacheBytes / 8 * 9);
+}
+
 TEST(FullDisk, OverwritesMakeOtherStripeRefuseRows) {
   struct SharedDisk : MemoryDisk {
     std::uint64_t share_debt(std::uint64_t bytes) override { return told = bytes, 0; }

@@ -40,3 +40,10 @@ def test_every_source_path_in_the_manual_exists():
              re.findall(r"`((?:audit|bench|examples|scripts|sim|spec|src|tests)/[\w./-]*)[` ]", prose(page))]
     assert named
     assert [(page, path) for page, path in named if not (CHECKOUT / path).exists()] == []
+
+
+def test_every_test_that_the_readme_names_exists():
+    files = [file for kind in ("py", "cpp") for file in CHECKOUT.glob(f"tests/**/*.{kind}")]
+    words = {word for file in files for word in re.findall(r"\w+", file.read_text())}
+    named = re.findall(r"`(?:[A-Z]\w+\.(?=[A-Z])|(?=test_))(\w+)`", README.read_text())
+    assert named and set(named) - words == set()

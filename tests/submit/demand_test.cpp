@@ -128,12 +128,9 @@ TEST_F(StewardsOnMemory, OneThatDiesIsReplaced) {
   expect_each_row_once_and_in_order();
 }
 
+// Only submissions do, since an append would lose its turn.
 TEST_F(StewardsOnMemory, AWaiterLeavesTheQueueThatKeepsThemOut) {
   join(4);
-  ask_for_stewards(senders[0]);
-  for (std::size_t column = 1; column <= 2; ++column) senders[0].columns[column].append(bytes("row")).value();
-  ASSERT_EQ(stewards.size(), 2);
-
   Guard first = senders[0].columns[0].domain().lock().value();
   auto second = senders[1].process.async([&] {
     const Guard guard = senders[1].columns[0].domain().lock().value();
@@ -143,8 +140,11 @@ TEST_F(StewardsOnMemory, AWaiterLeavesTheQueueThatKeepsThemOut) {
   std::vector<sim::Task<void>> appends;
   for (const Sender& sender : {senders[2], senders[3]})
     appends.push_back(
-        sender.process.async([column = sender.columns[0]] { column.append(bytes("row")).value(); }));
-  world.run_for(5ms);
+        sender.process.async([column = sender.columns[0]] { column.submit(bytes("row"))->wait()->value(); }));
+  world.run_for(150ms);  // By then they have queued.
+  ask_for_stewards(senders[0]);
+  for (std::size_t column = 1; column <= 2; ++column) senders[0].columns[column].append(bytes("row")).value();
+  ASSERT_EQ(stewards.size(), 2);
   first.unlock().value();
   second.get();
   for (auto& each : appends) each.get();

@@ -45,6 +45,21 @@ TEST_F(Flushes, OtherThreadsFlushHidesLostRow) {
   EXPECT_TRUE(flush(ann.table));
 }
 
+TEST_F(Flushes, PoolThreadsFlushConfirmsLostRow) {
+  ann.process.async([&] { return column.submit(bytes(half)); }).get().value();
+  for (int job = 0; job < 3; ++job) EXPECT_TRUE(flush(ann.table).is(Errc::column_full));
+  forget_losses(ann.table).value();
+  EXPECT_TRUE(flush(ann.table));
+}
+
+TEST_F(Flushes, ForgettingLeavesAnUnreportedLossToItsSender) {
+  column.submit(bytes(half)).value();
+  detail::wait_for_submissions(ann.table, 1s).value();
+  forget_losses(ann.table).value();
+  EXPECT_TRUE(flush(ann.table).is(Errc::column_full));
+  EXPECT_TRUE(flush(ann.table));
+}
+
 // A pool's thread hears of the loss in one job, and flushes for the row's sender in the next.
 TEST_F(Flushes, AMarkFindsALossThatItsThreadHasHeardOf) {
   const FlushMark before(ann.table);
@@ -120,7 +135,7 @@ TEST_F(Flushes, AReceiptThatIsReadAnswersForItsOwnRowAlone) {
 TEST_F(Flushes, EachThreadIsToldItsOwnFirstErrorAndCount) {
   const Column gone = ann.column("gone");
   bob.table.remove("gone").value();
-  column.submit(bytes(half)).value();
+  EXPECT_FALSE(column.submit(bytes(half))->wait().value());
   auto later = ann.process.async([&] {
     std::ignore = flush(ann.table);
     gone.submit(bytes("row")).value();

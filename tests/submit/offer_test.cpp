@@ -1,4 +1,6 @@
 #include "catalogue/offer_space.hpp"
+#include "column/ring.hpp"
+#include "lock/record.hpp"
 #include "offer/drain.hpp"
 #include "offer/parcel.hpp"
 #include "table/open_domain.hpp"
@@ -110,6 +112,39 @@ TEST_F(Offers, DamagedRecordStrandsOffer) {
   EXPECT_EQ(receipt.outcome, Outcome::unknown);
   EXPECT_TRUE(receipt.is(Errc::corrupt));
   EXPECT_FALSE(flush(cast.sender.table));
+}
+
+// What a reader sees at any moment is what the holder's death would leave. The limit leaves a page free, and
+// each submission takes a line.
+TEST(OffersToAKeptColumn, KilledServingHolderDropsKeptRows) {
+  constexpr std::uint64_t kLimit = 4 * kPage, kRows = kLimit / detail::kLineBytes;
+  bool offered = false;
+  Scene scene{1, table_with_offers()};
+  Serving cast{scene, kLimit + kPage};
+  cast.other.keep({.bytes = kLimit}).value();
+  for (std::uint64_t row = 0; row < kRows; ++row) cast.other.append(bytes("old")).value();
+  std::vector<Submission> backlog;
+  cast.sender.process.at_mark("offer.sent", [&] { offered = true; });
+  cast.start([&] {
+    while (backlog.size() < kRows) backlog.push_back(cast.sent.submit(bytes("new")).value());
+  });
+  ASSERT_TRUE(scene.world.run_until([&] { return offered; }));
+
+  const detail::Layout& layout = scene.world.layout();
+  const detail::DomainEntry entry = scene.entry("x");
+  const detail::Ring ring{scene.world.memory(), layout, entry};
+  std::uint64_t fewest = kRows;
+  cast.holder.process.resume();
+  ASSERT_TRUE(scene.world.run_until([&] {
+    std::ignore = detail::attempt([&] {  // A line may be in the middle of a write.
+      const Position head = ring.read_head();
+      fewest = std::min(fewest,
+                        detail::tail_of(detail::read_record(ring.fabric, layout, entry.index).cargo) - head);
+    });
+    return backlog.back().done();
+  }));
+  EXPECT_GE(fewest, kRows / 8 * 7);
+  for (const Submission& submission : backlog) EXPECT_TRUE(submission.wait().value());
 }
 
 class OffersOnAFullDisk : public Offers {

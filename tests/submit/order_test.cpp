@@ -1,6 +1,7 @@
 // A call takes its place when it is made.
 #include "submit/calls.hpp"
 #include "tests/submit/serving.hpp"
+#include "tests/support/known.hpp"
 
 namespace fablock::test {
 namespace {
@@ -108,9 +109,12 @@ TEST_F(Order, JointRowDeadlocksOtherOrder) {
   ann.process.async([&] { submit_all(both, joint).value(); }).get();
   for (int row = 0; row < 20; ++row) {
     scene.world.run_for(300ms);
-    EXPECT_TRUE(both[0].append(bytes("a"), 2s));
-    EXPECT_TRUE(both[0].domain().lock(2s));
+    for (int twice = 0; twice < 2; ++twice) {
+      Guard other = both[0].domain().lock(2s).value();
+      EXPECT_TRUE(append(other, bytes("a")));
+    }
   }
+  EXPECT_TRUE(both[0].append(bytes("a"), 4s).is(Errc::busy));
   held.unlock().value();
   flush(ann.table).value();
   EXPECT_EQ(rows_unlocked(both[0]).back(), "joint");
@@ -135,18 +139,126 @@ TEST_F(Order, ARowForSeveralColumnsGetsPastLockersThatNeverRest) {
   for (auto& locker : lockers) locker.get();
 }
 
-TEST_F(Order, AppendAllUnderAGuardPassesOnlyOtherThreadsRowsForSeveralColumns) {
+TEST(JointLocks, SubmitAllStillDeadlocksIfFirstColumnIsBusy) {
+  Scene scene{1, {.peers = 8, .domains = 8, .size = 16 << 20, .dead_after = 200ms}};
+  const std::vector<Column> both = scene.join().columns({"x", "y"});
+  bool ended = false;
+  detail::Duration longest_wait{};
+  const auto hold_in_turns = [&](bool inside_y) {
+    Peer& peer = scene.join();
+    return peer.process.async([&, inside_y, own = peer.columns({"x", "y"})] {
+      while (!ended) {
+        const Guard outer = inside_y ? own[1].domain().lock().value() : Guard();
+        if (inside_y) peer.process.sleep_for(20ms);
+        const auto began = scene.world.now();
+        const Guard held = own[0].domain().lock().value();
+        longest_wait = std::max(longest_wait, scene.world.now() - began);
+        peer.process.sleep_for(10ms);
+      }
+    });
+  };
+  std::array lockers{hold_in_turns(true), hold_in_turns(true), hold_in_turns(false), hold_in_turns(false)};
+  scene.world.run_for(100ms);
+  const Submission row = submit_all(both, std::array{bytes("x"), bytes("y")}).value();
+  const Result<Receipt> receipt = row.wait(2s);
+  EXPECT_TRUE(receipt && *receipt);
+  EXPECT_LT(longest_wait, 500ms);
+  ended = true;
+  for (auto& locker : lockers) locker.get();
+}
+
+// Two peers hold the second column in turn, and a third keeps locking both.
+TEST(JointLocks, SubmitAllDeadlocksLockAll) {
+  Scene scene(1, {.peers = 4, .domains = 4, .size = 8 << 20, .dead_after = 10s});
+  const Peer& submitter = scene.join();
+  const std::array both{submitter.column("a"), submitter.column("b")};
+  bool ended = false;
+  int grants = 0;
+  std::vector<sim::Task<void>> lockers;
+  for (const bool wants_both : {false, false, true}) {
+    Peer& peer = scene.join();
+    lockers.push_back(peer.process.async([&, wants_both] {
+      std::vector<Domain> wanted{peer.table.find("b").value()};
+      if (wants_both) wanted.push_back(peer.table.find("a").value());
+      while (!ended) {
+        const std::vector<Guard> guards = lock_all(wanted).value();
+        peer.process.sleep_for(wants_both ? 20ms : 500ms);
+        ++grants;
+      }
+    }));
+  }
+  scene.world.run_for(100ms);
+  EXPECT_TRUE(submit_all(both, std::array{bytes("x"), bytes("y")})->wait(30s).value());
+  // A round of three for each lock in two tries, and one between those.
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(grants, 15), "grants");
+  ended = true;
+  for (auto& locker : lockers) locker.get(10s);
+}
+
+// The first column is held just as the second changes hands, so the task's try for it fails.
+TEST(JointLocks, SubmitAllDeadlocksGuardAgain) {
+  Scene scene(1, {.peers = 4, .domains = 4, .size = 8 << 20, .dead_after = 10s});
+  const Peer& submitter = scene.join();
+  const std::array both{submitter.column("a"), submitter.column("b")};
+  const Peer& holder = scene.join();
+  const Peer& third = scene.join();
+  Guard first_hold = holder.column("b").domain().lock().value();
+  const auto row = submit_all(both, std::array{bytes("x"), bytes("y")}).value();
+  scene.world.run_for(4s);
+  Guard in_the_way = third.column("a").domain().lock().value();
+  first_hold.unlock().value();
+  scene.world.run_for(100ms);
+  Guard second_hold = holder.column("b").domain().lock().value();
+  in_the_way.unlock().value();
+  scene.world.run_for(20ms);
+  ASSERT_FALSE(row.done());
+  const auto began = scene.world.now();
+  EXPECT_TRUE(holder.column("a").append(bytes("done")));
+  EXPECT_LT(scene.world.now() - began, 250ms);
+  second_hold.unlock().value();
+  EXPECT_TRUE(row.wait(1s).value());
+}
+
+TEST_F(Order, BoundAppendPassesEarlierSubmission) {
   const std::vector<Column> both = ann.columns({"x", "y"});
   const std::array others{bytes("other's"), bytes("other's")};
   Guard held = both[0].domain().lock().value();
   ann.process.async([&] { submit_all(both, others).value(); }).get();
-  EXPECT_TRUE(append_all(std::span(both).last(1), bytes("first"), 1s));
+  for (const bool pinned : {false, true}) {
+    if (pinned) held.pin();
+    const auto began = scene.world.now();
+    EXPECT_TRUE(both[1].append(bytes("first")).is(Errc::busy));
+    EXPECT_TRUE(append_all(std::span(both).last(1), bytes("first")).is(Errc::busy));
+    EXPECT_EQ(scene.world.now() - began < 1ms, pinned);
+  }
+  held.unlock().value();
+  EXPECT_TRUE(both[1].append(bytes("later")));
+  EXPECT_THAT(rows_unlocked(both[1]), ElementsAre("other's", "later"));
+}
+
+TEST_F(Order, AnAppendUnderAnUnrelatedGuardWaitsBehindARowForSeveralColumns) {
+  const std::vector<Column> both = ann.columns({"x", "y"});
+  const Guard leader = ann.table.domain("leader")->lock().value();
+  block("x");
+  ann.process.async([&] { submit_all(both, std::array{bytes("joint"), bytes("joint")}).value(); }).get();
+  auto appended = ann.process.async([&] { return both[1].append(bytes("later")); });
+  scene.world.run_for(1s);
+  unblock();
+  EXPECT_TRUE(appended.get());
+  EXPECT_THAT(rows_unlocked(both[1]), ElementsAre("joint", "later"));
+}
+
+TEST_F(Order, AppendAllUnderAGuardKeepsItsDeadlineBehindARowForSeveralColumns) {
+  const std::vector<Column> both = ann.columns({"x", "y"});
+  const std::array others{bytes("other's"), bytes("other's")};
+  Guard held = both[0].domain().lock().value();
+  ann.process.async([&] { submit_all(both, others).value(); }).get();
 
   both[1].submit(bytes("own")).value();
   EXPECT_TRUE(append_all(std::span(both).last(1), bytes("early"), 1ms).is(Errc::timeout));
   held.unlock().value();
   flush(ann.table).value();
-  EXPECT_THAT(rows_unlocked(both[1]), ElementsAre("first", "other's", "own"));
+  EXPECT_THAT(rows_unlocked(both[1]), ElementsAre("other's", "own"));
 }
 
 TEST_F(Order, LargeSubmitStarves) {

@@ -1,6 +1,8 @@
 // A simulated table in which one peer can be stopped while it is serving a column.
 #pragma once
 
+#include <functional>
+
 #include "fablock/submit.hpp"
 #include "submit/pacing.hpp"
 #include "tests/column/scene.hpp"
@@ -21,11 +23,12 @@ class Serving {
         other(bystander.column("x")) {}
 
   // The holder has to queue, so that it serves once it has the lock. It commits "first" and is paused.
-  void start() {
+  void start(const std::function<void()>& while_it_queues = [] {}) {
     Guard blocker = other.domain().lock().value();
     holder.process.at_mark("offer.serving", [this] { holder.process.pause(); });
     first_.emplace(holder.process.async([this] { return held.append(bytes("first")); }));
     scene.world.run_for(detail::pacing::look_for({}) + 3ms);
+    while_it_queues();
     blocker.unlock().value();
     ASSERT_TRUE(scene.world.run_until([&] { return holder.process.paused(); }));
   }

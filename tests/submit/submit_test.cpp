@@ -30,7 +30,9 @@ TEST_F(Submits, AnIdleColumnCostsWhatALockedAppendDoes) {
     call();
     return scene.world.thread_accesses() - before;
   };
-  const std::uint64_t locked = accesses_of([&] { append_all({&column, 1}, bytes("locked")).value(); });
+  const auto append_locked = [&] { append_all({&column, 1}, bytes("locked")).value(); };
+  const std::uint64_t first = accesses_of(append_locked), locked = accesses_of(append_locked);
+  EXPECT_EQ(first, locked + 1);  // See catalogue/lost_commits.hpp.
   EXPECT_EQ(accesses_of([&] { column.append(bytes("appended")).value(); }), locked);
   EXPECT_EQ(accesses_of([&] { EXPECT_TRUE(column.submit(bytes("submitted"))->done()); }), locked);
 }

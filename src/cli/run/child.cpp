@@ -52,6 +52,8 @@ Child::Child(const Job& job, const Front& front) {
   }
   ends.near = detail::Descriptor();
   if (init_) init_->fork_command(ends.far);
+  // The keeper could not freeze what had become another user's.
+  if (geteuid() != 0 && !job.allow_sudo) prctl(PR_SET_NO_NEW_PRIVS, 1UL, 0UL, 0UL, 0UL);
   execute_when_started(ends.far.get(), job.words, front.original_mask);
 }
 
@@ -81,7 +83,7 @@ void Child::reap() {
     int wait_status = 0;
     const pid_t exited = waitpid(-1, &wait_status, WNOHANG);
     if (exited <= 0) break;
-    if (exited == id_ && !init_) status_ = shell_status(wait_status);
+    if (exited == id_ && !init_ && !WIFSTOPPED(wait_status)) status_ = shell_status(wait_status);
   }
   if (init_ && !status_) status_ = init_->status_of_command();
 }

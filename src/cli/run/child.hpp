@@ -29,6 +29,8 @@ class Child {
   pid_t id() const { return id_; }
   // The first process of its PID namespace. That is 1 unless it has a namespace of its own.
   pid_t init() const { return init_ ? init_->id() : 1; }
+  // The name of that namespace, if it has one of its own.
+  std::optional<std::uint64_t> own_kernel() const { return init_ ? init_->kernel() : std::nullopt; }
   // Whether it is in the cgroup that the front made.
   bool has_cgroup() const { return has_cgroup_; }
   bool is_in_group(pid_t group) const { return getpgid(id_) == group; }

@@ -4,7 +4,9 @@
 #include <sysexits.h>
 
 #include "cli/run/job.hpp"
+#include "cli/run/own_seat.hpp"
 #include "cli/run/process_tree.hpp"
+#include "cli/run/reaper.hpp"
 #include "cli/run/witness.hpp"
 #include "cli/signals.hpp"
 #include "platform/fail.hpp"
@@ -14,7 +16,7 @@
 namespace fablock::cli {
 namespace {
 
-struct KeeperEnd {
+struct ReaperEnd {
   int wait_status = 0;
   bool interrupted = false;  // This process was sent SIGINT.
 };
@@ -25,17 +27,17 @@ bool is_cancelled(int signal) {
   return is_job_control_stop(signal) && is_pending(SIGCONT);
 }
 
-KeeperEnd relay_signals(const Job& job, pid_t keeper, int notices) {
+ReaperEnd relay_signals(const Job& job, pid_t reaper, int notices) {
   const Witness witness(job.words);
   const sigset_t relayed = every_signal();
-  for (KeeperEnd end;;) {
+  for (ReaperEnd end;;) {
     siginfo_t signal;
     if (sigwaitinfo(&relayed, &signal) < 0) continue;
     end.interrupted |= signal.si_signo == SIGINT;
     // After any signal, since a stream of lower ones would keep SIGCHLD waiting.
-    if (waitpid(keeper, &end.wait_status, WNOHANG | WUNTRACED) == keeper) {
+    if (waitpid(reaper, &end.wait_status, WNOHANG | WUNTRACED) == reaper) {
       if (!WIFSTOPPED(end.wait_status)) return {end.wait_status, end.interrupted || is_pending(SIGINT)};
-      kill(keeper, SIGCONT);  // A stopped keeper would lose the lock under a running command.
+      kill(reaper, SIGCONT);  // A stopped reaper would not look after the keeper.
     }
     if (signal.si_signo == SIGCHLD && signal.si_code != SI_USER) continue;
     const Notice notice{.signal = signal.si_signo, .to_group = witness.had(signal.si_signo)};
@@ -48,25 +50,6 @@ KeeperEnd relay_signals(const Job& job, pid_t keeper, int notices) {
   }
 }
 
-// For the keeper's parent, which has adopted all that is left of the job, and nothing else.
-int end_job_of_killed_keeper(const Job& job, const Front& front) {
-  ProcessTree(front.cgroup).kill();
-  give_up_seat(job, front, detail::Cause::exited);
-  report_loss(job, "the process that held it was killed");
-  return EX_TEMPFAIL;
-}
-
-int run_reaper(const Job& job, const Front& front) {
-  adopt_orphans();
-  const pid_t keeper = fork();
-  if (keeper < 0) detail::fail_errno("fork");
-  if (keeper == 0) return run_keeper(job, front);
-  setsid();
-  int wait_status = 0;
-  while (waitpid(keeper, &wait_status, WUNTRACED) != keeper || WIFSTOPPED(wait_status)) kill(keeper, SIGCONT);
-  return WIFSIGNALED(wait_status) ? end_job_of_killed_keeper(job, front) : WEXITSTATUS(wait_status);
-}
-
 }  // namespace
 
 int run_front(const Job& job) {
@@ -77,29 +60,32 @@ int run_front(const Job& job) {
   const sigset_t original_mask = block_every_signal();
   detail::Cgroup home = detail::Cgroup::of_this_process();
   detail::Cgroup cgroup = home.make_child();
-  const Front front{.process = detail::system_platform().process(),
+  const auto token = static_cast<std::uint32_t>(detail::system_platform().random());
+  const Front front{.owner = {detail::system_platform().process(), token},
                     .group = getpgrp(),
                     .notices = detail::Descriptor(ends[0]),
                     .original_mask = original_mask,
                     .home = std::move(home),
-                    .cgroup = std::move(cgroup),
-                    .token = static_cast<std::uint32_t>(detail::system_platform().random())};
+                    .cgroup = std::move(cgroup)};
   std::signal(SIGCHLD, SIG_DFL);  // If it came ignored, exit statuses would be thrown away.
-  const bool needs_reaper = has_children();
-  if (!needs_reaper) adopt_orphans();
+  const bool adopts = !has_children();
+  if (adopts) adopt_orphans();
 
-  const pid_t keeper = fork();
-  if (keeper < 0) detail::fail_errno("fork");
-  if (keeper == 0) {
+  const pid_t reaper = fork();
+  if (reaper < 0) detail::fail_errno("fork");
+  if (reaper == 0) {
     notices = detail::Descriptor();
-    return needs_reaper ? run_reaper(job, front) : run_keeper(job, front);
+    return run_reaper(job, front);
   }
 
-  const KeeperEnd end = relay_signals(job, keeper, notices.get());
+  const ReaperEnd end = relay_signals(job, reaper, notices.get());
   if (WIFSIGNALED(end.wait_status)) {
-    if (!needs_reaper) return end_job_of_killed_keeper(job, front);
-    report_loss(job,
-                "the process that watched its holder was killed");  // This exit has the keeper end the job.
+    constexpr auto kWhy = "the process that watched its holder was killed";
+    if (adopts) return end_adopted_job(job, front.owner, front.cgroup, kWhy);
+    notices = detail::Descriptor();  // This has the keeper end the job, unless that has been killed too.
+    front.cgroup.kill();
+    end_job_as_a_peer_would(job, front.owner);
+    report_loss(job, kWhy);
     return EX_TEMPFAIL;
   }
   front.cgroup.remove();  // The keeper may have failed before it had a child.

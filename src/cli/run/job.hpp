@@ -2,17 +2,19 @@
 // before anybody else is granted the lock:
 //
 //   front    the process that the user started. It passes signals on, and exits with the keeper's status.
-//   keeper   its child, in a session of its own. It is the peer: it holds the lock and watches the other two.
+//   reaper   its child, in a session of its own. It only waits, and a kill of every `fablock` misses it.
+//   keeper   the reaper's child, in another session. It is the peer: it holds the lock and watches the job.
 //   command  the keeper's child, in the front's process group, so that the terminal treats it as usual.
 //
-// A front that has children already, as after `helper & exec fablock run`, could not tell their orphans from
-// the job's. So it adopts none, and starts the keeper through a reaper, which does the front's part if the
-// keeper is killed.
+// Each of the first three adopts orphans, so no work can leave the job while one of them lives. The exception
+// is a front that has children already, as after `helper & exec fablock run`. It could not tell their orphans
+// from the job's, and so adopts none.
 //
 // If the front is killed or stopped, the keeper ends the command and only then gives up the lock. If the
-// keeper is killed, the front ends the command and only then revokes the keeper's life. If both are stopped,
-// the keeper continues itself. If both are killed, a peer on this host ends it, and revokes the keeper only
-// with proof: see platform/job_proof.hpp. `fablock revoke` asks the keeper: see fabric/job_line.hpp.
+// keeper or the reaper is killed, its parent ends the command and only then revokes the keeper's life. If all
+// are stopped, the keeper continues itself. If all are killed, a peer on this host ends the command, and
+// revokes the keeper only with proof: see platform/job_proof.hpp. `fablock revoke` asks the keeper: see
+// fabric/job_line.hpp.
 #pragma once
 
 #include <csignal>
@@ -39,8 +41,12 @@ struct Job {
   // The kernel kills the whole job with its keeper, so no peer need do it and nothing can escape. It is off
   // because the command then sees other process numbers, cannot signal other programs or join a `direct`
   // region, and unless it is root's cannot use sudo. Turn it on for any command that needs none of those. See
-  // journal/proving-that-a-job-ended.md.
+  // journal/outliving-the-keeper.md.
   bool pid_namespace = false;
+  // An ordinary user's command may gain privileges, as through sudo. It is off because the keeper cannot
+  // freeze such work, so the lock of a dead machine must wait for an operator. Turn it on for a command that
+  // needs a setuid or setgid program. See journal/proving-that-a-job-ended.md.
+  bool allow_sudo = false;
 
   detail::Duration lease() const { return region.options.lease; }
 };
@@ -55,24 +61,27 @@ inline bool is_job_control_stop(int signal) {
   return signal == SIGTSTP || signal == SIGTTIN || signal == SIGTTOU;
 }
 
+// What tells this job's seat from the others.
+struct JobOwner {
+  detail::ProcessId process;  // The front. The seat shows it, since its number is the one that users know.
+  std::uint32_t token = 0;    // See JobRecord.
+};
+
 // What the keeper knows of the front.
 struct Front {
-  detail::ProcessId process;  // The seat shows it, since its number is the one that users know.
+  JobOwner owner;
   pid_t group;
   detail::Descriptor notices;
   sigset_t original_mask;
   detail::Cgroup home;    // Where `run` started.
   detail::Cgroup cgroup;  // The job's own, if one could be made.
-  std::uint32_t token;    // See JobRecord.
 };
 
 // Each gives its process's exit status.
 int run_front(const Job& job);
-int run_keeper(const Job& job, const Front& front);
+// The reaper sends one message on that socket, once it is ready.
+int run_keeper(const Job& job, const Front& front, const detail::Descriptor& reaper);
 
 void report_loss(const Job& job, std::string_view why);
-// Revokes the life that the keeper has, if any, once the job has ended. If the region does not answer, it
-// leaves word of that end for this host's peers.
-void give_up_seat(const Job& job, const Front& front, detail::Cause cause);
 
 }  // namespace fablock::cli

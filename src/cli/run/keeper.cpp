@@ -1,20 +1,24 @@
 // The keeper's main thread, which takes the lock, confirms it and gives it back. See job.hpp.
 #include <fmt/core.h>
+#include <sys/socket.h>
 #include <sysexits.h>
 
 #include "cli/output.hpp"
 #include "cli/run/job.hpp"
+#include "cli/run/last_job.hpp"
 #include "cli/run/last_look.hpp"
+#include "cli/run/own_seat.hpp"
 #include "cli/run/supervisor.hpp"
 #include "cli/signals.hpp"
+#include "fabric/file/path_lock.hpp"
 #include "fabric/job_line.hpp"
-#include "inspect/seats.hpp"
 #include "platform/fail.hpp"
 #include "platform/lifeline.hpp"
 #include "platform/proc.hpp"
 #include "platform/system.hpp"
 #include "table/assemble.hpp"
 #include "table/guard_call.hpp"
+#include "wire/url.hpp"
 
 namespace fablock::cli {
 namespace {
@@ -23,15 +27,24 @@ using Clock = Deadline::Clock;
 
 // Somebody creating another domain is no conflict, so even -n waits a little for the catalogue.
 constexpr std::chrono::seconds kLeastWaitToCreate{5};
+// Nor are the last rows of a dead job, which a steward usually judges at once.
+constexpr std::chrono::seconds kLeastWaitForRows{2};
 constexpr std::chrono::seconds kLongestConfirmation{2};
 // For the lock of a dead holder, which a try has found only as it was giving up.
 constexpr std::chrono::seconds kWaitForReclaim{1};
 constexpr std::chrono::milliseconds kRetryPause{20};
+// A heartbeat over a slow link is fresh enough to start the command for only a moment.
+constexpr std::chrono::milliseconds kLookForABeat{1};
+// A busy machine may be late for a short lease many times in a row.
+constexpr std::chrono::seconds kLeastWaitToStart{5};
+constexpr int kLeastBeatsToStart = 8;
 
 // Makes the peer go by the front's process number, and show that it runs a job.
 class KeeperPlatform : public detail::SystemPlatform {
  public:
-  explicit KeeperPlatform(const Front& front) : process_(front.process) {}
+  KeeperPlatform(const Front& front, unsigned stranded_lives)
+      : process_(front.owner.process),
+        started_(detail::read_stat(getpid()).value_or(detail::ProcessStat{}).started + stranded_lives) {}
 
   detail::JobName job_in(std::uint64_t table) const {
     return detail::JobName::of_keeper(table, detail::system_platform().process(), started_);
@@ -44,20 +57,22 @@ class KeeperPlatform : public detail::SystemPlatform {
 
  private:
   const detail::ProcessId process_;
-  const std::uint64_t started_ = detail::read_stat(getpid()).value_or(detail::ProcessStat{}).started;
+  // A job's name differs from those of the keeper's stranded lives, whose revokers kill all that bears
+  // theirs.
+  const std::uint64_t started_;
 };
 
 // One life's try at the job.
 class Keeper {
  public:
   Keeper(const Job& job, const Front& front, const Child& child, Supervisor& supervisor,
-         detail::Time deadline)
+         detail::Time deadline, unsigned stranded_lives)
       : job_(job),
         front_(front),
         child_(child),
         supervisor_(supervisor),
         deadline_(deadline),
-        platform_(front),
+        platform_(front, stranded_lives),
         table_(detail::open_table(platform_, job.region.path, joining_by(job.region, deadline))) {}
 
   // Throws only before the command has started.
@@ -68,12 +83,14 @@ class Keeper {
     // It outlasts the guard, and so its life must.
     const std::shared_ptr<detail::Holding> holding = detail::Access::shared_holding(*guard);
     const detail::Lookout::Post post = watch_job_line(*holding->tenure().member);
+    const detail::PathLock path_lock(holding->tenure().member->pool);
+    outwait_replaced_file(*guard, path_lock);
     start(*guard);
     for (;;) {
       const std::optional<Ending> ending = supervisor_.wait_for_ending();
       // A command that was killed may have been killed by a revoker.
       if (ending && ending->status != 128 + SIGKILL) return release(*guard, *ending);
-      note_unfreezable_work();
+      note_escapes();
       if (const Result<> held = confirm(*guard, news_seen_.exchange(false) || ending || !recorded_); !held)
         return lost(*guard, held.error());
       if (ending) return release(*guard, *ending);
@@ -101,6 +118,19 @@ class Keeper {
     return {member.lookout, job_line(member).address(), check};
   }
 
+  // Of two keepers that see each other, the one whose file has gone loses its lock, and ends its command.
+  void outwait_replaced_file(Guard& guard, const detail::PathLock& path_lock) {
+    const detail::Time end = std::max(deadline_, Clock::now() + kLeastWaitToCreate);
+    while (path_lock.has_rival() && !Supervisor::wait_is_called_off()) {
+      if (Clock::now() >= end) {
+        std::ignore = unlock(guard);
+        detail::fail(Errc::busy, "a command still runs under an earlier file of the name ", job_.region.path);
+      }
+      std::this_thread::sleep_for(kRetryPause);
+      confirm(guard).value();
+    }
+  }
+
   void start(Guard& guard) {
     const detail::Holding& holding = *detail::Access::holding(guard);
     const std::uint64_t table = holding.tenure().member->layout.salt();
@@ -109,10 +139,28 @@ class Keeper {
     start.job.enlist(child_.id());
     if (child_.init() != 1) start.job.enlist(child_.init());
     start.job.label(front_.cgroup);
-    for (confirm(guard).value(); !supervisor_.start(start) && !Supervisor::wait_is_called_off();) {
-      std::this_thread::sleep_for(kRetryPause);
-      confirm(guard).value();
+    start_once_confirmed(guard, start);
+  }
+
+  // A region that is silent is waited for, as a held lock is. One whose answers keep coming too late is not,
+  // since the heartbeats would keep the lock from everybody else.
+  void start_once_confirmed(Guard& guard, const Child::Start& start) {
+    const detail::Member& member = *detail::Access::holding(guard)->tenure().member;
+    const detail::Time earliest_end =
+        Clock::now() + std::max<detail::Duration>(job_.lease(), kLeastWaitToStart);
+    detail::Time last_beat = member.unaccused_until();
+    for (int late_beats = 0;
+         Clock::now() < earliest_end || (late_beats < kLeastBeatsToStart && Clock::now() < deadline_);) {
+      confirm(guard, news_seen_.exchange(false) || !recorded_).value();
+      if (supervisor_.start(start) || Supervisor::wait_is_called_off()) return;
+      const detail::Time beat = member.unaccused_until();
+      if (std::exchange(last_beat, beat) != beat) ++late_beats;
+      std::this_thread::sleep_for(kLookForABeat);
     }
+    std::ignore = unlock(guard);  // If this fails, the lock goes with the life.
+    detail::fail(Errc::busy, "gave up the lock on ", job_.domain,
+                 " and did not start the command, since the region ",
+                 "takes over half of the lease to answer: raise --lease");
   }
 
   Result<Guard> acquire() {
@@ -120,11 +168,25 @@ class Keeper {
     for (;;) {
       Result<Guard> guard = lock(table_.domain(job_.domain, job_.size, to_create).value());
       if (guard.is(Errc::deleted)) continue;
+      if (guard && guard->dirty() && !outwait_last_job(*guard))
+        return Error(Errc::busy, "a row of the last command under " + job_.domain + " may still land");
       if (!guard || !front_is_stopped()) return guard;
       guard->unlock().value();  // Nobody should wait for a job that is not running.
       while (front_is_stopped() && !Supervisor::wait_is_called_off())
         std::this_thread::sleep_for(kRetryPause);
     }
+  }
+
+  // A job that did not end in good order has left the domain dirty. A try that gives up takes a last look, so
+  // that a later one finds a silent peer of that job dead.
+  bool outwait_last_job(Guard& guard) const {
+    const detail::Holding& holding = *detail::Access::holding(guard);
+    const auto wait = [&] {
+      return await_rows_of_last_job(*holding.tenure().member, holding.entry().index,
+                                    std::max(deadline_, Clock::now() + kLeastWaitForRows));
+    };
+    if (wait()) return true;
+    return !Supervisor::wait_is_called_off() && revoke_the_dead(detail::Access::peer(table_)) && wait();
   }
 
   Result<Guard> lock(const Domain& domain) const {
@@ -141,20 +203,30 @@ class Keeper {
     return domain.lock(deadline_);
   }
 
-  bool front_is_stopped() const { return is_stopped(static_cast<pid_t>(front_.process.number)); }
+  bool front_is_stopped() const { return is_stopped(static_cast<pid_t>(front_.owner.process.number)); }
 
   // Other hosts must hear of it while they can. It holds for the rest of the job, which may well do so again.
-  void note_unfreezable_work() {
-    if (record_.unfreezable || !supervisor_.has_unfreezable_work()) return;
-    record_.unfreezable = true;
-    recorded_ = false;
+  void note_escapes() {
+    const ProcessTree::Escapes found = supervisor_.find_escapes(first_cgroup());
+    const detail::JobRecord before = record_;
+    record_.unfreezable |= found.unfreezable;
+    record_.strayed |= found.strayed;
+    if (record_ != before) recorded_ = false;
+  }
+
+  const detail::Cgroup& first_cgroup() const { return child_.has_cgroup() ? front_.cgroup : front_.home; }
+
+  // Work under sudo may begin once this host is cut off, when it is too late to tell of it.
+  detail::JobRecord first_record() const {
+    detail::JobRecord record = detail::JobRecord::of(first_cgroup().id(), child_.init(), front_.owner.token);
+    record.unfreezable = job_.allow_sudo && geteuid() != 0;
+    return record;
   }
 
   // Fails only if the lock is lost. If the region does not answer, the supervisor is just not told.
   // The heartbeat's word will do, unless it is to `ask` the region.
   Result<> confirm(Guard& guard, bool ask = true) {
     const detail::Member& member = *detail::Access::holding(guard)->tenure().member;
-    const detail::Time beat = member.unaccused_until() - member.lease;
     const Result<detail::Cause> lost = detail::attempt([&] {
       member.require_alive();
       if (!ask) return detail::Cause::none;
@@ -166,7 +238,7 @@ class Keeper {
     ending_cause_ = *lost;
     if (*lost == detail::Cause::by_operator) return Error(Errc::revoked, "an operator revoked this peer");
     if (*lost == detail::Cause::silent) return Error(Errc::revoked, "another peer found this one silent");
-    supervisor_.confirm(beat_times_.place(beat, {}));
+    supervisor_.confirm(beat_times_.place(member.unaccused_until() - member.lease, {}));
     return {};
   }
 
@@ -209,6 +281,9 @@ class Keeper {
       const detail::OwnDeadline bounded(holding->fabric(),
                                         Clock::now() + job_.lease() + detail::kGuardsPatience);
       const detail::Member& member = *holding->tenure().member;
+      if (outcome.dirty &&
+          revoke_exited_peers(member.pool, member.fabric, member.layout, member.seat, child_.own_kernel()))
+        detail::ring_roster_bell(member.platform, member.fabric);
       recorded_ = false;
       job_line(member).post_end(member.fabric);
       holding->release(outcome);
@@ -219,9 +294,10 @@ class Keeper {
     supervisor_.dismiss();
     guard.mark_dirty();
     if (ending_cause_ != detail::Cause::none) {
-      give_up_seat(job_, front_, ending_cause_);
+      give_up_seat(job_, front_.owner, ending_cause_);
     } else if (!child_.has_cgroup()) {
-      detail::leave_word_of_ended_job(front_.token);  // The region may never hear that this life is over.
+      detail::leave_word_of_ended_job(
+          front_.owner.token);  // The region may never hear that this life is over.
     }
     report_loss(job_, error.what());
     return EX_TEMPFAIL;
@@ -235,67 +311,49 @@ class Keeper {
   BeatTimes beat_times_{BeatTimes::Reading{}};
   KeeperPlatform platform_;
   const Table table_;
-  detail::JobRecord record_ = detail::JobRecord::of((child_.has_cgroup() ? front_.cgroup : front_.home).id(),
-                                                    child_.init(), front_.token);
+  detail::JobRecord record_ = first_record();
   std::atomic<bool> recorded_ = false;
   std::atomic<bool> news_seen_ = false;
   detail::Cause ending_cause_ = detail::Cause::none;
 };
 
-// Such as a `fablock run` inside this one. This process may have written a doubt about it, and be the last
-// peer of its host.
-bool is_known_to_have_ended(const inspect::Region& region, const inspect::SeatView& seat) {
-  const std::optional<detail::JobName> job = detail::JobName::of_peer(seat.occupant->name_in(region.layout));
-  if (!job || job->kernel() != detail::system_platform().process().kernel ||
-      !detail::has_exited(job->keeper()))
-    return false;
-  const detail::JobLine line(region.layout.salt(), seat.seat, seat.occupant->life);
-  const std::optional<detail::JobRecord> record = line.read(*region.fabric).record;
-  return record && detail::has_left_word(*job, *record);
+// The message stays in the socket, for the keeper's later lives.
+void await_reaper(const detail::Descriptor& socket) {
+  if (char message = 0; TEMP_FAILURE_RETRY(recv(socket.get(), &message, 1, MSG_PEEK)) != 1)
+    detail::fail(Errc::system, "the process that would watch the lock's holder has gone");
 }
 
 }  // namespace
 
-int run_keeper(const Job& job, const Front& front) {
+int run_keeper(const Job& job, const Front& front, const detail::Descriptor& reaper) {
   adopt_orphans();
   Child child(job, front);
-  mark_later_children(front.token);
+  mark_later_children(front.owner.token);
   setsid();  // Out of reach of what is sent to the front's process group.
   const sigset_t faults = signal_set({SIGBUS});
   pthread_sigmask(SIG_UNBLOCK, &faults, nullptr);  // See platform/fault_watch.hpp.
   Supervisor supervisor(job, front, child);
   const StopScope scope(Supervisor::calling_off());
   const detail::Time deadline = deadline_after(job.patience).from(Clock::now());
-  for (;;) {
-    const Result<int> status =
-        detail::attempt([&] { return Keeper(job, front, child, supervisor, deadline).run(); });
+  for (unsigned stranded_lives = 0;;) {
+    const Result<int> status = detail::attempt([&] {
+      Keeper keeper(job, front, child, supervisor, deadline, stranded_lives);
+      await_reaper(reaper);
+      return keeper.run();
+    });
     if (Supervisor::wait_is_called_off())
       return supervisor.wait_for_ending().value_or(Ending{EX_SOFTWARE}).status;
     const bool unseated = status.is(Errc::no_seat) || status.is(Errc::timeout);
     const bool may_pass = status.is(Errc::revoked) || (unseated && Clock::now() < deadline);
     if (!may_pass) return status.value();
+    // A server that was out of reach has not heard that the life is over.
+    if (detail::word::is_remote(job.region.path) && !status.is(Errc::no_seat)) ++stranded_lives;
     std::this_thread::sleep_for(kRetryPause);
   }
 }
 
 void report_loss(const Job& job, std::string_view why) {
   complain(fmt::format("lost the lock on {}, and ended the command: {}", job.domain, why));
-}
-
-void give_up_seat(const Job& job, const Front& front, detail::Cause cause) {
-  const Result<> given_up = detail::attempt([&] {
-    const inspect::Region region(job.region.path, job.region.options, detail::Intent::write);
-    for (const inspect::SeatView& seat : inspect::view_seats(region)) {
-      if (!seat.occupant || !seat.is_live(seat.occupant->life)) continue;
-      const bool own = seat.occupant->process == front.process;
-      if (!own && !is_known_to_have_ended(region, seat)) continue;
-      const detail::Cause why = own ? cause : detail::Cause::exited;
-      const detail::Seat by = why == detail::Cause::by_operator ? detail::kNoSeat : seat.seat;
-      region.pool->revoke(seat.seat, {seat.occupant->life, by, why});
-      detail::ring_roster_bell(detail::system_platform(), *region.pool->administer());
-    }
-  });
-  if (!given_up) detail::leave_word_of_ended_job(front.token);
 }
 
 }  // namespace fablock::cli

@@ -4,6 +4,7 @@
 #include <sched.h>
 #include <sys/mount.h>
 #include <sys/prctl.h>
+#include <sys/stat.h>
 #include <sys/wait.h>
 #include <sysexits.h>
 
@@ -12,6 +13,7 @@
 #include <span>
 
 #include "cli/run/process_tree.hpp"
+#include "platform/this_process.hpp"
 
 namespace fablock::cli {
 namespace {
@@ -95,7 +97,14 @@ void NamespaceInit::fork_command(detail::Descriptor& commands_own) {
   _exit(0);
 }
 
+std::optional<std::uint64_t> NamespaceInit::kernel() const {
+  struct stat space {};
+  if (fstat(space_.get(), &space) != 0) return std::nullopt;
+  return detail::kernel_of_namespace(space.st_ino);
+}
+
 pid_t NamespaceInit::await_command(pid_t init) {
+  space_ = detail::Descriptor(open(detail::text("/proc/", init, "/ns/pid").c_str(), O_RDONLY | O_CLOEXEC));
   id_ = init;
   ends_.far = detail::Descriptor();
   const int socket = ends_.near.get();

@@ -23,6 +23,8 @@ class NamespaceInit {
   // For the keeper. Gives the command's number, as the keeper sees it.
   pid_t await_command(pid_t init);
   pid_t id() const { return id_; }
+  // What its processes have as ProcessId::kernel. No other namespace gets that name while this object lives.
+  std::optional<std::uint64_t> kernel() const;
   // As a shell would give it. The keeper is sent SIGCHLD when there is one.
   std::optional<int> status_of_command() const;
 
@@ -33,6 +35,7 @@ class NamespaceInit {
   const gid_t group_ = getegid();
   SocketPair ends_;
   pid_t id_ = 0;
+  detail::Descriptor space_;
 };
 
 }  // namespace fablock::cli

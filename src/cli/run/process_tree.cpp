@@ -12,18 +12,16 @@
 
 #include "platform/fail.hpp"
 #include "platform/job_proof.hpp"
+#include "platform/run_names.hpp"
 
 namespace fablock::cli {
 namespace {
 
 using detail::Process;
 
-// The names of the thread that freezes a tree, which any process can read.
-constexpr auto kFreezing = "fablock-freeze";
-constexpr auto kNotFreezing = "fablock-watch";
-
 constexpr std::chrono::seconds kImitation{5};
 constexpr std::chrono::milliseconds kLongestDeparture{100};
+constexpr std::chrono::microseconds kPauseForAStop{200};
 
 // In waitpid(), or on its way out of it. A parent that vfork() holds is not.
 bool may_be_waiting(pid_t process) {
@@ -132,7 +130,7 @@ bool is_stopped(pid_t process) {
 
 bool is_in_a_frozen_tree(pid_t process) {
   while ((process = detail::read_stat(process).value_or(detail::ProcessStat{}).parent) != 0) {
-    if (detail::has_thread_named(process, kFreezing)) return true;
+    if (detail::has_thread_named(process, detail::kFreezingName)) return true;
   }
   return false;
 }
@@ -148,10 +146,11 @@ bool ProcessTree::empty() const { return !has_children() || (children().empty() 
 // until it is caught.
 void ProcessTree::freeze(std::chrono::nanoseconds patience) {
   constexpr int kMostRounds = 100;
+  // A process that is held still cannot act on a signal, so there is nothing to wait for.
+  const Clock::time_point deadline = frozen() ? Clock::now() : Clock::now() + patience;
   frozen_.merge(imitators());  // They would pass for somebody else's.
   thawed_parents_.clear();
-  pthread_setname_np(pthread_self(), kFreezing);
-  const Clock::time_point deadline = Clock::now() + patience;
+  pthread_setname_np(pthread_self(), detail::kFreezingName);
   for (int round = 0; round < kMostRounds; ++round) {
     const std::size_t before = frozen_.size();
     stop_new_children();
@@ -159,20 +158,36 @@ void ProcessTree::freeze(std::chrono::nanoseconds patience) {
     stop_after_their_parents(descendants(), deadline);
     if (frozen_.size() == before) break;
   }
-  if (std::exchange(stop_refused_, false) && cgroup_.freeze(true)) cgroup_frozen_ = true;
+  hold_still(deadline);
+}
+
+// Each process first gets the time to act on its SIGSTOP, so that `ps` shows the job as stopped.
+void ProcessTree::hold_still(Clock::time_point deadline) {
+  while (Clock::now() < deadline && std::ranges::any_of(frozen_, may_be_waiting))
+    std::this_thread::sleep_for(kPauseForAStop);
+  cgroup_frozen_ |= cgroup_.freeze(true);
+  std::vector<pid_t> others;
+  for (const auto& [id, stat] : descendants()) {
+    if (!stat.has_exited() && !(cgroup_frozen_ && cgroup_.includes(id).value_or(false))) others.push_back(id);
+  }
+  tracer_.hold(others);
 }
 
 // It reads only the tree's own files, since it is asked all through the job.
-bool ProcessTree::has_unfreezable() const {
+ProcessTree::Escapes ProcessTree::find_escapes(const detail::Cgroup& watched) const {
   const auto is_refused = [](pid_t process) { return ::kill(process, 0) != 0 && errno == EPERM; };
+  Escapes found;
   for (std::vector<pid_t> waiting = children(); !waiting.empty();) {
     const pid_t process = waiting.back();
     waiting.pop_back();
-    // One that has just been collected is in no cgroup either.
-    if (is_refused(process) && !cgroup_.includes(process) && is_refused(process)) return true;
+    const std::optional<bool> inside = watched.includes(process);
+    // A process that does not show has just been collected, unless /proc hides it as another user's.
+    const bool refused = is_refused(process);
+    found.strayed |= !inside.value_or(!refused);
+    found.unfreezable |= refused && !(&watched == &cgroup_ && inside.value_or(false));
     std::ranges::copy(detail::children_of(process), std::back_inserter(waiting));
   }
-  return false;
+  return found;
 }
 
 // The newest goes first, and each only once. A pass over the zombies would take longer than such a process
@@ -193,16 +208,14 @@ void ProcessTree::stop_new_children() {
 }
 
 void ProcessTree::stop(pid_t process) {
-  if (is_stopped(process)) return;
-  if (::kill(process, SIGSTOP) == 0) return void(frozen_.insert(process));
-  stop_refused_ |= errno == EPERM;
+  if (!is_stopped(process) && !tracer_.holds(process) && ::kill(process, SIGSTOP) == 0)
+    frozen_.insert(process);
 }
 
 // A parent that has its signal, and has yet to act on it, can still see its child stop. A shell would take
 // that job for stopped, and su(1) would stop itself after the thaw. For the same reason parents continue
 // last.
 void ProcessTree::stop_after_their_parents(std::vector<Process> waiting, Clock::time_point deadline) {
-  constexpr std::chrono::microseconds kPause{200};
   while (!waiting.empty()) {
     const bool late = Clock::now() >= deadline;
     std::set<pid_t> passed_over;
@@ -215,12 +228,12 @@ void ProcessTree::stop_after_their_parents(std::vector<Process> waiting, Clock::
       stop(process.id);
       return true;
     });
-    if (!waiting.empty()) std::this_thread::sleep_for(kPause);
+    if (!waiting.empty()) std::this_thread::sleep_for(kPauseForAStop);
   }
 }
 
 void ProcessTree::thaw() {
-  pthread_setname_np(pthread_self(), kNotFreezing);
+  pthread_setname_np(pthread_self(), detail::kConfirmedName);
   if (!frozen()) return;
   const auto resume = [&](pid_t process) {
     if (frozen_.erase(process) != 0) ::kill(process, SIGCONT);
@@ -239,6 +252,7 @@ void ProcessTree::thaw() {
   frozen_.clear();
   // Last, so that no `fablock run` in there finds its front still stopped.
   if (cgroup_frozen_ && cgroup_.freeze(false)) cgroup_frozen_ = false;
+  tracer_.release();
 }
 
 // A `fablock run` inside this one names its thread before it stops anything.
@@ -261,6 +275,10 @@ void ProcessTree::continue_imitators() {
 // process's own child once its ancestors have gone, so the tree is empty when no child is left.
 void ProcessTree::kill() {
   cgroup_.kill();
+  if (tracer_.holds_any()) {
+    for (const Process& process : descendants()) ::kill(process.id, SIGKILL);
+    tracer_.release();
+  }
   std::vector<pid_t> earlier;
   for (std::chrono::microseconds pause(100);;) {
     const std::vector<pid_t> present = children();

@@ -10,6 +10,7 @@
 #include <chrono>
 #include <set>
 
+#include "cli/run/tracer.hpp"
 #include "platform/cgroup.hpp"
 #include "platform/proc.hpp"
 
@@ -29,23 +30,29 @@ int shell_status(int wait_status);
 
 class ProcessTree {
  public:
+  struct Escapes {
+    bool unfreezable =
+        false;             // freeze() would miss a process, which it may not signal and is not in the cgroup.
+    bool strayed = false;  // A process is outside the cgroup whose end would prove the job's.
+  };
+
   // The cgroup, which may be empty, has only processes of the tree. It reaches those of other users.
   explicit ProcessTree(const detail::Cgroup& cgroup) : cgroup_(cgroup) {}
 
   // A child that has exited counts until it is collected.
   bool empty() const;
-  // Stops every process that is running. For up to `patience` it lets parents stop before their children.
+  // Stops every process, in such a way that no SIGCONT lets it run. For up to `patience` it lets parents stop
+  // before their children.
   void freeze(std::chrono::nanoseconds patience);
-  // Whether freeze() would miss a process, which this one may not signal and which is not in the cgroup. Any
-  // thread may ask.
-  bool has_unfreezable() const;
+  // `watched` is the cgroup in which the command started. Any thread may ask.
+  Escapes find_escapes(const detail::Cgroup& watched) const;
   // Continues those that freeze() stopped, and not those that somebody else did.
   void thaw();
   // script(1) learns after a thaw that its child was stopped, and then stops itself. So for a few seconds a
   // parent that thaw() has continued is continued again.
   bool thawed_lately() const { return !thawed_parents_.empty(); }
   void continue_imitators();
-  bool frozen() const { return !frozen_.empty() || cgroup_frozen_; }
+  bool frozen() const { return !frozen_.empty() || cgroup_frozen_ || tracer_.holds_any(); }
   // Returns only when every process has exited, even one that this process may not signal. It removes the
   // cgroup, and leaves word for each keeper that it has killed, whose job has ended too.
   void kill();
@@ -57,9 +64,10 @@ class ProcessTree {
   void stop_new_children();
   void stop(pid_t process);
   void stop_after_their_parents(std::vector<detail::Process> waiting, Clock::time_point deadline);
+  void hold_still(Clock::time_point deadline);
 
   const detail::Cgroup& cgroup_;
-  bool stop_refused_ = false;
+  Tracer tracer_;
   bool cgroup_frozen_ = false;
   std::set<pid_t> frozen_;
   std::vector<detail::Process> thawed_parents_;

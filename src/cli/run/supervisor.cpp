@@ -7,8 +7,10 @@
 #include <sysexits.h>
 
 #include "cli/output.hpp"
+#include "cli/run/own_seat.hpp"
 #include "cli/signals.hpp"
 #include "platform/proc.hpp"
+#include "platform/run_names.hpp"
 
 namespace fablock::cli {
 namespace {
@@ -135,6 +137,7 @@ void Supervisor::watch() {
     wait_for_event(until);
     lock.lock();
   }
+  pthread_setname_np(pthread_self(), detail::kEndedName);
   news_.raise();
   // The release may wait a whole lease for a silent server.
   while (!dismissed_ && !wait_is_called_off() && !is_told_to_end()) {
@@ -150,7 +153,7 @@ void Supervisor::watch() {
 // A keeper that an enclosing `fablock run` has frozen must not stay revived: it would take that for a stop of
 // its front, or thaw its command. If it stops just after the thaw, its front continues it.
 void Supervisor::heed_enclosing_freeze() {
-  if (!is_stopped(static_cast<pid_t>(front_.process.number)) || !is_in_a_frozen_tree(getpid())) return;
+  if (!is_stopped(static_cast<pid_t>(front_.owner.process.number)) || !is_in_a_frozen_tree(getpid())) return;
   reviver_.postpone(Duration::zero());
   raise(SIGSTOP);
   front_ran_ = BootClock::now();
@@ -200,7 +203,11 @@ void Supervisor::read_notices() {
     const bool outlasts_hangup = notice.signal == SIGHUP && ignores(child_.id(), SIGHUP);
     if (tree_.frozen() && asks_to_end(notice.signal) && !outlasts_hangup)
       abandon(Cause::link_lost, EX_TEMPFAIL, "the region does not answer");
-    if (tree_.frozen() && notice.signal == SIGCONT) continue;
+    if (is_job_control_stop(notice.signal)) owes_continuation_ = false;
+    if (tree_.frozen() && notice.signal == SIGCONT) {
+      owes_continuation_ = true;
+      continue;
+    }
     // Before the start, the signal may be older than the command's process.
     if (!started_ || !notice.to_group || !child_.is_in_group(front_.group)) child_.signal(notice.signal);
   }
@@ -221,7 +228,7 @@ void Supervisor::check_command(Time now) {
 
 // A stopped `fablock run` is a paused peer, and loses its lock like any other.
 void Supervisor::check_front(Time now) {
-  if (suspended_ || !is_stopped(static_cast<pid_t>(front_.process.number))) front_ran_ = now;
+  if (suspended_ || !is_stopped(static_cast<pid_t>(front_.owner.process.number))) front_ran_ = now;
   if (now - front_ran_ > job_.lease()) abandon(Cause::silent, EX_TEMPFAIL, "fablock run was stopped");
 }
 
@@ -230,8 +237,9 @@ void Supervisor::check_front(Time now) {
 void Supervisor::check_lease(Time now) {
   if (now < freeze_at_) {
     tree_.thaw();
+    if (std::exchange(owes_continuation_, false)) child_.signal(SIGCONT);
     // Otherwise somebody wants the job stopped.
-    if (tree_.thawed_lately() && !suspended_ && !is_stopped(static_cast<pid_t>(front_.process.number)))
+    if (tree_.thawed_lately() && !suspended_ && !is_stopped(static_cast<pid_t>(front_.owner.process.number)))
       tree_.continue_imitators();
     return;
   }
@@ -257,8 +265,9 @@ void Supervisor::kill_tree() {
 
 // The other thread may be waiting for the lock or for the fabric, so the process ends from here.
 void Supervisor::abandon(Cause cause, int status, std::string_view why) {
+  pthread_setname_np(pthread_self(), detail::kEndedName);
   kill_tree();
-  give_up_seat(job_, front_, cause);
+  give_up_seat(job_, front_.owner, cause);
   if (!why.empty()) report_loss(job_, why);
   _exit(status);
 }

@@ -40,7 +40,9 @@ class Supervisor {
   std::optional<Ending> wait_for_ending();
   // Cuts that wait short. It does not wait for a scan of processes, so any thread may call it.
   void ask_for_confirmation();
-  bool has_unfreezable_work() const { return tree_.has_unfreezable(); }
+  ProcessTree::Escapes find_escapes(const detail::Cgroup& watched) const {
+    return tree_.find_escapes(watched);
+  }
   // Kills whatever still runs, and stops watching.
   void dismiss();
 
@@ -71,6 +73,7 @@ class Supervisor {
   Reviver
       reviver_;  // Or a keeper that is stopped with its front would lose the lock under a running command.
   bool suspended_ = false;  // By the terminal's job control, which keeps the lock as it would with flock(1).
+  bool owes_continuation_ = false;  // A SIGCONT came while the command was frozen.
   Time front_ran_;
   std::optional<Time> command_ended_;
 

@@ -1,17 +1,13 @@
 #include "cli/run/witness.hpp"
 
-#include <dlfcn.h>
 #include <poll.h>
-#include <sys/auxv.h>
 #include <sys/prctl.h>
 #include <sys/socket.h>
 #include <sys/wait.h>
 
-#include <algorithm>
-#include <cstring>
-#include <filesystem>
 #include <thread>
 
+#include "cli/run/alias.hpp"
 #include "cli/run/process_tree.hpp"
 #include "cli/run/socket_pair.hpp"
 #include "cli/signals.hpp"
@@ -25,26 +21,7 @@ constexpr std::chrono::milliseconds kSpread{10};
 constexpr int kAnswerPatienceMs = 500;
 // One that is not stopped may still be starting.
 constexpr int kMostWaits = 10;
-constexpr std::string_view kName = "run-witness";
-
-void change_name(std::span<char* const> words) {
-  const std::span arguments(program_invocation_name, words.back() + std::strlen(words.back()));
-  std::ranges::fill(arguments, '\0');
-  kName.copy(arguments.data(), arguments.size());
-  prctl(PR_SET_NAME, kName.data());
-}
-
-// The dynamic loader runs this program again, and is then the process's executable. Blocked and pending
-// signals stay as they are. It returns if there is no loader, or the loader could not read the program.
-void change_executable() {
-  Dl_info loader{};
-  // NOLINTNEXTLINE(performance-no-int-to-ptr)
-  if (dladdr(reinterpret_cast<void*>(getauxval(AT_BASE)), &loader) == 0) return;
-  std::error_code error;
-  const std::string path = std::filesystem::canonical("/proc/self/exe", error);  // It gives $ORIGIN.
-  if (error || access(path.c_str(), R_OK) != 0) return;
-  execl(loader.dli_fname, kName.data(), "--argv0", kName.data(), path.c_str(), nullptr);
-}
+constexpr auto kName = "run-witness";
 
 [[noreturn]] void answer_until_closed() {
   for (int signal = 0; recv(STDIN_FILENO, &signal, sizeof signal, 0) > 0;) {
@@ -57,12 +34,7 @@ void change_executable() {
 }  // namespace
 
 void act_if_witness(std::span<char* const> arguments) {
-  if (arguments.size() != 1 || arguments.front() != kName) return;
-  char* const path =
-      arguments.front() + kName.size() + 1;  // The loader's last argument, which `ps` would show.
-  std::fill_n(path, std::strlen(path), '\0');
-  prctl(PR_SET_NAME, kName.data());
-  answer_until_closed();
+  if (restarted_as(kName, arguments)) answer_until_closed();
 }
 
 Witness::Witness(std::span<char* const> words) {
@@ -71,11 +43,10 @@ Witness::Witness(std::span<char* const> words) {
   id_ = fork();
   if (id_ < 0) detail::fail_errno("fork");
   if (id_ > 0) return;
-  change_name(words);
   prctl(PR_SET_PDEATHSIG, SIGKILL);
   dup2(ends.far.get(), STDIN_FILENO);
   closefrom(STDOUT_FILENO);
-  change_executable();
+  restart_as(kName, words);
   answer_until_closed();
 }
 

@@ -3,6 +3,7 @@
 #include <cstdlib>
 
 #include "fabric/access.hpp"
+#include "fabric/direct/machine.hpp"
 #include "fabric/direct/seat_latch.hpp"
 #include "fabric/direct/seated_fabric.hpp"
 #include "fabric/file/boot_stamp.hpp"
@@ -283,7 +284,8 @@ bool DirectPool::showed_presence_here(Seat seat, const Attachment& occupant) con
 // A format posts its requests and then looks at the latch. This is the reverse, so one sees the other.
 std::unique_ptr<Presence> DirectPool::take_seat(Seat seat, Life life) {
   SeatLatch latch(file_, seat);
-  const ProcessName self = this_process();
+  ProcessName self = this_process();
+  self.machine = this_machine().word();
   if (!latch.try_take(self) || board_.read(Stage::requested, seat).life == kRetiredLife) return nullptr;
   const Attachment last = board_.occupant(seat);
   const Life revoked = revoked_through(seat);
@@ -385,6 +387,8 @@ bool DirectPool::end_job_in(Seat seat, const Revocation& request, Time deadline)
   const bool ordered = news.evicted || request.cause == Cause::by_operator ||
                        request.cause == Cause::reformatted || request.cause == Cause::restored;
   if (news.doubt && !ordered) return false;  // This host's watchers go on looking for proof.
+  // Whoever may write this region can copy a seat and an order into it. A keeper of this one wears its badge.
+  if (is_vouched_for(job) && !has_thread_named(job.keeper(), badge_)) return true;
   const JobFate fate = end_job(job, news.record, deadline);
   if (ordered || !news.record) return fate != JobFate::lingers;
   if (fate != JobFate::gone && !vacated(seat, board_.occupant(seat), request.life)) {

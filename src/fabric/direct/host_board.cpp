@@ -150,18 +150,27 @@ bool HostBoard::speaks_for_owner(const Revocation& revocation) const {
 }
 
 void HostBoard::post(Stage stage, Seat seat, const Revocation& revocation) const {
-  if (refreshed(roll_.pool_id) != file_.label().id) return;
-  Word& word = row(speaks_for_owner(revocation) ? owner(seat) : require_here(), stage)[seat];
-  file_.advance(word, revocation);
-  publish(word);
+  if (is_replaced()) return;
+  advance(row(speaks_for_owner(revocation) ? owner(seat) : require_here(), stage)[seat], revocation);
 }
+
+// A process with no seat may be paused here while a device is formatted. The word that it has seen is then in
+// no row of the new pool, whose lives start above the old ones, and so its exchange fails.
+void HostBoard::advance(Word& word, const Revocation& revocation) const {
+  for (std::uint64_t seen = word.load(); !is_replaced();) {
+    if (file_.read(Word(seen)).life >= revocation.life || word.compare_exchange_weak(seen, pack(revocation)))
+      return publish(word);
+  }
+}
+
+bool HostBoard::is_replaced() const { return refreshed(roll_.pool_id) != file_.label().id; }
 
 void HostBoard::read(Stage stage, Seat first, std::span<Revocation> into) const {
   for (Host host = 0; host < names_.size(); ++host) {
     processor_invalidate(std::as_bytes(row(host, stage).subspan(first, into.size())));
   }
   // A device is formatted in place, and the new pool's rows are not for this one to act on.
-  if (refreshed(roll_.pool_id) != file_.label().id) {
+  if (is_replaced()) {
     file_.mapping().require_intact();
     std::ranges::fill(into, Revocation{kRetiredLife, kNoSeat, Cause::reformatted});
     return;
@@ -213,7 +222,7 @@ void HostBoard::occupy(Seat seat, Life life, const ProcessName& process) const {
 }
 
 void HostBoard::detach(Seat seat, Life life) const {
-  if (refreshed(roll_.pool_id) != file_.label().id) return;
+  if (is_replaced()) return;
   publish(open_stores_[seat]);
   file_.advance(occupants_[seat].detached, {life});
   publish(occupants_[seat]);
@@ -222,7 +231,7 @@ void HostBoard::detach(Seat seat, Life life) const {
 Pulse HostBoard::pulse() const { return refreshed(pulses_[require_here()]).pulse; }
 
 void HostBoard::beat_pulse() const {
-  if (refreshed(roll_.pool_id) != file_.label().id) return;
+  if (is_replaced()) return;
   PulseLine& line = pulses_[require_here()];
   line.pulse = {static_cast<std::uint32_t>(this_boot()), pulse().count + 1};
   publish(line);

@@ -87,6 +87,8 @@ class HostBoard {
   };
 
   std::span<Word> row(Host host, Stage stage) const;
+  void advance(Word& word, const Revocation& revocation) const;
+  bool is_replaced() const;
 
   const PoolFile& file_;
   const Roll& roll_;

@@ -6,6 +6,7 @@
 
 #include <csignal>
 
+#include "fabric/direct/machine.hpp"
 #include "platform/descriptor.hpp"
 #include "platform/digest.hpp"
 #include "platform/fail.hpp"
@@ -26,11 +27,23 @@ bool exits_within(const Descriptor& handle, int milliseconds) {
   return poll(&exit, 1, milliseconds) == 1;
 }
 
+// For a line of /proc/PID/maps. A file may show under any name, but anonymous memory is never a region.
+bool may_be_a_region(std::string_view line) {
+  const auto has = [&](std::string_view word) { return line.find(word) != std::string_view::npos; };
+  const std::string_view path = line.substr(std::min(line.find('/'), line.size()));
+  const bool is_a_file = !path.empty() && path != "/dev/zero (deleted)" &&
+                         !(path.starts_with("/SYSV") && path.ends_with(" (deleted)"));
+  return is_a_file && (has(" rw-s ") || has(" rwxs "));
+}
+
 // The stack is listed after the mappings, so a list that has it is whole.
-bool writes_no_shared_memory(pid_t process) {
-  const std::string maps = file_contents(text("/proc/", process, "/maps"));
-  const auto lists = [&](std::string_view word) { return maps.find(word) != std::string::npos; };
-  return lists(" [stack]\n") && !lists(" rw-s ") && !lists(" rwxs ");
+bool writes_no_region(pid_t process) {
+  std::istringstream maps(file_contents(text("/proc/", process, "/maps")));
+  bool is_whole = false;
+  for (std::string line; std::getline(maps, line); is_whole |= line.ends_with(" [stack]")) {
+    if (may_be_a_region(line)) return false;
+  }
+  return is_whole;
 }
 
 // The handle is opened before the process is looked at, so a signal cannot reach a successor. With no badge
@@ -39,7 +52,7 @@ ProcessFate examine(const ProcessName& process, const std::string& badge,
                     const std::function<bool()>& is_due) {
   const ProcessName self = this_process();
   if (process.boot != self.boot)
-    return process.machine == self.machine ? ProcessFate::other_boot : ProcessFate::out_of_reach;
+    return this_machine().has_word(process.machine) ? ProcessFate::other_boot : ProcessFate::out_of_reach;
   if (process.kernel != self.kernel) return ProcessFate::out_of_reach;
   const Descriptor handle(static_cast<int>(syscall(SYS_pidfd_open, process.number, 0)));
   if (handle ? exits_within(handle, 0) : errno == ESRCH) return ProcessFate::exited;
@@ -52,7 +65,7 @@ ProcessFate examine(const ProcessName& process, const std::string& badge,
   if (!handle) return ProcessFate::out_of_reach;
   if (stat && stat->exiting && is_past_running(id)) return ProcessFate::exited;
   const bool wears_it = !badge.empty() && has_thread_named(id, badge);
-  if (!badge.empty() && !wears_it && writes_no_shared_memory(id)) return ProcessFate::exited;
+  if (!badge.empty() && !wears_it && writes_no_region(id)) return ProcessFate::exited;
   const int signal = wears_it && is_due() ? SIGKILL : 0;
   const bool reached =
       stat && (syscall(SYS_pidfd_send_signal, handle.get(), signal, nullptr, 0) == 0 || errno == ESRCH);
@@ -68,7 +81,7 @@ ProcessName this_process() {
   const auto stat = read_stat(static_cast<pid_t>(id.number));
   const std::string boot = file_contents("/proc/sys/kernel/random/boot_id");
   if (!stat || boot.empty()) fail(Errc::system, "the direct back end needs /proc to identify processes");
-  return {hash_text(file_contents("/etc/machine-id") + system_platform().host_name()),
+  return {Machine{name_of_this_machine()}.word(),
           hash_text(boot),
           id.kernel,
           id.number,

@@ -8,16 +8,21 @@
 namespace fablock::detail {
 
 struct ProcessName {
-  std::uint64_t machine = 0;
+  std::uint64_t machine = 0;  // See machine.hpp.
   std::uint64_t boot = 0;
   std::uint64_t kernel = 0;  // As in ProcessId.
   std::uint32_t number = 0;
   std::uint32_t clock = 0;    // Its time namespace. Each one shows another start time.
   std::uint64_t started = 0;  // Tells it from a later process with the same number.
 
-  bool operator==(const ProcessName&) const = default;
+  // A boot belongs to one machine, however much of its hardware the process could see.
+  bool operator==(const ProcessName& other) const {
+    return boot == other.boot && kernel == other.kernel && number == other.number && clock == other.clock &&
+           started == other.started;
+  }
 };
 
+// Its machine has only a name, since the hardware takes long to read.
 ProcessName this_process();
 // An exec(2) keeps a process's name, and changes this. Every copy of the library in a process gives the same.
 std::uint64_t this_program();
@@ -25,7 +30,7 @@ std::uint64_t this_program();
 enum class ProcessFate : std::uint8_t {
   exited,  // Or it is past running.
   running,
-  other_boot,    // Its machine has restarted since, or else has a twin of the same name.
+  other_boot,    // Its machine has restarted since, or else has a twin that shows no difference.
   out_of_reach,  // It is on another machine, in another PID or time namespace, or belongs to another user.
 };
 
@@ -36,7 +41,7 @@ ProcessFate fate_of(const ProcessName& process);
 // the region.
 std::string badge_for(std::uint64_t medium);
 // Sends SIGKILL if the process wears the badge and `is_due` says so after that, and waits a moment for the
-// exit. One with no badge has as good as exited if it has no shared memory to write, as after an exec(2).
+// exit. One with no badge has as good as exited if it has no mapped file to write, as after an exec(2).
 ProcessFate end_process(const ProcessName& process, const std::string& badge,
                         const std::function<bool()>& is_due);
 

@@ -34,6 +34,7 @@ enum Word : std::uint8_t {
   // These are 0 in a stamp of format 3.
   kStart,
   kLossesName,
+  kMountCount,  // Not every program of format 4 keeps it up.
 };
 
 constexpr std::uint64_t kNoBoot = 0;
@@ -50,11 +51,27 @@ void put(const Medium& medium, Word word, std::uint64_t value) {
   if (pwrite(medium.descriptor(), &value, sizeof value, offset_of(word)) < 0) fail_errno(medium.path());
 }
 
+// Above the count is a hash of the stamp that it belongs to. 0 if there is no count.
+constexpr unsigned kMountCountBits = 16;
+std::uint64_t mount_count_word(const Medium& medium, std::uint64_t boot) {
+  const std::optional<std::uint16_t> count = medium.mount_count();
+  const std::array words{boot, get(medium, kMounting), get(medium, kRestore)};
+  return count ? hash(std::span(words)) << kMountCountBits | *count : 0;
+}
+
+bool was_mounted_again(const Medium& medium) {
+  const std::uint64_t then = get(medium, kMounting), now = medium.mounting();
+  if (then != 0 && now != 0) return then != now;
+  const std::uint64_t change = get(medium, kMountCount) ^ mount_count_word(medium, get(medium, kBoot));
+  return change != 0 && change >> kMountCountBits == 0 && medium.mount_count();
+}
+
 void stamp(const Medium& medium, std::uint64_t boot) {
   if (medium.is_device()) return;
   const std::uint64_t file = medium.identity();
   put(medium, kVolume, medium.volume());
   put(medium, kMounting, medium.mounting());
+  put(medium, kMountCount, mount_count_word(medium, boot));
   put(medium, kBoot, boot);
   put(medium, kFile, file);
   put(medium, kJoined, 1);
@@ -118,13 +135,14 @@ void require_every_write(const Medium& medium, bool closed) {
   // A snapshot of a closed file is closed too, and under another boot only its volume shows it.
   if (!original || (closed && get(medium, kVolume) == medium.volume())) return;
   if (boot != boot_for(medium)) refuse(" was in use before the machine restarted, and may have lost writes");
-  const std::uint64_t then = get(medium, kMounting), now = medium.mounting();
-  if (then != 0 && now != 0 && then != now)
+  if (was_mounted_again(medium))
     refuse(" was in use before its disk was mounted again, and may have lost writes");
 }
 
 void stamp_if_remounted(const Medium& medium) {
-  if (get(medium, kBoot) != boot_for(medium) || get(medium, kMounting) != medium.mounting())
+  const std::uint64_t boot = boot_for(medium);
+  if (get(medium, kBoot) != boot || get(medium, kMounting) != medium.mounting() ||
+      get(medium, kMountCount) != mount_count_word(medium, boot))
     stamp_this_boot(medium);
 }
 

@@ -3,7 +3,9 @@
 #include <fcntl.h>
 
 #include "fabric/direct/process.hpp"
+#include "fabric/file/writers_lock.hpp"
 #include "platform/fail.hpp"
+#include "platform/hash.hpp"
 #include "platform/proc.hpp"
 
 namespace fablock::detail {
@@ -34,6 +36,28 @@ std::uint64_t read_holder(const Medium& medium, std::uint64_t at) {
   return word;
 }
 
+std::uint64_t proof_at(std::uint64_t word_at) { return kClaimProofsOffset + word_at - kFormatWordAt; }
+
+// It ties the holder to the very file on which it has its lock. Each mount of an overlay has locks of its
+// own.
+std::uint64_t proof_for(std::uint64_t holder, int writers_file) {
+  struct stat node {};
+  if (fstat(writers_file, &node) != 0) fail_errno("cannot tell which file a lock is on");
+  const std::array<std::uint64_t, 3> words{holder, identity_of(writers_file), node.st_dev};
+  return hash(std::span(words));
+}
+
+bool is_free(const Medium& medium, std::uint64_t word_at) {
+  const std::uint64_t holder = read_holder(medium, word_at);
+  if (is_free(holder)) return true;
+  const Result<bool> has_let_go = attempt([&] {
+    const Descriptor file = WritersLock::open_file(medium);
+    return read_holder(medium, proof_at(word_at)) == proof_for(holder, file.get()) &&
+           !locked_from(file.get(), static_cast<std::int64_t>(word_at), 1, ByteLock::Mode::exclusive);
+  });
+  return has_let_go && *has_let_go;
+}
+
 bool has_words(const Medium& medium) {
   return !medium.is_device() && medium.size() >= kControlOffset &&
          (holds_a_table(medium) || has_damaged_label(medium));
@@ -56,6 +80,7 @@ ClaimedByte::ClaimedByte(const Medium& medium, std::uint32_t stripe, std::int64_
 }
 
 ClaimedByte::~ClaimedByte() {
+  if (proof_ != nullptr) *proof_ = 0;
   if (word_ != nullptr) *word_ = 0;
   unlock_byte(medium_.descriptor(), byte_);
 }
@@ -81,9 +106,22 @@ bool ClaimedByte::try_share() {
 bool ClaimedByte::try_take_word() {
   mapping_.emplace(medium_, kControlOffset).reserve(word_at_, sizeof(std::uint64_t), Intent::write);
   auto& word = *reinterpret_cast<std::atomic<std::uint64_t>*>(mapping_->data() + word_at_);
+  auto& proof = *reinterpret_cast<std::atomic<std::uint64_t>*>(mapping_->data() + proof_at(word_at_));
+  int locked = -1;
+  std::ignore = attempt([&] {
+    const int file = writers_file_.emplace(WritersLock::open_file(medium_)).get();
+    if (try_lock_byte(file, static_cast<std::int64_t>(word_at_), F_WRLCK)) locked = file;
+  });
+  const std::uint64_t own = word_for(this_process());
   std::uint64_t holder = word;
-  if (!is_free(holder) || !word.compare_exchange_strong(holder, word_for(this_process()))) return false;
+  const bool has_gone = is_free(holder) || (locked >= 0 && proof == proof_for(holder, locked));
+  if (!has_gone || !word.compare_exchange_strong(holder, own)) {
+    writers_file_.reset();
+    return false;
+  }
   word_ = &word;
+  proof_ = &proof;
+  proof = locked >= 0 ? proof_for(own, locked) : 0;
   return true;
 }
 
@@ -93,7 +131,7 @@ void refuse_served(const Medium& medium) {
   // One that started beside a reader's lock has only a shared one.
   if (!locked_from(medium, kRegionOffset, 0, ByteLock::Mode::shared) || !has_words(medium)) return;
   for (std::uint32_t stripe = 0; word_of_stripe(stripe) < kControlOffset; ++stripe) {
-    if (is_free(read_holder(medium, word_of_stripe(stripe)))) continue;
+    if (is_free(medium, word_of_stripe(stripe))) continue;
     fail(Errc::already_exists, medium.path(), " is in use by a word server: stop that first. If it ran in ",
          "another container and has ended, stop whoever has a shared lock on the file");
   }
@@ -101,8 +139,7 @@ void refuse_served(const Medium& medium) {
 
 void outwait_format(const Medium& medium) {
   const auto no_format = [&] {
-    return !locked_from(medium, kFormatLockByte, 1, ByteLock::Mode::shared) ||
-           is_free(read_holder(medium, kFormatWordAt));
+    return !locked_from(medium, kFormatLockByte, 1, ByteLock::Mode::shared) || is_free(medium, kFormatWordAt);
   };
   if (!try_for(ByteLock::kPatience, no_format)) fail_being_set_up(medium);
   if (!medium.still_named()) fail(Errc::bad_region, medium.path(), " was replaced: open it again");

@@ -5,12 +5,16 @@
 // byte settle it by a word of the file, which no reader can write. That word names its holder, and is taken
 // from none but one that is seen to have exited. A device has no such words, and neither has a file that
 // holds no region.
+//
+// A process of another container cannot be seen. So the holder also locks a byte of the writers' file, which
+// no reader can open, and says in a second word that it has. Then it has gone once that byte is free.
 #pragma once
 
 #include <atomic>
 #include <optional>
 
 #include "fabric/file/label.hpp"
+#include "fabric/file/lock_descriptor.hpp"
 #include "fabric/file/mapping.hpp"
 
 namespace fablock::detail {
@@ -35,6 +39,8 @@ class ClaimedByte {
   const std::uint64_t word_at_;
   std::optional<Mapping> mapping_;  // Only beside a reader's lock.
   std::atomic<std::uint64_t>* word_ = nullptr;
+  std::atomic<std::uint64_t>* proof_ = nullptr;
+  std::optional<LockDescriptor> writers_file_;
 };
 
 // Fails with Errc::already_exists while a word server has the file. A format asks once it has its lock.

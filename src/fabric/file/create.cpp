@@ -221,6 +221,7 @@ void create_medium(const std::string& path, const PoolSpec& spec, bool overwrite
     if (edition_of(medium) != (seen ? *seen : Edition{})) continue;
     if (medium.is_device()) return format.over_device(medium, old.get());
     Marks(medium, format.label().id).make_room();
+    if (blank) WritersLock::outwait_forerunner(medium);
     return blank ? format.in_place(medium) : format.over_file(medium, old.get());
   }
 }

@@ -13,9 +13,11 @@ class FilePool : public Pool {
   const PoolSpec& spec() const final { return file_.spec(); }
   AddressRange next_written(AddressRange within) final { return next_written_in(file_.medium(), within); }
   std::uint64_t start_name() const final { return stamped_start(file_.medium()); }
-  void persist() final { file_.medium().sync(); }
+  void persist() final {
+    file_.persist([&] { file_.medium().sync(); });
+  }
   void persist_part(AddressRange range) final {
-    file_.mapping().sync(kRegionOffset + range.begin, range.end - range.begin);
+    file_.persist([&] { file_.mapping().sync(kRegionOffset + range.begin, range.end - range.begin); });
   }
 
   // The newest life that can have attached to the seat, if the back end keeps that.

@@ -53,6 +53,12 @@ void check_spec(const PoolSpec& spec, Errc code, const std::string& path) {
   if (const auto fault = fault_in(spec); !fault.empty()) fail(code, path, " has ", fault);
 }
 
+bool starts_as_a_label(const Medium& medium) {
+  StoredLabel stored{};
+  medium.read_start(std::as_writable_bytes(std::span(&stored, 1)));
+  return stored.magic == kMagic;
+}
+
 bool has_damaged_label(const Medium& medium) {
   StoredLabel stored{};
   medium.read_start(std::as_writable_bytes(std::span(&stored, 1)));

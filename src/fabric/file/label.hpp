@@ -13,18 +13,23 @@
 
 namespace fablock::detail {
 
+inline constexpr std::uint64_t kClaimProofsOffset = 256;     // The second words of claimed_byte.hpp.
+inline constexpr std::uint64_t kAbsentStripesOffset = 1024;  // The words of server/io/siblings.hpp.
 inline constexpr std::uint64_t kStripeHoldersOffset = 2048;  // The words of claimed_byte.hpp.
 inline constexpr std::uint64_t kControlOffset = 4096;
 inline constexpr std::uint64_t kRegionOffset = std::uint64_t{2} << 20;
 inline constexpr std::uint64_t kVisitsOffset = kRegionOffset - 8192;
-inline constexpr std::uint64_t kWritersOffset = kVisitsOffset + 32;  // The words of writers_lock.hpp.
+inline constexpr std::uint64_t kWriteBacksOffset = kVisitsOffset + 16;  // The counts of write_backs.hpp.
+inline constexpr std::uint64_t kWritersOffset = kVisitsOffset + 32;     // The words of writers_lock.hpp.
 inline constexpr std::uint64_t kPunchesOffset = kVisitsOffset - 16384;
 // A word server keeps this much of its own state after the region, for each stripe.
 inline constexpr std::uint64_t kServerAreaBytes = (std::uint64_t{64} << 20) + (128 << 10);
 
 // Version 2 added the checks of the control plane's words, and the mark. Version 3 added the rank.
-// Version 4 added the writers' lock.
-inline constexpr std::uint32_t kLabelVersion = 4;
+// Version 4 added the writers' lock and the offices' seats. Version 5 rose with the region's format.
+inline constexpr std::uint32_t kLabelVersion = 5;
+inline constexpr std::uint32_t kWritersLockVersion = 4;
+inline constexpr std::uint32_t kOfficeSeatsVersion = 4;
 
 struct Label {
   PoolSpec spec;
@@ -67,6 +72,8 @@ static_assert(kFirstPresenceLockByte + std::int64_t{2} * kMaxPeers <=
 // Fails with `code`, naming the fault, unless a pool can have this spec.
 void check_spec(const PoolSpec& spec, Errc code, const std::string& path);
 
+// Of any version.
+bool starts_as_a_label(const Medium& medium);
 // Whether it starts as a label does, and the rest is cut short or fails its checksum, or the reverse.
 bool has_damaged_label(const Medium& medium);
 // Whether it has a sound label, and its format was finished.

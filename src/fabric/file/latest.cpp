@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "fabric/file/boot_stamp.hpp"
+#include "fabric/file/label.hpp"
 #include "platform/fail.hpp"
 #include "platform/hash.hpp"
 #include "platform/state_folder.hpp"
@@ -21,6 +22,14 @@ std::uint64_t place_of(const Medium& medium, const fs::path& mark) {
   const std::array identities{medium.identity(), identity_of(mark.parent_path())};
   const std::string name = mark.filename();
   return hash(std::span(name), hash(std::span(identities))) | 1;
+}
+
+// It stands for this very file under any name. A snapshot that is tried out beside it has another volume.
+std::uint64_t key_of_file(const Medium& medium, std::uint64_t pool_id, std::optional<std::uint32_t> stripe,
+                          std::uint64_t place) {
+  const std::array<std::uint64_t, 4> words{medium.has_birth_time() ? medium.identity() : place,
+                                           medium.volume(), pool_id, stripe ? *stripe + 1 : 0};
+  return hash(std::span(words));
 }
 
 std::string usual_name(const std::string& file) {
@@ -43,8 +52,9 @@ std::string name_in_use(const std::string& file) {
 // Whatever cannot be read is left out.
 std::vector<Testimony> hear_all(const Medium& medium, std::uint32_t stripes) {
   std::vector<Testimony> all;
+  const Result<Label> label = attempt([&] { return read_label(medium); });
   const auto hear = [&](std::optional<std::uint32_t> stripe) {
-    std::ignore = attempt([&] { all.push_back(Marks(medium, 0, stripe).read()); });
+    std::ignore = attempt([&] { all.push_back(Marks(medium, label ? label->id : 0, stripe).read()); });
   };
   hear(std::nullopt);
   for (std::uint32_t stripe = 0; stripe < stripes; ++stripe) hear(stripe);
@@ -94,10 +104,24 @@ std::optional<Doubt> Testimony::doubt(const Claim& file) const {
 }
 
 bool OpenMarks::put(const Mark& mark) const {
-  if (distant) put_mark(distant, mark);
-  if (twin) put_mark(twin, mark);
-  if (of_path) put_mark(of_path, mark);
+  for (const auto& [where, file] : distant) {
+    if (file) put_mark(file, mark);
+  }
   return put_mark(beside, mark);
+}
+
+void OpenMarks::make_missing(const Mark& mark) {
+  for (auto& [where, file] : distant) {
+    if (!file) file = where.write(mark);
+  }
+}
+
+SecondMark OpenMarks::second_mark() const {
+  struct stat first {};
+  struct stat second {};
+  if (fstat(beside.get(), &first) != 0 || fstat(distant.front().second.get(), &second) != 0)
+    return SecondMark::not_kept;
+  return first.st_dev == second.st_dev ? SecondMark::same_disk : SecondMark::apart;
 }
 
 Marks::Marks(const Medium& medium, std::uint64_t pool_id, std::optional<std::uint32_t> stripe,
@@ -108,6 +132,7 @@ Marks::Marks(const Medium& medium, std::uint64_t pool_id, std::optional<std::uin
       mirror_(mirror),
       path_(path_for(medium.path(), stripe)),
       place_(place_of(medium, path_)),
+      file_(key_of_file(medium, pool_id, stripe, place_)),
       state_folder_(state_folder()) {}
 
 std::string Marks::path_for(const std::string& file, std::optional<std::uint32_t> stripe) {
@@ -165,17 +190,22 @@ Testimony Marks::read(Reach reach) const {
   if (!beside && !said.damaged) fail_unusable(beside.error());
   if (beside) said.beside = *beside;
   if (said.beside) hear(*said.beside, path_);
-  const DistantMark distant(state_folder_, path_, place_);
-  if (has_twin()) {
-    const DistantMark twin = distant.in_memory();
-    said.twin_path = twin.path();
-    said.twin = twin.read();
-  }
   if (reach == Reach::all) {
-    hear(distant.read().value_or(Mark{}), distant.path());
+    for (const DistantMark& mark : {of_place(), of_file()}) hear(mark.read().value_or(Mark{}), mark.path());
     for (const DistantMark& mark : of_path_to_hear()) hear(mark.read().value_or(Mark{}), mark.path());
   }
-  if (said.twin) hear(*said.twin, said.twin_path);
+  if (medium_.in_memory()) return said;
+  const auto hear_twin = [&](const DistantMark& twin) {
+    const std::optional<Mark> mark = twin.read();
+    if (!mark) return false;
+    hear(*mark, twin.path());
+    said.twins.emplace_back(*mark, twin);
+    return true;
+  };
+  const FileAccess access = medium_.access();
+  said.has_twin_of_place = hear_twin(of_place().in_memory(access));
+  hear_twin(of_file().in_memory(access));
+  if (reach == Reach::all) std::ranges::for_each(of_file().in_others_memory(access), hear_twin);
   return said;
 }
 
@@ -184,7 +214,7 @@ std::optional<DistantMark> Marks::of_path(std::optional<std::uint32_t> mirror) c
   const std::uint64_t table_id = stamped_table_id(medium_);
   if (table_id == 0) return std::nullopt;
   const std::string server = text(system_platform().host_name(), mirror ? text('/', *mirror) : "");
-  return DistantMark(state_folder_, path_, hash(std::span(server), table_id), DistantMark::Kept::for_good);
+  return DistantMark(state_folder_, path_, hash(std::span(server), table_id), DistantMark::Of::path);
 }
 
 // A mirror's rank says nothing of another mirror's file.
@@ -201,11 +231,12 @@ std::vector<DistantMark> Marks::of_path_to_hear() const {
 }
 
 OpenMarks Marks::write_distant(const Mark& mark) const {
-  OpenMarks open{.distant = DistantMark(state_folder_, path_, place_).write(mark)};
+  OpenMarks open;
+  for (const DistantMark& second : {of_place(), of_file()}) open.add(second, mark);
   // What has been written over a condemned file may be another table, or an older copy.
   if (mark.rank.count == CopyRank::kCondemned) return open;
   if (of_server_) {
-    open.of_path = mark_path(mark);
+    if (const std::optional<DistantMark> own = of_path(mirror_)) open.add(*own, mark);
   } else if (mark.rank.restore == 0 || mark.floors.epoch != 0) {  // Or no earlier file has this table.
     // By path a copy needs a restore, so there is nothing to count.
     mark_path({mark.pool_id, {mark.rank.restore}, mark.floors});
@@ -213,16 +244,17 @@ OpenMarks Marks::write_distant(const Mark& mark) const {
   return open;
 }
 
-Descriptor Marks::mark_path(const Mark& mark) const {
-  const std::optional<DistantMark> own = of_path(mirror_);
-  return own ? own->write(mark) : Descriptor();
+void Marks::mark_path(const Mark& mark) const {
+  if (const std::optional<DistantMark> own = of_path(mirror_)) own->write(mark);
 }
 
 OpenMarks Marks::write(const Mark& mark, Sync sync, Reach reach) const {
   // First, since they are those that can be written when the file's disk has gone.
   OpenMarks open = reach == Reach::all ? write_distant(mark) : OpenMarks{};
-  if (has_twin()) open.twin = DistantMark(state_folder_, path_, place_).in_memory().write(mark);
   const FileAccess access = medium_.access();
+  if (!medium_.in_memory()) {
+    for (const DistantMark& second : {of_place(), of_file()}) open.add(second.in_memory(access), mark);
+  }
   Result<Descriptor> beside = attempt([&] { return open_mark_for(mark, path_, access); });
   if (!beside) fail_unusable(beside.error());
   open.beside = *std::move(beside);
@@ -250,6 +282,22 @@ std::uint64_t highest_marked_restore(const Medium& medium, std::uint32_t stripes
   std::uint64_t highest = 0;
   for (const Testimony& said : hear_all(medium, stripes)) highest = std::max(highest, said.highest.restore);
   return highest;
+}
+
+std::uint64_t fresh_restore_number(const Medium& medium) {
+  const std::uint64_t highest = highest_marked_restore(medium, read_label(medium).spec.stripes);
+  return next_restore_number(std::max(highest, restore_number(medium)));
+}
+
+// It outranks every file, since it may take the place of a mark whose loss had one refused.
+void stage_marks(const Medium& medium) {
+  const std::uint64_t pool_id = read_label(medium).id;
+  const Marks marks(medium, pool_id);
+  const Testimony said = marks.read();
+  if (said.beside) return;
+  marks.write(
+      {.pool_id = pool_id, .rank = {fresh_restore_number(medium)}, .floors = said.floors, .staged = true},
+      Marks::Sync::yes);
 }
 
 }  // namespace fablock::detail

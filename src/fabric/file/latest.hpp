@@ -20,8 +20,12 @@
 //
 // The mark beside the file is required. The others do not go back with the file's disk. They can only accuse,
 // so where they cannot be kept, work goes on without them:
-//   - the second mark, in the user's state folder;
-//   - its twin in memory, for peers, whose writes must not wait for that folder's disk;
+//   - the second marks, in the user's state folder. One goes by the file's place, and so meets a snapshot
+//   that
+//     is mounted there. The other goes by the file itself, and so follows it to another name;
+//   - their twins in memory, which outlast a state folder that is on the file's disk, and in which peers
+//   count
+//     their writes without waiting for a disk. The file's twin speaks to the machine's other users too;
 //   - the path's, in the state folder too, which outlasts the file and its folder, and is never cleared
 //     away. It has a table's restore number and floors, and a server's count.
 //
@@ -85,8 +89,9 @@ struct Testimony {
   std::optional<Mark> beside{};
   bool damaged = false;
 
-  std::string twin_path{};
-  std::optional<Mark> twin{};
+  std::vector<std::pair<Mark, DistantMark>> twins{};
+  bool has_twin_of_place =
+      false;  // If not, this user's memory has been emptied since the file was used here.
 
   std::optional<Doubt> doubt(const Claim& file) const;
 };
@@ -94,12 +99,16 @@ struct Testimony {
 // The marks, open for a count that grows all the time.
 struct OpenMarks {
   Descriptor beside{};
-  Descriptor distant{};
-  Descriptor twin{};
-  Descriptor of_path{};  // Only a server's.
+  std::vector<std::pair<DistantMark, Descriptor>> distant{};  // With no file, if it could not be written.
 
   // It is not synced. False, with errno set, if the one beside the file cannot be written.
   bool put(const Mark& mark) const;
+  void add(const DistantMark& where, const Mark& mark) { distant.emplace_back(where, where.write(mark)); }
+  // Tries again to make those that have no file.
+  void make_missing(const Mark& mark);
+  // These two are for what Marks::write() gave. The first needs Reach::all, and the second a file on a disk.
+  SecondMark second_mark() const;
+  const Descriptor& twin_of_file() const { return distant.back().second; }
 };
 
 class Marks {
@@ -130,14 +139,15 @@ class Marks {
   // Those in the state folder alone, as far as they can be written.
   OpenMarks write_distant(const Mark& mark) const;
   // The path's alone. A format gives the file that it has replaced its own rank here.
-  Descriptor mark_path(const Mark& mark) const;
+  void mark_path(const Mark& mark) const;
 
  private:
   [[noreturn]] void fail_unusable(const Error& why) const;
   // Empty if the table's id is not known.
   std::optional<DistantMark> of_path(std::optional<std::uint32_t> mirror) const;
   std::vector<DistantMark> of_path_to_hear() const;
-  bool has_twin() const { return !of_server_ && !medium_.in_memory(); }
+  DistantMark of_place() const { return {state_folder_, path_, place_, DistantMark::Of::place}; }
+  DistantMark of_file() const { return {state_folder_, path_, file_, DistantMark::Of::file}; }
 
   const Medium& medium_;
   const std::uint64_t pool_id_;
@@ -145,6 +155,7 @@ class Marks {
   const std::optional<std::uint32_t> mirror_;
   const std::string path_;
   const std::uint64_t place_;
+  const std::uint64_t file_;
   const std::filesystem::path
       state_folder_;  // Read once: a later getenv(3) could race with the program's setenv(3).
 };
@@ -154,5 +165,9 @@ std::uint64_t next_restore_number(std::uint64_t highest);
 // The highest that any mark of the file's name has, those of servers too.
 RestoredTo highest_marked_floors(const Medium& medium, std::uint32_t stripes);
 std::uint64_t highest_marked_restore(const Medium& medium, std::uint32_t stripes);
+// A restore number that is above that, and above the file's own.
+std::uint64_t fresh_restore_number(const Medium& medium);
+// For a copy that is about to be restored: if nothing has been used where it is, has the mark say so.
+void stage_marks(const Medium& medium);
 
 }  // namespace fablock::detail

@@ -30,17 +30,6 @@ std::uint64_t memo_bits(std::uint64_t pages, Intent intent) {
   return intent == Intent::write ? (pages << kGroupPages) | pages : pages;
 }
 
-// After mlockall(MCL_FUTURE), a mapping that could be touched would be filled at once.
-void* map(std::uint64_t size, int flags, int descriptor, const std::string& path,
-          Intent intent = Intent::write) {
-  void* memory = mmap(nullptr, size, PROT_NONE, flags, descriptor, 0);
-  if (memory == MAP_FAILED) fail_errno(text("cannot map ", size, " bytes for ", path));
-  munlock(memory, size);
-  if (mprotect(memory, size, PROT_READ | (intent == Intent::write ? PROT_WRITE : 0)) == 0) return memory;
-  munmap(memory, size);
-  fail_errno(text("cannot map ", size, " bytes for ", path));
-}
-
 // A device is mapped in huge pages alone. Where those are forbidden, the first touch would raise SIGBUS.
 void require_huge_pages(const Medium& device) {
   if (device.alignment() > static_cast<std::uint64_t>(getpagesize()) &&
@@ -63,6 +52,17 @@ void split_folios(std::span<std::byte> pages) {
 
 }  // namespace
 
+// After mlockall(MCL_FUTURE), a mapping that could be touched would be filled at once.
+void* map_unlocked(std::uint64_t size, int flags, int descriptor, const std::string& path, Intent intent,
+                   std::uint64_t offset) {
+  void* memory = mmap(nullptr, size, PROT_NONE, flags, descriptor, static_cast<off_t>(offset));
+  if (memory == MAP_FAILED) fail_errno(text("cannot map ", size, " bytes for ", path));
+  munlock(memory, size);
+  if (mprotect(memory, size, PROT_READ | (intent == Intent::write ? PROT_WRITE : 0)) == 0) return memory;
+  munmap(memory, size);
+  fail_errno(text("cannot map ", size, " bytes for ", path));
+}
+
 void Mapping::Unmap::operator()(void* memory) const { munmap(memory, size); }
 
 Mapping::Mapping(const Medium& medium, std::uint64_t size)
@@ -70,10 +70,11 @@ Mapping::Mapping(const Medium& medium, std::uint64_t size)
       reads_allocate_(medium.in_memory()),
       size_((size + medium.alignment() - 1) / medium.alignment() * medium.alignment()),
       memory_(static_cast<std::byte*>(
-                  map(size_, MAP_SHARED, medium.descriptor(), medium.path(), medium.intent())),
+                  map_unlocked(size_, MAP_SHARED, medium.descriptor(), medium.path(), medium.intent())),
               {size_}),
       faults_({data(), medium.is_device() ? 0 : size_}),
-      memos_(static_cast<std::uint64_t*>(map(kMemoBytes, MAP_PRIVATE | MAP_ANONYMOUS, -1, medium.path())),
+      memos_(static_cast<std::uint64_t*>(
+                 map_unlocked(kMemoBytes, MAP_PRIVATE | MAP_ANONYMOUS, -1, medium.path())),
              {kMemoBytes}) {
   if (medium.is_device()) require_huge_pages(medium);
   // A core dump would fill in every hole, and read-ahead would cache pages that nobody touched.

@@ -93,4 +93,8 @@ class Mapping {
   std::span<std::atomic<std::uint32_t>> punches_;
 };
 
+// As mmap(2), but it fails with an Error, and mlockall(2) does not fill it.
+void* map_unlocked(std::uint64_t size, int flags, int descriptor, const std::string& path,
+                   Intent intent = Intent::write, std::uint64_t offset = 0);
+
 }  // namespace fablock::detail

@@ -34,7 +34,10 @@ std::optional<Mark> decode(const Record& record) {
 std::optional<Mark> read_mark(const std::string& path, const FileAccess& region) {
   const Result<Descriptor> opened = attempt([&] { return region.open_companion(path, O_RDONLY); });
   if (opened.is(Errc::not_found)) return std::nullopt;
-  const Descriptor& file = opened.value();
+  return read_mark(opened.value(), path);
+}
+
+std::optional<Mark> read_mark(const Descriptor& file, const std::string& path) {
   // A read can meet a write half way, so only what stands still is damage.
   for (Record earlier{};;) {
     Record record{};

@@ -50,6 +50,7 @@ inline constexpr std::size_t kMarkBytes = 4096;
 
 // Empty if there is none. Fails with Errc::corrupt if it is damaged.
 std::optional<Mark> read_mark(const std::string& path, const FileAccess& region);
+std::optional<Mark> read_mark(const Descriptor& file, const std::string& path);
 // Makes the file if need be, with room for a whole mark.
 Descriptor open_mark(const std::string& path, const FileAccess& region);
 // The same, and clears the rest of its page unless that is about the same file as `next`.

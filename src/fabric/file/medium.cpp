@@ -1,7 +1,9 @@
 #include "fabric/file/medium.hpp"
 
 #include <fcntl.h>
+#include <linux/btrfs.h>
 #include <linux/magic.h>
+#include <sys/ioctl.h>
 #include <sys/sysmacros.h>
 #include <sys/vfs.h>
 
@@ -9,6 +11,7 @@
 #include <bit>
 #include <cstring>
 #include <fstream>
+#include <iomanip>
 #include <limits>
 
 #include "fabric/file/mapping.hpp"
@@ -58,6 +61,22 @@ std::string disk_name(dev_t device) {
       .filename();
 }
 
+// As sysfs has it, or empty.
+std::string btrfs_name(int descriptor) {
+  btrfs_ioctl_fs_info_args system{};
+  if (ioctl(descriptor, BTRFS_IOC_FS_INFO, &system) != 0) return {};
+  std::string name;
+  for (const unsigned byte : system.fsid) name += text(std::hex, std::setfill('0'), std::setw(2), byte);
+  for (const std::size_t dash : {8, 13, 18, 23}) name.insert(dash, "-");
+  return name;
+}
+
+std::pair<dev_t, ino_t> root_folder() {
+  struct stat root {};
+  std::ignore = stat("/", &root);
+  return {root.st_dev, root.st_ino};
+}
+
 }  // namespace
 
 void reserve_standard_streams() {
@@ -81,6 +100,7 @@ Medium::Medium(std::string path, Intent intent, int flags)
     : path_(std::move(path)), intent_(intent), descriptor_(open_medium(path_, intent, flags)) {
   if (!descriptor_ && errno != EISDIR) fail_errno(path_);
   absolute_path_ = std::filesystem::absolute(path_);
+  root_ = root_folder();
   const struct stat found = descriptor_ ? status() : (struct stat){};
   if (S_ISREG(found.st_mode)) return;
   if (S_ISCHR(found.st_mode)) {
@@ -102,7 +122,14 @@ bool Medium::on_local_disk() const {
   return is_on(descriptor(), {EXT4_SUPER_MAGIC, XFS_SUPER_MAGIC, BTRFS_SUPER_MAGIC, OVERLAYFS_SUPER_MAGIC});
 }
 
+bool Medium::on_an_overlay() const { return is_on(descriptor(), {OVERLAYFS_SUPER_MAGIC}); }
+
 std::uint64_t Medium::identity() const { return identity_at(descriptor(), "", path_); }
+
+bool Medium::has_birth_time() const {
+  struct statx found {};
+  return statx(descriptor(), "", AT_EMPTY_PATH, STATX_BTIME, &found) == 0 && found.stx_btime.tv_sec != 0;
+}
 
 std::uint64_t identity_of(const std::string& path) { return identity_at(AT_FDCWD, path.c_str(), path); }
 
@@ -120,12 +147,24 @@ std::uint64_t Medium::volume() const {
 // A mount's id would not do, since each container has its own. These file systems make a folder in sysfs as
 // they open a disk, and sysfs numbers its folders in turn.
 std::uint64_t Medium::mounting() const {
-  const std::string disk = disk_name(status().st_dev);
+  const std::string disk =
+      is_on(descriptor(), {BTRFS_SUPER_MAGIC}) ? btrfs_name(descriptor()) : disk_name(status().st_dev);
   if (disk.empty()) return 0;
-  for (const std::filesystem::path system : {"/sys/fs/ext4", "/sys/fs/xfs"}) {
+  for (const std::filesystem::path system : {"/sys/fs/ext4", "/sys/fs/xfs", "/sys/fs/btrfs"}) {
     if (struct stat folder{}; stat((system / disk).c_str(), &folder) == 0) return folder.st_ino;
   }
   return 0;
+}
+
+// The request is EXT4_IOC_GET_TUNE_SB_PARAM, of Linux 6.18.
+std::optional<std::uint16_t> Medium::mount_count() const {
+  using Parameters = std::array<std::uint16_t, 116>;
+  constexpr std::size_t kMountCountAt = 5;
+  Parameters parameters{};
+  if (!is_on(descriptor(), {EXT4_SUPER_MAGIC}) ||
+      ioctl(descriptor(), _IOR('f', 45, Parameters), &parameters) != 0)
+    return std::nullopt;
+  return parameters[kMountCountAt];
 }
 
 std::uint64_t Medium::warnings() const {
@@ -134,10 +173,13 @@ std::uint64_t Medium::warnings() const {
   return file >> count ? std::uint64_t{count} + 1 : 0;
 }
 
+// A program that has given up its rights, or changed its root, can only tell whether the file has any name.
 bool Medium::still_named() const {
   struct stat named {};
-  if (stat(absolute_path_.c_str(), &named) == 0) return same_file(named, status());
-  return errno != ENOENT && errno != ENOTDIR && status().st_nlink != 0;
+  const bool found = stat(absolute_path_.c_str(), &named) == 0;
+  if (found && same_file(named, status())) return true;
+  const bool path_tells = (found || errno == ENOENT || errno == ENOTDIR) && root_folder() == root_;
+  return !path_tells && status().st_nlink != 0;
 }
 
 Descriptor Medium::reopen() const {
@@ -159,6 +201,12 @@ std::uint64_t Medium::next_data(std::uint64_t offset) const {
   const off_t found = lseek(descriptor(), static_cast<off_t>(offset), SEEK_DATA);
   if (found < 0 && errno != ENXIO) fail_errno(path_);
   return found < 0 ? std::numeric_limits<off_t>::max() : found;
+}
+
+std::uint64_t Medium::next_hole(std::uint64_t offset) const {
+  const off_t found = lseek(descriptor(), static_cast<off_t>(offset), SEEK_HOLE);
+  if (found < 0) fail_errno(path_);
+  return found;
 }
 
 // Others, such as FUSE, may ask a server that has yet to hear of those pages.
@@ -244,8 +292,12 @@ ByteLock::ByteLock(const Medium& medium, std::int64_t byte, Mode mode)
 ByteLock::~ByteLock() { unlock_byte(descriptor_, byte_); }
 
 bool locked_from(const Medium& medium, std::int64_t first, std::int64_t count, ByteLock::Mode weakest) {
+  return locked_from(medium.descriptor(), first, count, weakest);
+}
+
+bool locked_from(int descriptor, std::int64_t first, std::int64_t count, ByteLock::Mode weakest) {
   auto range = byte_range(weakest == ByteLock::Mode::shared ? F_WRLCK : F_RDLCK, first, count);
-  if (fcntl(medium.descriptor(), F_OFD_GETLK, &range) != 0) fail_errno(medium.path());
+  if (fcntl(descriptor, F_OFD_GETLK, &range) != 0) fail_errno("cannot look for locks on a region's file");
   return range.l_type != F_UNLCK;
 }
 

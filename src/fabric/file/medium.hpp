@@ -6,6 +6,7 @@
 #include <cstdint>
 #include <filesystem>
 #include <functional>
+#include <optional>
 #include <span>
 #include <string>
 
@@ -43,14 +44,19 @@ class Medium {
   bool in_memory() const;
   // On a disk that no other kernel uses at the same time.
   bool on_local_disk() const;
+  bool on_an_overlay() const;
   struct stat status() const;
   FileAccess access() const { return FileAccess(descriptor()); }
   // A rename or a new mount leaves it as it is. A copy has another.
   std::uint64_t identity() const;
+  // If not, a later file may get the identity of one that was deleted.
+  bool has_birth_time() const;
   // Tells the file from its snapshots, which have its identity. Never 0. It may change at a restart.
   std::uint64_t volume() const;
   // Another each time that the kernel reads its disk afresh, and the same in every container. 0 if unknown.
   std::uint64_t mounting() const;
+  // How often its file system has been mounted, which needs no sysfs. A check of the disk resets it.
+  std::optional<std::uint16_t> mount_count() const;
   // Grows, within one mounting, with each write that its disk refuses, and with the rare other troubles that
   // the file system warns of. 0 if that cannot be told.
   std::uint64_t warnings() const;
@@ -66,6 +72,8 @@ class Medium {
   // The first offset from there on that is not in a hole. Past the file's end if there is none. It may miss
   // what has been written since reveal_writes().
   std::uint64_t next_data(std::uint64_t offset) const;
+  // The first offset from there on that is in a hole, or at the file's end.
+  std::uint64_t next_hole(std::uint64_t offset) const;
   // Syncs, unless the file system is one that is known to tell of pages that are still in the kernel's cache.
   void reveal_writes() const;
   // Writes every stored page again as it reads now, and syncs. Nobody else may be writing the file.
@@ -77,7 +85,8 @@ class Medium {
 
  private:
   std::string path_;
-  std::string absolute_path_;  // The program may change its folder.
+  std::string absolute_path_;     // The program may change its folder.
+  std::pair<dev_t, ino_t> root_;  // The folder in which that path starts.
   Intent intent_;
   Descriptor descriptor_;
   DaxGeometry dax_{.size = 0, .alignment = 1};
@@ -121,5 +130,6 @@ class ByteLock {
 // take a shared lock, so that proves nothing.
 bool locked_from(const Medium& medium, std::int64_t first, std::int64_t count = 0,
                  ByteLock::Mode weakest = ByteLock::Mode::exclusive);
+bool locked_from(int descriptor, std::int64_t first, std::int64_t count, ByteLock::Mode weakest);
 
 }  // namespace fablock::detail

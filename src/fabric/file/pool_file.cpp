@@ -6,7 +6,9 @@
 #include "fabric/file/boot_stamp.hpp"
 #include "fabric/file/claimed_byte.hpp"
 #include "fabric/file/errand.hpp"
+#include "platform/blocking.hpp"
 #include "platform/fail.hpp"
+#include "platform/memory.hpp"
 
 namespace fablock::detail {
 namespace {
@@ -32,9 +34,10 @@ PoolFile::PoolFile(Medium medium, const Label& label, Use use)
       current_(label.version == kLabelVersion) {
   if (!medium_.is_device() && label.ready) writers_.emplace(medium_, mapping_, use_);
   if (use == Use::exclusive && !use_.is_exclusive() && !exclude_writers()) {
-    fail(
-        Errc::already_exists, medium_.path(), " is open in another process: stop that first",
-        earliest_writers() == kLabelVersion ? "" : ". If that only reads, a peer can still upgrade the file");
+    fail(Errc::already_exists, medium_.path(), " is open in another process: stop that first",
+         earliest_writers() >= kWritersLockVersion
+             ? ""
+             : ". If that only reads, a peer can still upgrade the file");
   }
   if (medium_.is_device()) return;
   require_no_server();
@@ -47,12 +50,14 @@ PoolFile::PoolFile(Medium medium, const Label& label, Use use)
   mapping_.share_punches(kPunchesOffset, kVisitsOffset - kPunchesOffset);
   visits_.emplace(medium_, mapping_, label);
   closing_.emplace(medium_, mapping_);
-  if (medium_.intent() == Intent::write && !medium_.in_memory()) write_backs_ = medium_.reopen();
+  if (medium_.intent() == Intent::write && !medium_.in_memory())
+    write_backs_.emplace(medium_, mapping_, *closing_, *visits_);
 }
 
 PoolFile::~PoolFile() {
   if (fork_check_.forked()) {
-    std::ignore = distant_visits_.release();  // Its thread is the parent's.
+    std::ignore = distant_visits_.release();  // Their threads are the parent's.
+    std::ignore = tending_.release();
     return;
   }
   close();
@@ -62,7 +67,7 @@ PoolFile::~PoolFile() {
 // No program of format 2 or 3 joins a copy of a file that was in use.
 bool PoolFile::exclude_writers() {
   const std::uint32_t earliest = earliest_writers();
-  const bool all_take_it = earliest == kLabelVersion || (earliest > 1 && is_surely_a_copy(medium_));
+  const bool all_take_it = earliest >= kWritersLockVersion || (earliest > 1 && is_surely_a_copy(medium_));
   return writers_ && all_take_it && writers_->try_alone();
 }
 
@@ -75,8 +80,8 @@ void PoolFile::begin_writing() const {
 // The word is set before the label is raised.
 std::uint32_t PoolFile::earliest_writers() const {
   const std::uint32_t version = read_label(medium_).version;
-  if (version != kLabelVersion || !writers_ || writers_->unfenced_version() == 0) return version;
-  return std::min(writers_->unfenced_version(), kLabelVersion - 1);
+  if (version < kWritersLockVersion || !writers_ || writers_->unfenced_version() == 0) return version;
+  return std::min(writers_->unfenced_version(), kWritersLockVersion - 1);
 }
 
 void PoolFile::note_earlier_writers_fenced() const {
@@ -85,12 +90,14 @@ void PoolFile::note_earlier_writers_fenced() const {
 
 void PoolFile::close() {
   distant_visits_.reset();
-  std::ignore = attempt([&] {
+  tending_.reset();
+  std::ignore = attempt_in_memory([&] {
+    if (joined_ && fate_ == Fate::present && write_backs_ && !write_backs_->vouch()) fate_ = Fate::unsaved;
     if (look_for_file() == Fate::present && joined_) visits_->add(Visits::Vouched::yes, Marks::Reach::all);
   });
   // Nobody would hear of a later write-back that failed, or was cut off.
   if (!joined_ || !use_.leave_peers() || fate_ != Fate::present) return;
-  std::ignore = attempt([&] {
+  std::ignore = attempt_in_memory([&] {
     if (medium_.still_named()) closing_->close([&] { return use_.leave_peers() && save(); });
   });
 }
@@ -111,8 +118,8 @@ void PoolFile::raise_label(const std::function<void()>& add_checks) {
     // Later programs have the same control plane, and the region's migration fences them.
     const Format1LockedOut alone(medium_, stored.version);
     if (stored.version == 1) add_checks();
-    extend_();
-    if (writers_) writers_->set_unfenced_version(stored.version);
+    if (stored.version < kOfficeSeatsVersion) extend_();
+    if (writers_ && stored.version < kWritersLockVersion) writers_->set_unfenced_version(stored.version);
     medium_.sync();
     stored.version = kLabelVersion;
     write_label(medium_, stored);
@@ -135,7 +142,7 @@ void PoolFile::fail_damaged() const {
 
 void PoolFile::require_sound() const {
   if (!visits_) return;
-  if (!written_back()) fail_unsaved(medium_);
+  if (write_backs_ && !write_backs_->ask()) fail_unsaved(medium_);
   require_every_write(medium_, closing_->closed());
   if (may_be_backup(medium_)) fail_copied(medium_);
   if (may_hide_refused_write()) fail_unsaved(medium_);
@@ -159,20 +166,29 @@ void PoolFile::admit(Life life, Life revoked) {
   require_sound();
   visits_->require_writable();  // While an earlier release can still open the file.
   raise_label();
-  vouch_for_write_backs();
+  if (write_backs_) {
+    write_backs_->join(!use_.sees_peers());
+    if (!write_backs_->vouch()) fail_unsaved(medium_);
+  }
   stamp_once(medium_);
   use_.join_peers();
   closing_->reopen();
   visits_->add(Visits::Vouched::no, Marks::Reach::all);
   mapping_.report_loss_as_revocation();
   if (joined_.exchange(true) || medium_.in_memory()) return;
+  const auto tend = [this] {
+    if (fate_ == Fate::present && !write_backs_.value().tend()) fate_ = Fate::unsaved;
+  };
+  const bool apart = write_backs_.value().needs_a_thread();
+  if (apart) tending_ = std::make_unique<Errand>("fablock-disk", WriteBacks::kTendPeriod, tend);
   // The state folder's disk may stall, which no access and no heartbeat must feel.
-  distant_visits_ = std::make_unique<Errand>("fablock-marks", kVisitPeriod, [this, visits = 0U]() mutable {
-    if (fate_ != Fate::present) return;
-    if (++visits % kVisitsOfAReservation == 0) mapping_.forget_reservations();
-    vouch_for_write_backs();
-    visits_->tell_state_folder();
-  });
+  distant_visits_ =
+      std::make_unique<Errand>("fablock-marks", kVisitPeriod, [this, tend, apart, visits = 0U]() mutable {
+        if (fate_ != Fate::present) return;
+        if (++visits % kVisitsOfAReservation == 0) mapping_.forget_reservations();
+        if (!apart) tend();
+        visits_->tell_state_folder();
+      });
 }
 
 void PoolFile::require_no_server() const {
@@ -215,16 +231,17 @@ bool PoolFile::continues(const PoolFile& lost) const {
          lost.fate_ != Fate::replaced && visits_->count() >= lost.visits_seen_;
 }
 
-bool PoolFile::save() const {
-  return !write_backs_ || (note_write_back(fdatasync(write_backs_.get())) && !has_unsaved_pages(medium_));
+void PoolFile::persist(const std::function<void()>& sync) const {
+  if (!write_backs_) return sync();
+  run_blocking("fablock-sync", [&] {
+    sync();
+    if (!joined_ || write_backs_.value().has_lost_nothing()) return;
+    if (fate_ == Fate::present) fate_ = Fate::unsaved;
+    fail_unsaved(medium_);
+  });
 }
 
-// It asks about a range that has no pages, and so never waits.
-bool PoolFile::written_back() const {
-  constexpr off_t kPastTheEnd = off_t{1} << 62;
-  return !write_backs_ ||
-         note_write_back(sync_file_range(write_backs_.get(), kPastTheEnd, 1, SYNC_FILE_RANGE_WAIT_BEFORE));
-}
+bool PoolFile::save() const { return !write_backs_ || write_backs_->save(); }
 
 // A peer that is running vouches within a visit's period.
 bool PoolFile::may_hide_refused_write() const {
@@ -233,28 +250,6 @@ bool PoolFile::may_hide_refused_write() const {
     return heard == 0 || heard >= now || closing_->closed();
   };
   return !joined_ && !is_copy(medium_) && !try_for(4 * kVisitPeriod, vouched_for);
-}
-
-// Its descriptor was open by the time that it saw the stamp up to date.
-void PoolFile::vouch_for_write_backs() const {
-  if (!write_backs_) return;
-  const std::uint64_t now = medium_.warnings();
-  if (now == stamped_warnings(medium_)) return;
-  if (written_back()) {
-    stamp_warnings(medium_, now);
-  } else {
-    fate_ = Fate::unsaved;
-  }
-}
-
-// The kernel takes a page that the disk refused for clean, and may drop it. No later sync says so again.
-bool PoolFile::note_write_back(int outcome) const {
-  // The last two are a filter of system calls.
-  if (outcome == 0 || errno == EINTR || errno == ENOSYS || errno == EPERM) return true;
-  // The failing disk may refuse either.
-  std::ignore = attempt([&] { stamp_unsaved_pages(medium_, true); });
-  std::ignore = attempt([&] { visits_->condemn(); });
-  return false;
 }
 
 // Or a snapshot that was made while the same peers stayed could be put back unnoticed. One peer's visit
@@ -297,7 +292,7 @@ PoolFile::Fate PoolFile::look_for_file() const {
   if (mapping_.lost()) return Fate::lost;
   if ((stored && stored->id != label_.id) || went_back) return Fate::replaced;
   // Whoever only looks at the file may go on.
-  return written_back() || !joined_ ? Fate::present : Fate::unsaved;
+  return !write_backs_ || write_backs_->glance() || !joined_ ? Fate::present : Fate::unsaved;
 }
 
 void ForkCheck::refuse() { fail(Errc::forked, "this handle belongs to the parent process"); }

@@ -3,9 +3,8 @@
 
 #include <mutex>
 
-#include "fabric/file/closing.hpp"
 #include "fabric/file/revocation_word.hpp"
-#include "fabric/file/visits.hpp"
+#include "fabric/file/write_backs.hpp"
 #include "fabric/file/writers_lock.hpp"
 #include "platform/this_process.hpp"
 
@@ -76,7 +75,8 @@ class PoolFile {
   void begin_writing() const;
   // False only with Use::exclusive. Even that keeps out writers alone, if a reader was there first.
   bool may_have_readers() const { return !use_.is_exclusive(); }
-  // The earliest format whose programs may be writing it. A migration's end says that they are fenced.
+  // The earliest format whose programs may be writing the file without the writers' lock, or else the
+  // label's version. A migration's end says that such programs are fenced.
   std::uint32_t earliest_writers() const;
   void note_earlier_writers_fenced() const;
 
@@ -89,8 +89,8 @@ class PoolFile {
   void raise_label();
   // Has `extend` add what format 4 has in the control plane, before either of those raises the label.
   void before_raising_label(std::function<void()> extend) { extend_ = std::move(extend); }
-  // Whether this process or another has raised it.
-  bool has_current_label() const { return current_ || read_label(medium_).version == kLabelVersion; }
+  // Whether the label says so by now. Another process may have raised it.
+  bool has_office_seats() const { return current_ || read_label(medium_).version >= kOfficeSeatsVersion; }
   // These fail with Errc::corrupt if the word is damaged.
   Revocation read(const RevocationWord& word) const { return decode(word.load()); }
   // Raises the word, and gives what it holds afterwards. The first revocation of a life stands.
@@ -116,6 +116,9 @@ class PoolFile {
   bool continues(const PoolFile& lost) const;
   // For the format that replaces the file, and has yet to read who was in it.
   void stop_looking() const { next_look_ = Duration::max(); }
+  // Runs a sync of the file or a part of it. For a peer it also fails if the disk has refused any earlier
+  // write, since the kernel takes such a page for clean and tells only one sync.
+  void persist(const std::function<void()>& sync) const;
   // Syncs the file. False if its disk has refused a write, now or earlier, after which it needs a restore.
   bool save() const;
   // Whether its disk may have refused a write since its last peer was killed or paused. The kernel tells only
@@ -130,9 +133,6 @@ class PoolFile {
   bool is_overtaken() const { return writers_ && writers_->overtaken(); }
   Revocation decode(std::uint64_t word) const;
   Fate look_for_file() const;
-  bool note_write_back(int outcome) const;
-  bool written_back() const;
-  void vouch_for_write_backs() const;
   void keep_visits_rising(Duration now) const;
   bool note_visits(Duration now) const;
 
@@ -143,8 +143,7 @@ class PoolFile {
   mutable std::optional<WritersLock> writers_;
   std::optional<Visits> visits_;
   std::optional<Closing> closing_;
-  // The kernel tells each open file of a failed write-back once. Nothing else syncs through this one.
-  Descriptor write_backs_;
+  mutable std::optional<WriteBacks> write_backs_;
   const ForkCheck fork_check_;
   std::atomic<bool> joined_ = false;
   std::atomic<bool> checked_;
@@ -156,7 +155,7 @@ class PoolFile {
   mutable std::atomic<std::uint64_t> visits_seen_ = 0;
   mutable std::atomic<Duration> visits_rose_at_{};
   mutable std::atomic<Fate> fate_ = Fate::present;
-  std::unique_ptr<Errand> distant_visits_;
+  std::unique_ptr<Errand> distant_visits_, tending_;
 };
 
 }  // namespace fablock::detail

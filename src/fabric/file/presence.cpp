@@ -37,7 +37,7 @@ Presence::Presence(const Medium& medium, Seat seat, At at)
   std::ignore = attempt([&] {
     Descriptor file = medium.reopen();
     if (!try_lock_byte(file.get(), byte_, F_RDLCK)) return;
-    if (is_on_an_overlay(medium)) {
+    if (medium.on_an_overlay()) {
       kept_ = std::make_unique<Descriptor>(std::move(file));
       return;
     }
@@ -67,10 +67,6 @@ void Presence::withdraw() {
 std::uint64_t Presence::node(const Medium& medium) {
   const struct stat node = medium.status();
   return hash(std::span(&node.st_dev, 1), node.st_ino);
-}
-
-bool Presence::is_on_an_overlay(const Medium& medium) {
-  return file_system_of(medium) == OVERLAYFS_SUPER_MAGIC;
 }
 
 bool Presence::is_absent(const Medium& medium, Seat seat, At at) {

@@ -28,7 +28,6 @@ class Presence {
 
   // Each node of a device has its own locks, and so has each mount of an overlay.
   static std::uint64_t node(const Medium& medium);
-  static bool is_on_an_overlay(const Medium& medium);
   // Whether the seat has no presence that is shown on this node of the medium. False if that is unknown.
   static bool is_absent(const Medium& medium, Seat seat, At at = At::seat);
   // The same, and if so it runs `body`, during which none can be shown.

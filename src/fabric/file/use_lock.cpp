@@ -56,6 +56,8 @@ bool UseLock::is_alone() const {
 
 void UseLock::join_peers() const { try_lock_byte(descriptor_.get(), kPeerLockByte, F_RDLCK); }
 
+bool UseLock::sees_peers() const { return !is_unlocked(descriptor_.get(), kPeerLockByte); }
+
 bool UseLock::leave_peers() const {
   unlock_byte(descriptor_.get(), kPeerLockByte);
   struct flock other {

@@ -26,6 +26,7 @@ class UseLock {
 
   // Peers also share a byte of their own, by which the last to leave knows that it is.
   void join_peers() const;
+  bool sees_peers() const;
   // True if no other is left. Of several that leave at once, at least one hears that.
   bool leave_peers() const;
 

@@ -37,9 +37,11 @@ std::optional<Doubt> Visits::doubt_by(const Testimony& said, std::uint64_t marke
   const std::array stints{Stint{stamped_identity(medium_)}};
   std::optional<Doubt> doubt = said.doubt({rank, marked_at, 0, stints, floors});
   if (doubt && doubt->shows_later_state()) return doubt;
-  if (lacks_writes(said.beside, said.path)) return Doubt{Doubt::Kind::outranked, said.path};
-  const Result<bool> lacks = attempt([&] { return lacks_writes(said.twin, said.twin_path); });
-  if (lacks && *lacks) return Doubt{Doubt::Kind::outranked, said.twin_path};
+  if (said.beside && lacks_writes(*said.beside, said.path)) return Doubt{Doubt::Kind::outranked, said.path};
+  for (const auto& heard : said.twins) {
+    const Result<bool> lacks = attempt([&] { return lacks_writes(heard.first, heard.second.open()); });
+    if (lacks && *lacks) return Doubt{Doubt::Kind::outranked, heard.second.path()};
+  }
   // The restores of format 2 took no number.
   if (rank.restore == 0 && floors.epoch < said.floors.epoch)
     return Doubt{Doubt::Kind::outranked, said.floors_mark};
@@ -49,15 +51,33 @@ std::optional<Doubt> Visits::doubt_by(const Testimony& said, std::uint64_t marke
 std::optional<std::string> Visits::mark_of_later_state() const {
   const Testimony said = marks_.read();
   // Another pool's marks know nothing of this one's writes, and nor does a place that has never been used.
-  const bool has_witness = !said.of_this_pool.empty() && !(said.beside && said.beside->staged);
+  const auto tells_of_use = [](const auto& heard) { return !heard.first.staged; };
+  const bool has_witness =
+      std::ranges::any_of(said.of_this_pool, tells_of_use) && !(said.beside && said.beside->staged);
   std::optional<Doubt> doubt = has_witness ? doubt_by(said, 0) : std::nullopt;
   if (!doubt || !doubt->shows_later_state()) doubt = doubt_by_servers();
   return doubt ? std::optional(doubt->mark) : std::nullopt;
 }
 
-bool Visits::lacks_writes(const std::optional<Mark>& mark, const std::string& path) const {
-  return mark && mark->pool_id == label_.id && mark->rank.restore == restore_number(medium_) &&
-         has_later_writes(medium_.access().open_companion(path, O_RDONLY), *mark, counts_);
+// A mark that a restore of some copy has left, or a format, tells of no use.
+std::optional<std::string> Visits::mark_of_later_copy(std::vector<std::filesystem::path> folders) const {
+  const CopyRank rank{restore_number(medium_), true_count()};
+  for (const FoundMark& found : find_marks_of_pool(label_.id, medium_.access(), std::move(folders))) {
+    if (found.mark.staged || found.mark.rank.count == 0) continue;
+    if (found.stripe ? found.mark.rank.restore >= rank.restore : rank < found.mark.rank) return found.path;
+    const Result<bool> lacks = attempt([&] { return lacks_writes(found.mark, found.path); });
+    if (lacks && *lacks) return found.path;
+  }
+  return std::nullopt;
+}
+
+bool Visits::lacks_writes(const Mark& mark, const std::string& path) const {
+  return lacks_writes(mark, medium_.access().open_companion(path, O_RDONLY));
+}
+
+bool Visits::lacks_writes(const Mark& mark, const Descriptor& file) const {
+  return mark.pool_id == label_.id && mark.rank.restore == restore_number(medium_) &&
+         has_later_writes(file, mark, counts_);
 }
 
 void Visits::require_never_served() const {
@@ -115,7 +135,7 @@ Mark Visits::mark_after(const Testimony& said) const {
 void Visits::add(Vouched vouched, Marks::Reach reach) const {
   const Testimony said = testimony_for_latest(vouched, reach);
   // A new container has its host's boot id, but no twin that would show a rollback. So that is a start too.
-  if (!said.twin && reach == Marks::Reach::all && !medium_.in_memory()) stamp_new_start(medium_);
+  if (!said.has_twin_of_place && reach == Marks::Reach::all && !medium_.in_memory()) stamp_new_start(medium_);
   Mark mark = mark_after(said);
   mark.written.count = mark.rank.count = ++counts_[0].count;
   mapping_.require_intact();
@@ -125,7 +145,7 @@ void Visits::add(Vouched vouched, Marks::Reach reach) const {
     if (!open.put(mark)) fail_errno(marks_.path());
   }
   beside_.follow(open.beside, mark);
-  if (open.twin) std::ignore = attempt([&] { twin_.follow(open.twin, mark); });
+  if (!medium_.in_memory()) std::ignore = attempt([&] { twin_.follow(open.twin_of_file(), mark); });
   const std::uint64_t place = marks_.place();
   if (mark_place(medium_) == place) return;
   // A closed file outlasts a power loss, and must not then miss the mark that it speaks of.
@@ -157,23 +177,9 @@ void Visits::condemn() const {
   marks_.write(mark, Marks::Sync::yes);
 }
 
-std::uint64_t Visits::fresh_restore_number() const {
-  const std::uint64_t highest = highest_marked_restore(medium_, label_.spec.stripes);
-  return next_restore_number(std::max(highest, restore_number(medium_)));
-}
-
-// It outranks every file, since it may take the place of a mark whose loss had one refused.
-void Visits::stage() const {
-  const Testimony said = marks_.read();
-  if (!said.beside)
-    marks_.write(
-        {.pool_id = label_.id, .rank = {fresh_restore_number()}, .floors = said.floors, .staged = true},
-        Marks::Sync::yes);
-}
-
 void Visits::start_afresh() const {
   const Testimony said = marks_.read();
-  stamp_restore_number(medium_, fresh_restore_number());
+  stamp_restore_number(medium_, fresh_restore_number(medium_));
   medium_.sync();
   Mark mark = mark_after(said);
   mark.staged = said.beside && said.beside->staged;

@@ -29,6 +29,8 @@ class Visits {
   void require_never_served() const;
   // The path of a mark, a server's too, by which the file is known to lack writes.
   std::optional<std::string> mark_of_later_state() const;
+  // The same for a copy, by the marks of the pool's other files. They are looked for in `folders` too.
+  std::optional<std::string> mark_of_later_copy(std::vector<std::filesystem::path> folders) const;
   // Counts a visit.
   void add(Vouched vouched, Marks::Reach reach) const;
   // Tells the state folder of the count as it is. It may wait for that disk.
@@ -47,18 +49,16 @@ class Visits {
   void condemn() const;
   // Gives the file a new restore number, and so makes it the latest. Nobody else may have it open.
   void start_afresh() const;
-  // For a copy that is about to be restored: if nothing has been used where it is, has the mark say so.
-  void stage() const;
 
  private:
   Testimony testimony_for_latest(Vouched vouched, Marks::Reach reach) const;
   std::optional<Doubt> doubt_by(const Testimony& said, std::uint64_t marked_at) const;
   std::optional<Doubt> doubt_by_servers() const;
-  bool lacks_writes(const std::optional<Mark>& mark, const std::string& path) const;
+  bool lacks_writes(const Mark& mark, const std::string& path) const;
+  bool lacks_writes(const Mark& mark, const Descriptor& file) const;
   // Fails, where count() would give one from a lost mapping.
   std::uint64_t true_count() const;
   Mark mark_after(const Testimony& said) const;
-  std::uint64_t fresh_restore_number() const;
   [[noreturn]] void refuse(const Doubt& doubt) const;
 
   const Medium& medium_;

@@ -24,14 +24,6 @@ std::uint32_t low_part(std::uint64_t identity, unsigned bits) {
   return static_cast<std::uint32_t>(identity % (1U << bits)) | 3;  // No flipped bit makes it 0.
 }
 
-Descriptor open_lock(const Medium& medium) {
-  const FileAccess access = medium.access();
-  const int flags = O_RDWR | (medium.still_named() ? O_CREAT : 0);
-  Descriptor file = access.open_companion(WritersLock::path_for(medium.absolute_path()), flags);
-  access.for_writers().give_to(file.get());
-  return file;
-}
-
 // No reader can take an exclusive lock, though one can be in its way.
 bool lock_own_byte(std::optional<LockDescriptor>& descriptor, const Medium& medium) {
   const Result<bool> locked = attempt([&] {
@@ -80,10 +72,26 @@ std::string WritersLock::path_for(const std::string& file) {
   return std::filesystem::weakly_canonical(file).string() + ".fablock-lock";
 }
 
+Descriptor WritersLock::open_file(const Medium& medium) {
+  const FileAccess access = medium.access();
+  const int flags = O_RDWR | (medium.still_named() ? O_CREAT : 0);
+  Descriptor file = access.open_companion(WritersLock::path_for(medium.absolute_path()), flags);
+  access.for_writers().give_to(file.get());
+  return file;
+}
+
+// One that has noticed may keep its dead table open for good, so the wait must end.
+void WritersLock::outwait_forerunner(const Medium& medium) {
+  std::ignore = attempt([&] {
+    const Medium lock(path_for(medium.path()), Intent::read, O_NOFOLLOW);
+    try_for(std::chrono::seconds(1), [&] { return !locked_from(lock, 0, 1, ByteLock::Mode::shared); });
+  });
+}
+
 // The peers of the region that it replaces may still hold the old one.
 void WritersLock::make_file(const Medium& medium) {
   unlink(path_for(medium.path()).c_str());
-  std::ignore = attempt([&] { open_lock(medium); });
+  std::ignore = attempt([&] { open_file(medium); });
 }
 
 void WritersLock::share() {
@@ -134,7 +142,7 @@ void WritersLock::set_unfenced_version(std::uint32_t version) const {
 
 std::optional<std::uint32_t> WritersLock::take(int type) {
   const auto name = attempt([&] {
-    const int lock = descriptor_.emplace(open_lock(medium_)).get();
+    const int lock = descriptor_.emplace(open_file(medium_)).get();
     return try_lock_byte(lock, 0, type) ? std::optional(low_part(identity_of(lock), kNameBits))
                                         : std::nullopt;
   });

@@ -34,6 +34,10 @@ class WritersLock {
   WritersLock(const WritersLock&) = delete;
 
   static std::string path_for(const std::string& file);
+  // It is made if it is missing. Its first byte is the lock, and the others are for claimed_byte.hpp.
+  static Descriptor open_file(const Medium& medium);
+  // For a new region: gives the writers of a deleted one of the same name the time to notice and leave.
+  static void outwait_forerunner(const Medium& medium);
   // For a new region, as far as it can be done.
   static void make_file(const Medium& medium);
 

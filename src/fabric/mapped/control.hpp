@@ -6,6 +6,9 @@
 
 namespace fablock::detail {
 
+// Robust futexes: see hole_puncher.hpp.
+using PunchWords = std::array<std::atomic<std::uint32_t>, 8>;
+
 struct SeatControl {
   // Packed Revocations, which only grow. Stores stop at the first, and are known to have stopped at the
   // second.
@@ -13,6 +16,7 @@ struct SeatControl {
   RevocationWord completed;
   std::atomic<Life> last_unshown;   // The highest life that was attached with no Presence shown.
   std::atomic<Life> last_attached;  // The highest of all, for a Takeover.
+  PunchWords punches;
   // Kept here so that the counts of a killed peer survive it.
   alignas(kLineBytes) std::array<std::atomic<std::uint64_t>, kHazardNames.size()> hazards;
 };
@@ -49,5 +53,9 @@ struct ControlPlane {
   ProcessorSlots processors;
   std::span<SeatControl> seats;  // The last is for access with no seat, which heeds no revocation.
 };
+
+inline SeatControl& control_of(const PoolFile& file, Seat seat) {
+  return is_office_seat(seat) ? office_controls(file)[seat - office_seat(0)] : ControlPlane(file).seats[seat];
+}
 
 }  // namespace fablock::detail

@@ -27,6 +27,24 @@ Life highest_sound_life(std::span<const SeatControl> seats) {
   return highest;
 }
 
+// A damaged request has shut out every life of its seat. So it is replaced only by one that ends them all
+// too, and that is above every revocation which has been reported. If the completion is damaged as well, the
+// seat goes as far past the lives of all `seats` as a restore would take it.
+void replace_damaged_request(SeatControl& control, Revocation revocation,
+                             std::span<const SeatControl> seats) {
+  std::uint64_t damaged = control.requested;
+  const std::uint64_t completed = control.completed;
+  if (is_sound(damaged) || revocation.life < control.last_attached) return;
+  if (!is_sound(completed)) {
+    const Life highest = highest_sound_life(seats);
+    if (std::ranges::none_of(seats, [](const SeatControl& seat) { return is_sound(seat.completed); })) return;
+    revocation.life = std::max(revocation.life, past_lost_lives(std::max(highest, revocation.life)).life);
+  } else if (revocation.life < unpack_revocation(completed).life) {
+    return;
+  }
+  control.requested.compare_exchange_strong(damaged, pack(revocation));
+}
+
 }  // namespace
 
 Costs MappedPool::costs() const { return costs_of(latency_of(spec().profile)); }
@@ -44,7 +62,7 @@ std::unique_ptr<Fabric> MappedPool::attach(Seat seat, Life life) {
   file_.admit(life, file_.read(control.requested).life);
   const auto presence = std::make_shared<const Presence>(file_.medium(), seat);
   // This back end notes no node, and the file beneath an overlay has others.
-  const bool shown = presence->shown() && !Presence::is_on_an_overlay(file_.medium());
+  const bool shown = presence->shown() && !file_.medium().on_an_overlay();
   if (!shown) raise(control.last_unshown, life);
   raise(control.last_attached, life);
   file_.require_no_server();
@@ -66,8 +84,13 @@ void MappedPool::revoke(Seat seat, Revocation revocation) {
   if (lacks(seat)) return;
   upgrade();
   SeatControl& control = control_of(seat);
+  replace_damaged_request(control, revocation,
+                          is_office_seat(seat) ? office_controls(file_) : control_.seats);
+  // A damaged completion was no higher than a request that is read later, and all those lives are drained
+  // anew.
+  std::uint64_t found = control.completed;
   const Revocation requested = file_.advance(control.requested, revocation);
-  const Life completed = file_.read(control.completed).life;
+  const Life completed = is_sound(found) ? unpack_revocation(found).life : 0;
   if (completed >= requested.life) return;
   const bool must_beat = this_thread_beats() && revocation.cause != Cause::left;
   const Time deadline = must_beat ? system_platform().now() + kVisitPatience : kNever;
@@ -77,8 +100,9 @@ void MappedPool::revoke(Seat seat, Revocation revocation) {
   if (!drain_writers(control_.processors, seat, completed, requested.life, saw_a_switch) &&
       !is_deserted(seat, completed))
     return;
-  if (try_for(kPunchPatience, [&] { return !may_be_punching(file_, seat); }))
-    file_.advance(control.completed, requested);
+  if (!try_for(kPunchPatience, [&] { return !may_be_punching(file_, seat); })) return;
+  if (!is_sound(found)) control.completed.compare_exchange_strong(found, pack(requested));
+  file_.advance(control.completed, requested);
 }
 
 void MappedPool::read_revocations(Seat first, std::span<Revocation> into) {
@@ -136,7 +160,7 @@ HazardCounts MappedPool::hazard_counts() const {
 // Whether every process that attached a later life has let go of it. Those of labels 1 and 2 showed
 // nothing.
 bool MappedPool::is_deserted(Seat seat, Life completed) const {
-  return read_label(file_.medium()).version >= 3 && !Presence::is_on_an_overlay(file_.medium()) &&
+  return read_label(file_.medium()).version >= 3 && !file_.medium().on_an_overlay() &&
          Presence::is_absent(file_.medium(), seat) && control_of(seat).last_unshown <= completed;
 }
 

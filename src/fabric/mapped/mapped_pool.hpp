@@ -16,7 +16,7 @@ class MappedPool final : public FilePool {
 
   Costs costs() const override;
 
-  bool has_office_seats(std::uint32_t /*stripe*/) const override { return file_.has_current_label(); }
+  bool has_office_seats(std::uint32_t /*stripe*/) const override { return file_.has_office_seats(); }
   std::unique_ptr<Fabric> attach(Seat seat, Life life) override;
   std::unique_ptr<Fabric> observe() override;
   std::unique_ptr<Fabric> administer() override;

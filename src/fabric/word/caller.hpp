@@ -3,6 +3,7 @@
 #pragma once
 
 #include <list>
+#include <optional>
 
 #include "fabric/silence_limit.hpp"
 #include "fabric/word/fetched.hpp"
@@ -28,6 +29,8 @@ struct Accesses {
   Stripes unsent = 0;
   Stripes unfenced = 0, fenced = 0;  // Those with writes that may be unanswered.
   std::uint32_t last_stripe = 0;
+  std::optional<std::uint32_t> last_written_stripe{};
+  bool gave_up_read = false;  // With no access since.
   bool just_fenced = true;
   bool urgent = false;
   bool owes_trip = false;  // It has asked for something since its last wait.

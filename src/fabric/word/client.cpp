@@ -4,6 +4,7 @@
 #include "fabric/word/word_pool.hpp"
 #include "platform/state_folder.hpp"
 #include "platform/system.hpp"
+#include "wire/url.hpp"
 
 namespace fablock::detail::word {
 
@@ -54,6 +55,29 @@ StripeSurvey survey_stripes(const std::string& region, const OpenOptions& option
     for (const std::string& sentence : damage.value()) name(stripe, sentence);
   }
   return survey;
+}
+
+std::shared_ptr<Pool> open_refused_stripes(const std::string& region, const OpenOptions& options) {
+  const Secret secret = read_secret(options.secret_file);
+  const auto open = [&] {
+    return std::make_shared<WordPool>(system_platform(), system_network(), region, secret,
+                                      /*restoring=*/true);
+  };
+  const std::shared_ptr<WordPool> pool = open();
+  std::vector<bool> refusing;
+  for (const std::vector<std::string>& servers : parse_url(region)) {
+    Attach client;
+    client.stripe = refusing.size();
+    client.stripes = pool->spec().stripes;
+    refusing.push_back(std::ranges::any_of(servers, [&](const std::string& server) {
+      return attempt([&] { ask(server, message(Verb::attach, client), secret, kReachTimeout); })
+          .is(Errc::refused);
+    }));
+  }
+  if (std::ranges::count(refusing, !refusing.front()) == 0)
+    fail(Errc::refused, "the stripes of ", region, " are all in service, or all out of it");
+  pool->close_for_restore(refusing);
+  return open();
 }
 
 void restore_pool(const std::string& region, const OpenOptions& options,

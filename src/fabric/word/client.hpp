@@ -29,6 +29,11 @@ struct StripeSurvey {
 };
 StripeSurvey survey_stripes(const std::string& region, const OpenOptions& options);
 
+// Lets a restore read a region of which some stripes refuse their disks, while the others stay in service.
+// Those that refuse go on from what they have, and then take no clients until a restore ends. It changes
+// nothing, and fails with Errc::refused, unless there are stripes of both kinds.
+std::shared_ptr<Pool> open_refused_stripes(const std::string& region, const OpenOptions& options);
+
 // Shuts out every client for good, revokes every life and has `rewrite` put the table in order. The servers
 // take new clients once it has returned, even those that had refused their disks. `age` is the time since the
 // region was first served.

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "wire/access_description.hpp"
+
 namespace fablock::detail::word {
 namespace {
 
@@ -38,9 +40,11 @@ LeaderSearch::LeaderSearch(Remote& remote, const Attach& attach, Route route, Si
   const bool leader_first = reason == Reason::first_use && !known.address.empty();
   const Time others_start =
       leader_first ? start + kHeadStart + 4 * remote.round_trip() + remote.patience_of_crowd() : start;
+  const std::vector<std::string> heard = remote.heard_mirrors(attach.stripe);
   for (const std::string& address : remote.mirrors(attach.stripe))
-    target_at(address, others_start).listed = true;
-  for (const std::string& address : remote.heard_mirrors(attach.stripe)) target_at(address, others_start);
+    target_at(address, others_start).listed = heard.empty();
+  for (const std::string& address : heard) target_at(address, others_start).listed = true;
+  listed_ = heard.empty() ? remote.mirrors(attach.stripe).size() : heard.size();
   if (known.address.empty()) return;
   Target& leader = target_at(known.address, start);
   leader.choice = known.choice;
@@ -124,10 +128,9 @@ void LeaderSearch::call_off() {
 
 bool LeaderSearch::believed(const Target& target) const {
   const LastReply& said = target.said;
-  const std::size_t listed = remote_.mirrors(attach_.stripe).size();
   // A lone server among mirrors may have an old copy of their region, so its format number is not enough.
   const auto lone = [&](const Target& it) {
-    return listed > 1 && it.candidate && !it.candidate->welcome.from_mirror();
+    return listed_ > 1 && it.candidate && !it.candidate->welcome.from_mirror();
   };
   if (!lone(target) && said.format != 0 && said.format == remote_.expected_format()) return true;
   const auto bears_out = [&](const Target& other) {
@@ -135,11 +138,13 @@ bool LeaderSearch::believed(const Target& target) const {
     if (!other.listed) return false;
     if (its.refusal && said.refusal) return true;
     const bool names_it = its.leader == target.address;
+    // Whoever may read the region knows its number.
+    if (said.user && is_stranger(*said.user) && its.user != said.user && !names_it) return false;
     // A mirror's name for its leader may mean another server on the client's machine.
     if (its.format == 0 || said.format == 0) return names_it && (target.listed || !said.refusal);
     return its.format == said.format && (!lone(target) || lone(other) || names_it);
   };
-  return 2 * static_cast<std::size_t>(std::ranges::count_if(targets_, bears_out)) > listed;
+  return 2 * static_cast<std::size_t>(std::ranges::count_if(targets_, bears_out)) > listed_;
 }
 
 LeaderSearch::Found LeaderSearch::accept(Target& target) {
@@ -147,6 +152,7 @@ LeaderSearch::Found LeaderSearch::accept(Target& target) {
   const bool is_new = candidate.welcome.term > remote_.term(attach_.stripe);
   remote_.found_leader(attach_.stripe, {target.address, candidate.call.choice}, candidate.welcome,
                        candidate.position);
+  if (target.said.user) remote_.server_users().note(attach_.stripe, *target.said.user, candidate.file);
   searches_.note_welcome(is_new);
   if (!target.mirrors.empty()) remote_.hear_mirrors(attach_.stripe, std::move(target.mirrors));
   return {std::move(candidate.call.connection), target.address, candidate.welcome};
@@ -226,14 +232,17 @@ bool LeaderSearch::take_reply(Target& target, Dial& call, const Reply& reply, Ti
     ask(target, call, now);
     return true;
   }
+  const std::optional<uid_t> user = call.connection->servers_user();
   if (reply.status == Status::ok) {
     Reader answer(reply.rest);
     const auto welcome = answer.take<Welcome>();
+    FileAccess file =
+        welcome.has_access != 0 ? described_access(answer.take_bytes(answer.take_varint())) : FileAccess();
     target.mirrors.clear();
     while (!answer.rest().empty() && target.mirrors.size() < kMaxMirrors)
       target.mirrors.push_back(answer.take_text());
-    target.said = {welcome.region.format};
-    target.candidate = {std::move(call), welcome, reply.position};
+    target.said = {.format = welcome.region.format, .user = user};
+    target.candidate = {std::move(call), welcome, reply.position, std::move(file)};
     target.trouble =
         "it serves a region, but no other address of the stripe confirms that it is the right one";
     // The others may be slow to answer, and by then it may lead no more.
@@ -243,8 +252,8 @@ bool LeaderSearch::take_reply(Target& target, Dial& call, const Reply& reply, Ti
   }
   if (reply.status == Status::redirect) {
     const Redirect redirect = Redirect::from(Reader(reply.rest));
-    target.said = {reply.position, redirect.leader};
-    target.trouble = redirect.reason;
+    target.said = {reply.position, redirect.leader, {}, user};
+    target.trouble = redirect.reason.empty() ? "it follows " + redirect.leader : redirect.reason;
     target.next_dial = kNever;
     call.again = now + pause(target, kScoutsPause);
     call.greeted = false;
@@ -258,7 +267,8 @@ bool LeaderSearch::take_reply(Target& target, Dial& call, const Reply& reply, Ti
   }
   const Error error = error_of(reply.status, reply.rest);
   // Only the region's own server knows a life.
-  target.said = {reply.status == Status::revoked ? remote_.expected_format() : reply.position, {}, error};
+  target.said = {
+      reply.status == Status::revoked ? remote_.expected_format() : reply.position, {}, error, user};
   target.trouble = error.what();
   target.next_dial = now + kSilentPause + pause(target, kScoutsPause);
   turn_to_the_others(target, now);

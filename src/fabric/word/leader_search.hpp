@@ -2,7 +2,8 @@
 // says nothing holds up no other. It belongs to the link's task.
 //
 // One address may lead to a stray server. So a welcome or a refusal counts only if it names the region that
-// the pool already knows, or if most of the URL's addresses bear it out.
+// the pool already knows, or if most of the stripe's addresses bear it out. server_users.hpp has the
+// rule for a server that lies.
 //
 // A server may be slow because everybody calls at once, so no failure may bring more calls:
 //
@@ -61,17 +62,19 @@ class LeaderSearch {
     std::uint64_t format = 0;  // Of its region, if it gave that.
     std::string leader{};
     std::optional<Error> refusal{};
+    std::optional<uid_t> user{};  // As Connection::servers_user().
   };
   struct Candidate {
     Dial call;
     Welcome welcome;
     std::uint64_t position;
+    FileAccess file;
   };
   struct Target {
     std::string address;
     Time next_dial;
     Backoff backoff;
-    bool listed = false;  // In the URL.
+    bool listed = false;  // In the latest welcome that named the mirrors, or else in the URL.
     std::size_t choice = 0;
     std::list<Dial> calls{};
     std::string trouble{};
@@ -114,6 +117,7 @@ class LeaderSearch {
   bool leader_stands_;  // It is the one that other links use, and has not failed this one.
   Time successor_due_ = Time::min();
   std::list<Target> targets_;
+  std::size_t listed_ = 0;
 };
 
 }  // namespace fablock::detail::word

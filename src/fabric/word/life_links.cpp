@@ -12,7 +12,8 @@ LifeLinks::LifeLinks(Remote& remote, const Attach& attach, const std::atomic<Lif
     if (index >= 3 * stripes_) own.stream ^= 1;
     // No heartbeat and no lock ever waits for a relay.
     const bool carries_parcels = index >= 3 * stripes_ && own.role == Role::peer && !is_office_seat(own.seat);
-    const auto on_refusal = [this](const Error& error) { end(error); };
+    std::function<void(const Error&)> on_refusal;
+    if (own.role != Role::observer) on_refusal = [this](const Error& error) { end(error); };
     links_.push_back(std::make_unique<StripeLink>(remote, own, on_refusal,
                                                   carries_parcels ? Route::relayed : Route::direct));
   }

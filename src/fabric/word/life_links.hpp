@@ -1,4 +1,5 @@
-// The links of one life, or of one attachment with no seat. A refusal on any of them ends them all. Each
+// The links of one life, or of one attachment with no seat. A refusal on any of them ends them all, since
+// later writes may rest on the refused one. An observer writes nothing, and so may ask again. Each link
 // connects at its first use. Thread-safe.
 #pragma once
 

@@ -27,7 +27,7 @@ std::vector<fs::path> surplus_files(const fs::path& folder) {
   std::error_code unreadable;
   for (fs::directory_iterator next(folder, unreadable), end; next != end; next.increment(unreadable))
     files.emplace_back(fs::file_time_type(), next->path());
-  if (files.size() + kMaxStripes <= kMaxPositionFiles) return {};
+  if (files.size() + std::size_t{2} * kMaxStripes <= kMaxPositionFiles) return {};
   for (auto& [written, path] : files) written = fs::last_write_time(path, unreadable);
   std::ranges::sort(files);
   std::vector<fs::path> surplus;
@@ -46,10 +46,10 @@ SavedPosition SavedPosition::with_checksum() const {
   return checked;
 }
 
-PositionPaths PositionPaths::of(const fs::path& state_folder, std::vector<std::string> mirrors) {
-  std::ranges::sort(mirrors);
+PositionPaths PositionPaths::of(const fs::path& state_folder, std::vector<std::string> names) {
+  std::ranges::sort(names);
   std::uint64_t name = 0;
-  for (const std::string& address : mirrors) name = hash(std::span(address), name);
+  for (const std::string& part : names) name = hash(std::span(part), name);
   PositionPaths paths;
   if (const fs::path folder = memory_folder("seen"); !folder.empty())
     paths.in_memory = folder / text(std::hex, hash(std::span(state_folder.native()), name));

@@ -26,8 +26,8 @@ inline constexpr std::size_t kMaxPositionFiles = 1024;
 
 // The two copies' paths. Each is empty if there is nowhere to keep it.
 struct PositionPaths {
-  // A copy of a region that is served at other addresses has other files, and never accuses the original.
-  static PositionPaths of(const std::filesystem::path& state_folder, std::vector<std::string> mirrors);
+  // `names` say what the file is about, in any order.
+  static PositionPaths of(const std::filesystem::path& state_folder, std::vector<std::string> names);
 
   std::filesystem::path in_memory, on_disk;
 };

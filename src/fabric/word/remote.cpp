@@ -27,7 +27,8 @@ void Remote::hear_mirrors(std::uint32_t stripe, std::vector<std::string> address
 
 std::unique_ptr<Connection> Remote::connect(const Endpoint& endpoint, Route route, Signal& ready) const {
   Network& network = route == Route::relayed ? network_.relayed() : network_;
-  return std::make_unique<Connection>(network, endpoint.address, endpoint.choice, secret_, ready);
+  return std::make_unique<Connection>(network, endpoint.address, endpoint.choice, secret_, ready,
+                                      secret_ ? nullptr : &server_users_);
 }
 
 void Remote::expect(const RegionId& region) {
@@ -108,6 +109,23 @@ std::uint64_t Remote::start_name() const {
   std::uint64_t name = 0;
   for (const Stripe& stripe : stripes_) name = hash(std::span(&stripe.term_name, 1), name);
   return name | 1;
+}
+
+// Either may have yet to hear of a stripe's latest term or address, so one sign is enough. A copy that is
+// served at the original's address has ended all of the original's lives.
+bool Remote::shares_servers_with(const Remote& other) const {
+  const auto signs_of = [](const Remote& remote) {
+    std::vector<std::string> signs;
+    const std::lock_guard lock(remote.mutex_);
+    for (const Stripe& stripe : remote.stripes_) {
+      std::ranges::copy(stripe.mirrors, std::back_inserter(signs));
+      if (!stripe.leader.address.empty()) signs.push_back(stripe.leader.address);
+      if (stripe.term_name != 0) signs.push_back(std::to_string(stripe.term_name));
+    }
+    return signs;
+  };
+  const std::vector<std::string> own = signs_of(*this);
+  return std::ranges::find_first_of(own, signs_of(other)) != own.end();
 }
 
 void Remote::measured(std::uint32_t stripe, Time sent, Time answered, bool wrote) {

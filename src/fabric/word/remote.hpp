@@ -37,12 +37,14 @@ class Remote {
 
   Platform& platform() const { return platform_; }
   std::uint32_t stripes() const { return static_cast<std::uint32_t>(stripes_.size()); }
+  bool has_secret() const { return secret_.has_value(); }
   // As the URL gives them.
   const std::vector<std::string>& mirrors(std::uint32_t stripe) const { return stripes_[stripe].mirrors; }
   // Where the stripe's leader last said that they are. Any may have moved since the URL was written.
   std::vector<std::string> heard_mirrors(std::uint32_t stripe) const;
   void hear_mirrors(std::uint32_t stripe, std::vector<std::string> addresses);
   std::unique_ptr<Connection> connect(const Endpoint& endpoint, Route route, Signal& ready) const;
+  ServerUsers& server_users() { return server_users_; }
 
   // From now on a server must hold this region.
   void expect(const RegionId& region);
@@ -83,6 +85,8 @@ class Remote {
   Duration patience_of_crowd() const { return kSuspectAfter * (crowd_factor_.load() - 1); }
   // As Pool::start_name().
   std::uint64_t start_name() const;
+  // Whether the other, which has a region of the same id, has the same servers and not those of a copy.
+  bool shares_servers_with(const Remote& other) const;
   void recovered(Time time) { raise_to(recovered_at_, time); }
   Time recovered_at() const { return recovered_at_; }
 
@@ -123,6 +127,7 @@ class Remote {
   const Secret secret_;
   const bool restoring_;
   std::deque<Stripe> stripes_;
+  ServerUsers server_users_;
   mutable std::mutex mutex_;  // For the region, what has been heard of the servers, and their positions.
   RegionId region_;
   std::atomic<Time> recovered_at_{Time::min()};

@@ -8,6 +8,11 @@ namespace fablock::detail::word {
 
 // A request that changes nothing, and makes a link attach. Its answer is an allowance of pages.
 inline Bytes greeting() { return message(Verb::read_revocations, Seat{0}, Seat{0}); }
+// Whether no client has written to the stripe since it was first served. An earlier server does not say.
+inline bool awaits_first_write(const LinkRequest& greeted) {
+  const View answer = greeted.answer();
+  return answer.size() > sizeof(std::uint32_t) && answer[sizeof(std::uint32_t)] != std::byte{0};
+}
 
 inline constexpr std::size_t kRoomPageBytes = 4096;
 

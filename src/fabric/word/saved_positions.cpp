@@ -70,6 +70,25 @@ auto replaced_by(std::uint64_t restore, std::span<const SavedPosition> earlier) 
   return replaced;
 }
 
+// What a line has in place of the region's id. It names the stripe too, since addresses may pass to another.
+std::uint64_t id_of_stripe(const RegionId& region, std::size_t stripe) { return region.format + 1 + stripe; }
+
+// A line with the plain id was stored by an earlier release, and counts for any stripe.
+void keep_only_stripe(std::vector<SavedPosition>& lines, const RegionId& region, std::size_t stripe) {
+  for (SavedPosition& line : lines) {
+    if (line.region.format == id_of_stripe(region, stripe)) line.region.format = region.format;
+  }
+  std::erase_if(lines, [&](const SavedPosition& line) { return line.region.format != region.format; });
+}
+
+Seen furthest_in(std::span<const SavedPosition> lines, const RegionId& region) {
+  Seen furthest;
+  for (const SavedPosition& line : lines) {
+    if (line.region == region && line.seen.index > furthest.index) furthest = line.seen;
+  }
+  return furthest;
+}
+
 }  // namespace
 
 // What the thread has, and keeps if it is left behind.
@@ -77,7 +96,7 @@ class SavedPositions::Saver {
  public:
   Saver(const std::vector<PositionPaths>& paths, std::uint64_t writer)
       : writer_(writer), unsaved_(paths.size()) {
-    for (const PositionPaths& stripe : paths) files_.push_back(stripe.on_disk);
+    for (const PositionPaths& record : paths) files_.push_back(record.on_disk);
   }
 
   void run() {
@@ -88,25 +107,27 @@ class SavedPositions::Saver {
     set(has_ended);
   }
 
-  void note(std::uint32_t stripe, const SavedPosition& position) {
+  void note(std::size_t record, const SavedPosition& position) {
     const std::lock_guard lock(mutex_);
-    unsaved_[stripe] = position;
+    unsaved_[record] = position;
   }
 
   std::vector<std::vector<SavedPosition>> earlier;  // Complete once `has_read` is set.
   Flag has_read{0}, closing{0}, has_ended{0};
 
  private:
-  void save(bool last) {
+  void save(bool last) try {
     std::vector<PositionToSave> due;
-    for (std::size_t stripe = 0; stripe < files_.size(); ++stripe) {
-      if (!last && was_just_saved(files_[stripe])) continue;
+    for (std::size_t record = 0; record < files_.size(); ++record) {
+      if (!last && was_just_saved(files_[record])) continue;
       std::unique_lock lock(mutex_);
-      const std::optional<SavedPosition> position = std::exchange(unsaved_[stripe], std::nullopt);
+      const std::optional<SavedPosition> position = std::exchange(unsaved_[record], std::nullopt);
       lock.unlock();
-      if (position) due.push_back({files_[stripe], *position});
+      if (position) due.push_back({files_[record], *position});
     }
     save_positions(due, writer_);
+  } catch (const std::bad_alloc&) {
+    // As with a full state folder, these positions are not saved.
   }
 
   const std::uint64_t writer_;
@@ -115,15 +136,11 @@ class SavedPositions::Saver {
   std::vector<std::optional<SavedPosition>> unsaved_;
 };
 
-SavedPositions::SavedPositions(const fs::path& state_folder, std::string_view url)
-    : paths_(paths_of(state_folder, url)),
-      writer_(system_platform().random()),
-      saver_(std::make_shared<Saver>(paths_, writer_)) {
-  for (const PositionPaths& paths : paths_) earlier_.push_back(read_positions(paths.in_memory));
-  if (state_folder.empty()) return;
-  std::ignore =
-      attempt([&] { thread_ = start_system_thread("fablock-seen", [saver = saver_] { saver->run(); }); });
-}
+SavedPositions::SavedPositions(fs::path state_folder, std::string_view url)
+    : state_folder_(std::move(state_folder)),
+      paths_(paths_of(state_folder_, url)),
+      stripes_(paths_.size()),
+      writer_(system_platform().random()) {}
 
 SavedPositions::~SavedPositions() {
   if (!thread_.joinable()) return;
@@ -132,33 +149,54 @@ SavedPositions::~SavedPositions() {
   await(saver_->has_ended, kPatience) ? thread_.join() : thread_.detach();
 }
 
-SavedPositions::Recalled SavedPositions::recall(const RegionId& served) {
-  const bool has_read =
-      thread_.joinable() && await(saver_->has_read, earlier_[0].empty() ? kColdReadPatience : kPatience);
-  for (std::size_t stripe = 0; stripe < earlier_.size(); ++stripe) {
-    std::vector<SavedPosition>& lines = earlier_[stripe];
-    if (has_read) std::ranges::copy(saver_->earlier[stripe], std::back_inserter(lines));
-    std::erase_if(lines, [&](const SavedPosition& line) { return line.region.format != served.format; });
-    mapped_.emplace_back(paths_[stripe].in_memory, writer_);
+std::vector<std::vector<SavedPosition>> SavedPositions::read_records() {
+  std::vector<std::vector<SavedPosition>> records;
+  for (const PositionPaths& paths : paths_) {
+    records.push_back(read_positions(paths.in_memory));
+    mapped_.emplace_back(paths.in_memory, writer_);
   }
-  latest_.region = {served.format, latest_restore(earlier_[0], served.restore)};
-  latest_.replaced = replaced_by(latest_.region.restore, earlier_[0]);
+  saver_ = std::make_shared<Saver>(paths_, writer_);
+  const auto start = [&] {
+    thread_ = start_system_thread("fablock-seen", [saver = saver_] { saver->run(); });
+  };
+  if (state_folder_.empty() || !attempt(start)) return records;
+  if (!await(saver_->has_read, records[0].empty() ? kColdReadPatience : kPatience)) return records;
+  for (std::size_t record = 0; record < records.size(); ++record)
+    std::ranges::copy(saver_->earlier[record], std::back_inserter(records[record]));
+  return records;
+}
 
-  Recalled recalled{latest_.region, {}};
-  for (const std::vector<SavedPosition>& lines : std::exchange(earlier_, {})) {
-    Seen& furthest = recalled.seen.emplace_back();
-    for (const SavedPosition& line : lines) {
-      if (line.region == latest_.region && line.seen.index > furthest.index) furthest = line.seen;
-    }
+SavedPositions::Recalled SavedPositions::recall(const Welcome& welcome) {
+  const RegionId& served = welcome.region;
+  // Mirrors that do not name their founding count as one copy of their region.
+  const std::uint32_t copy = welcome.copy_name == 0 && welcome.from_mirror() ? 1 : welcome.copy_name;
+  for (std::size_t stripe = 0; copy != 0 && stripe < stripes_; ++stripe) {
+    paths_.push_back(
+        PositionPaths::of(state_folder_, {text(served.format, ' ', served.restore, ' ', copy, ' ', stripe)}));
+  }
+  std::vector<std::vector<SavedPosition>> records = read_records();
+  records.resize(2 * stripes_);
+  for (std::size_t record = 0; record < records.size(); ++record)
+    keep_only_stripe(records[record], served, record % stripes_);
+  latest_.region = {served.format, latest_restore(records[0], served.restore)};
+  latest_.replaced = replaced_by(latest_.region.restore, records[0]);
+
+  Recalled recalled{latest_.region, {}, {}};
+  for (std::size_t stripe = 0; stripe < stripes_; ++stripe) {
+    recalled.here.push_back(furthest_in(records[stripe], latest_.region));
+    recalled.anywhere.push_back(furthest_in(records[stripes_ + stripe], latest_.region));
   }
   return recalled;
 }
 
 void SavedPositions::note(std::uint32_t stripe, const Seen& seen) {
   SavedPosition position = latest_;
+  position.region.format = id_of_stripe(latest_.region, stripe);
   position.seen = seen;
-  mapped_[stripe].write(position);
-  saver_->note(stripe, position);
+  for (std::size_t record = stripe; record < paths_.size(); record += stripes_) {
+    mapped_[record].write(position);
+    saver_->note(record, position);
+  }
 }
 
 }  // namespace fablock::detail::word

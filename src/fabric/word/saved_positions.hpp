@@ -1,6 +1,9 @@
 // Carries what a client has seen of each stripe over to this user's next clients, so that they too stop a
 // server that has gone back. journal/clients-remember.md has the design.
 //
+// Each stripe has two records. One goes by its addresses, whichever file is served there. The other goes by
+// the served file, at whichever address.
+//
 // Only a thread of its own touches the state folder, so a disk that stalls costs the opening and the closing
 // a bounded wait, and nothing else.
 #pragma once
@@ -14,17 +17,17 @@ namespace fablock::detail::word {
 
 class SavedPositions {
  public:
-  // Starts to read what earlier clients of that URL have saved.
-  SavedPositions(const std::filesystem::path& state_folder, std::string_view url);
+  SavedPositions(std::filesystem::path state_folder, std::string_view url);
   SavedPositions(const SavedPositions&) = delete;
   ~SavedPositions();
 
   struct Recalled {
     RegionId region;         // With a later restore number, if a client has seen that replace the served one.
-    std::vector<Seen> seen;  // For each stripe.
+    std::vector<Seen> here;  // For each stripe, at these addresses.
+    std::vector<Seen> anywhere;  // The same at any address. It is of the served restore number.
   };
-  // Call it once, with the region that stripe 0's server has named.
-  Recalled recall(const RegionId& served);
+  // Call it once, with the answer of stripe 0's server.
+  Recalled recall(const Welcome& welcome);
 
   // For a position that a server has given after it was shown to have the recalled one. It never waits.
   // Calls for one stripe must not overlap.
@@ -33,12 +36,16 @@ class SavedPositions {
  private:
   class Saver;
 
-  std::vector<PositionPaths> paths_;
-  std::vector<std::vector<SavedPosition>> earlier_;  // By stripe.
+  // In the order of `paths_`. It starts the thread.
+  std::vector<std::vector<SavedPosition>> read_records();
+
+  const std::filesystem::path state_folder_;
+  std::vector<PositionPaths> paths_;  // Each stripe's by its addresses, and then each one's by the file.
+  const std::size_t stripes_;
   const std::uint64_t writer_;
   SavedPosition latest_;  // What all of this client's lines have in common.
   std::deque<MappedPosition> mapped_;
-  const std::shared_ptr<Saver> saver_;
+  std::shared_ptr<Saver> saver_;
   std::thread thread_;  // It is left behind if its disk stalls.
 };
 

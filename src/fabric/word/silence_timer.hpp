@@ -15,12 +15,17 @@ inline constexpr Duration kSuspectAfter = std::chrono::milliseconds(100);
 class SilenceTimer {
  public:
   void restart(Time now) {
-    unanswered_ = {};
+    unanswered_ = stalled_ = {};
     restart_quiet(now);
   }
   void answered(Time now) {
     look(now, true);
     restart(now);
+  }
+  // The server holds the request back on purpose, and has come nearer to answering it.
+  void note_pacing(Time now) {
+    look(now, true);
+    stalled_ = {};
   }
   // A request has left on an idle connection.
   void restart_quiet(Time now) {
@@ -35,6 +40,7 @@ class SilenceTimer {
     looked_at_ = std::max(looked_at_, now);
     watched_ += seen;
     unanswered_ += seen;
+    stalled_ += seen;
     quiet_ = heard ? Duration::zero() : quiet_ + seen;
   }
   Time next_look() const { return looked_at_ + std::max(kSuspectAfter - quiet_, between_looks()); }
@@ -42,6 +48,8 @@ class SilenceTimer {
   // With no byte from the server. One that waits for its disk keeps saying so.
   Duration quiet() const { return quiet_; }
   Duration unanswered() const { return unanswered_; }
+  // With neither an answer nor word of pacing.
+  Duration stalled() const { return stalled_; }
   // All such times so far.
   Duration watched() const { return watched_; }
 
@@ -59,7 +67,7 @@ class SilenceTimer {
   }
 
   Time looked_at_{};
-  Duration quiet_{}, unanswered_{}, watched_{};
+  Duration quiet_{}, unanswered_{}, stalled_{}, watched_{};
 };
 
 }  // namespace fablock::detail::word

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "fabric/word/stack_room.hpp"
+
 namespace fablock::detail::word {
 namespace {
 
@@ -18,6 +20,8 @@ constexpr Duration kLateAnswer = 2ms;
 constexpr Duration kLongestBetweenSearches = 80ms;  // While no connection brings an answer.
 constexpr Duration kHeldBackPoll = 2ms;
 constexpr Duration kSilencePoll = 5ms;
+// A thread with less of its stack left leaves OpenSSL to the link's task.
+constexpr std::size_t kStackForTls = 32 << 10;
 
 Duration pause_for(const Remote& remote) { return remote.round_trip() / kRunsInARoundTrip; }
 
@@ -105,7 +109,8 @@ void StripeLink::send() {
   lock.unlock();
   if (asked_before) return;
   const bool gather = attach_.urgent == 0 && platform_.in_task();
-  if (gather || transmit()) ready_.raise();
+  const bool lacks_stack = remote_.has_secret() && stack_has_less_than(kStackForTls);
+  if (gather || lacks_stack || transmit()) ready_.raise();
 }
 
 void StripeLink::send_stray_writes() {
@@ -181,7 +186,7 @@ Duration StripeLink::quiet() const {
 bool StripeLink::silent(Duration at_least) const {
   const Duration patience = round_trips().patience(), for_disk = round_trips().patience_for_disk();
   const Lock lock(mutex_);
-  return waiting_since_.load() != kNever && silence_.unanswered() >= at_least &&
+  return waiting_since_.load() != kNever && silence_.stalled() >= at_least &&
          (silence_.quiet() >= patience || silence_.unanswered() >= for_disk);
 }
 
@@ -217,10 +222,13 @@ void StripeLink::want(Time now) {
 }
 
 // kNever if only an answer, or a new connection, can let another request leave.
-Time StripeLink::next_departure() {
+Time StripeLink::next_departure(Time now) {
   if (!wanted_ || !connection_ || ended_ || remote_.term(attach_.stripe) != term_) return kNever;
   const LinkRequest* const next = queue_.next_to_send();
   if (next == nullptr) return kNever;
+  // A server takes a relaxed run as a sign that its replies arrive. If it is only busy, it needs no more
+  // work.
+  if (next->is_relaxed && now >= overdue_at()) return kNever;
   if (queue_.in_flight() == 0 || attach_.urgent != 0 || !queue_.is_open(*next)) return Time::min();
   return last_sent_ + (pause_for(remote_) < kShortestPause ? kLateAnswer : pause_for(remote_));
 }
@@ -238,7 +246,7 @@ bool StripeLink::transmit() {
   Lock lock(mutex_);
   const Time now = platform_.now();
   Time departure;
-  while ((departure = next_departure()) <= now) {
+  while ((departure = next_departure(now)) <= now) {
     if (queue_.in_flight() == 0) silence_.restart_quiet(last_heard_ = now);
     LinkRequest& request = *queue_.next_to_send();
     request.sent = last_sent_ = now;
@@ -250,7 +258,7 @@ bool StripeLink::transmit() {
   const bool wake_task = stuck || std::min({departure, overdue_at(), next_look()}) < task_due_;
   lock.unlock();
   if (connection_) connection_->flush();
-  return wake_task;
+  return wake_task || (connection_ && connection_->is_broken());
 }
 
 void StripeLink::run() {
@@ -265,7 +273,12 @@ void StripeLink::run() {
     } catch (const Error& error) {
       search_.reset();
       hang_up({});
+      if (follows_mirrors()) idle_calls_.note_refusal(platform_.now());
       on_refusal_ ? on_refusal_(error) : fail_all(error);
+    } catch (const std::bad_alloc&) {
+      // The requests are sent again on a new connection, and their callers keep their deadlines meanwhile.
+      search_.reset();
+      hang_up("out of memory");
     }
     if (wanted_ && attach_.urgent == 0) platform_.sleep_until(Time::min());
     transmit();
@@ -288,7 +301,11 @@ bool StripeLink::receive() {
   if (!connection_) return false;
   const Result<bool> result = attempt([&] {
     const Lock wire(wire_mutex_);
-    while (const std::optional<Reply> reply = connection_->receive()) answered(*reply);
+    try {
+      while (const std::optional<Reply> reply = connection_->receive()) answered(*reply);
+    } catch (const std::bad_alloc&) {
+      fail(Errc::unavailable, "out of memory");  // The requests that have been answered must still finish.
+    }
     return connection_->heard();
   });
   for (const RequestTicket& request : answered_) request->finish(platform_);
@@ -304,6 +321,11 @@ bool StripeLink::receive() {
 void StripeLink::answered(const Reply& reply) {
   if (reply.status == Status::working) {
     if (!reply.rest.empty()) successor_ = Reader(reply.rest).take_text();
+    if (reply.position == kPacing) {
+      const Time now = platform_.now();
+      const Lock lock(mutex_);
+      silence_.note_pacing(now);
+    }
     return;
   }
   if (reply.status == Status::redirect) fail(Errc::unavailable, Redirect::from(Reader(reply.rest)).reason);
@@ -311,6 +333,10 @@ void StripeLink::answered(const Reply& reply) {
   remote_.saw(attach_.stripe, reply.position);
   const Time now = platform_.now();
   Lock lock(mutex_);
+  // Nothing may fail for want of memory once the request has left the queue.
+  if (const RequestTicket next = queue_.oldest(); next && !next->is_of_batch)
+    next->reply.reserve(reply.rest.size());
+  if (answered_.size() == answered_.capacity()) answered_.reserve(2 * answered_.size() + 1);
   LinkRequest& request = *answered_.emplace_back(queue_.take_answered(reply.rest));
   backlog_bytes_.store(queue_.backlog_bytes(), std::memory_order_relaxed);
   waiting_since_ = queue_.in_flight() == 0 && !wanted_ ? kNever : now;
@@ -342,8 +368,9 @@ void StripeLink::search() {
   if (!successor_.empty()) note_successor(std::exchange(successor_, {}));
   if (deposed) hang_up({});
   const Time now = platform_.now();
+  const bool calls_idly = idle_calls_.are_due(now);
   Lock lock(mutex_);
-  const bool needs_server = connection_ ? now >= overdue_at() : wanted_.load();
+  const bool needs_server = connection_ ? now >= overdue_at() : wanted_ || calls_idly;
   if (!needs_server && !(search_ && search_->awaits_successor(now))) {
     if (connection_) trouble_.clear();
     lock.unlock();
@@ -371,8 +398,11 @@ void StripeLink::adopt(LeaderSearch::Found found) {
   const bool moved = connection_ != nullptr;
   search_.reset();
   if (moved) hang_up({});
+  const std::vector<std::string> before = std::exchange(mirrors_, remote_.heard_mirrors(attach_.stripe));
+  const bool idle = !wanted_;
+  idle_calls_.note_welcome(idle && before == mirrors_ && found.welcome.term == welcome().term);
   const Duration settling =
-      std::exchange(lost_, false)
+      std::exchange(lost_, false) && !(idle && keeps_in_touch_)
           ? kRecoverySpread
           : std::min<Duration>(std::chrono::microseconds(found.welcome.settling_us), kRecoverySpread);
   if (settling > 0ns) remote_.recovered(platform_.now() + settling - kRecoverySpread);
@@ -392,6 +422,7 @@ void StripeLink::adopt(LeaderSearch::Found found) {
 
 void StripeLink::hang_up(std::string trouble) {
   if (search_ && !search_->awaits_successor(platform_.now())) search_.reset();
+  if (follows_mirrors()) idle_calls_.note_loss(platform_.now());
   const Lock wire(wire_mutex_), lock(mutex_);
   lost_ = true;
   connection_.reset();
@@ -405,7 +436,8 @@ void StripeLink::hang_up(std::string trouble) {
 Time StripeLink::plan() {
   const Time now = platform_.now();
   const Lock lock(mutex_);
-  Time due = std::min({next_departure(), next_look(), search_ ? search_->due() : overdue_at()});
+  Time due = std::min({next_departure(now), next_look(), search_ ? search_->due() : overdue_at(),
+                       idle_calls_.next_change(now)});
   if (attach_.urgent == 0 && now < last_sent_ + kSuspectAfter)
     due = std::min(due, last_sent_ + kSuspectAfter);
   if (wanted_ && !search_ && queue_.in_flight() == 0) due = std::min(due, now + kHeldBackPoll);

@@ -12,6 +12,7 @@
 #pragma once
 
 #include "fabric/wait_policy.hpp"
+#include "fabric/word/idle_calls.hpp"
 #include "fabric/word/leader_search.hpp"
 #include "fabric/word/request_queue.hpp"
 #include "fabric/word/silence_timer.hpp"
@@ -43,6 +44,8 @@ class StripeLink {
   // Queues and sends a request that is safe to repeat.
   RequestTicket call(Bytes request, std::function<void(const LinkRequest&)> then = {});
 
+  // From now on it follows the stripe's mirrors even while it has no request.
+  void keep_in_touch() { keeps_in_touch_ = true; }
   // Lets all that is queued travel.
   void send();
   // The same, but only if writes are queued that nobody waits for. It leaves the work to the link's task.
@@ -67,7 +70,7 @@ class StripeLink {
   // For how much of that time the server has been seen to say nothing at all.
   Duration quiet() const;
   // Whether the server has been seen to stay away for at least so long, and for longer than its distance or
-  // its disk explains.
+  // its disk explains. A server that paces this link's writes starts the first of those times afresh.
   bool silent(Duration at_least = {}) const;
   // How long a server may say nothing before its distance no longer explains it.
   Duration patience() const { return round_trips().patience(); }
@@ -84,7 +87,7 @@ class StripeLink {
   // The caller holds `mutex_`.
   void prepare_to_queue();
   void want(Time now);
-  Time next_departure();
+  Time next_departure(Time now);
   Time overdue_at() const;
   Time next_look() const;
 
@@ -98,6 +101,7 @@ class StripeLink {
   void look();
   void answered(const Reply& reply);
   void note_successor(const std::string& address);
+  bool follows_mirrors() const { return keeps_in_touch_ && !mirrors_.empty(); }
   void search();
   void adopt(LeaderSearch::Found found);
   void hang_up(std::string trouble);
@@ -117,6 +121,7 @@ class StripeLink {
   RequestQueue queue_;
   std::atomic<std::size_t> backlog_bytes_{0};
   std::atomic<bool> wanted_{false};  // Somebody waits for what is unsent.
+  std::atomic<bool> keeps_in_touch_{false};
   std::atomic<Time> waiting_since_{kNever};
   SilenceTimer silence_;  // It stands still while nobody waits.
   Time last_sent_, last_heard_;
@@ -132,6 +137,8 @@ class StripeLink {
   std::optional<LeaderSearch> search_;
   Time next_search_ = Time::min();
   Backoff between_searches_{std::chrono::milliseconds(10)};
+  IdleCalls idle_calls_;
+  std::vector<std::string> mirrors_;  // As they were known at its last welcome.
   bool lost_ = false;
   std::string successor_;  // The leader has just named it.
   std::vector<RequestTicket> answered_;

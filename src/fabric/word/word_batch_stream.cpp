@@ -90,8 +90,9 @@ BatchTicket WordBatchStream::post(AccessBatch& batch, std::span<const BatchTicke
     encode(batch, link, answer);
     encoded_.front()->after = std::move(earlier);
     link.post(encoded_);
-    std::ranges::move(encoded_, std::back_inserter(posted_));
-    return BatchTicket(std::static_pointer_cast<BatchRun>(posted_.back()));
+    std::deque<RequestTicket>& posted = posted_on(link);
+    std::ranges::move(encoded_, std::back_inserter(posted));
+    return BatchTicket(std::static_pointer_cast<BatchRun>(posted.back()));
   });
 }
 
@@ -119,10 +120,13 @@ WordBatchStream::BatchRun& WordBatchStream::begin_run(const StripeLink& link,
                                                       const std::shared_ptr<Bytes>& answer,
                                                       std::size_t offset) {
   const auto run = std::make_shared<BatchRun>(life_, link, answer, offset);
-  if (!posted_.empty() && posted_.front()->finished()) {
-    run->body = std::move(posted_.front()->body);
+  constexpr std::size_t kMostSpareBuffers = 8;
+  std::deque<RequestTicket>& posted = posted_on(link);
+  while (posted.size() > kMostSpareBuffers && posted[kMostSpareBuffers]->finished()) posted.pop_front();
+  if (!posted.empty() && posted.front()->finished()) {
+    run->body = std::move(posted.front()->body);
     run->body.clear();
-    posted_.pop_front();
+    posted.pop_front();
   }
   encoded_.push_back(run);
   return *run;

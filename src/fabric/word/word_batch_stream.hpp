@@ -14,6 +14,7 @@ class WordBatchStream final : public BatchStream {
 
   BatchTicket post(AccessBatch& batch, std::span<const BatchTicket> after) override;
   WaitEnd reserve(const AccessBatch& batch, const WaitPolicy& policy) override;
+  StartName server_term() const override { return remote_.term(stripe_); }
 
  private:
   class BatchRun;
@@ -22,6 +23,9 @@ class WordBatchStream final : public BatchStream {
   std::vector<RequestTicket> follow(std::span<const BatchTicket> after, StripeLink& link);
   BatchRun& begin_run(const StripeLink& link, const std::shared_ptr<Bytes>& answer, std::size_t offset);
   void encode(const AccessBatch& batch, const StripeLink& link, const std::shared_ptr<Bytes>& answer);
+  std::deque<RequestTicket>& posted_on(const StripeLink& link) {
+    return &link == &link_ ? posted_ : posted_relaxed_;
+  }
   bool needs_room(const AccessBatch::Item& item) const {
     return item.writes && !item.discards && item.kind == AccessBatch::Kind::strict &&
            !spec_.is_table(item.address);
@@ -32,7 +36,8 @@ class WordBatchStream final : public BatchStream {
   LifeLinks& life_;
   StripeLink& link_;
   std::vector<RequestTicket> encoded_;
-  std::deque<RequestTicket> posted_;  // Each has a buffer, which a new run takes once it has finished.
+  // The runs of one link finish in order. Each has a buffer, which a new run then takes.
+  std::deque<RequestTicket> posted_, posted_relaxed_;
 };
 
 }  // namespace fablock::detail::word

@@ -1,3 +1,4 @@
+// How a WordFabric turns its caller's accesses into runs. word_fabric_waits.cpp waits for their answers.
 #include "fabric/word/word_fabric.hpp"
 
 #include <algorithm>
@@ -5,10 +6,8 @@
 
 #include "fabric/lines.hpp"
 #include "fabric/order.hpp"
-#include "fabric/silence_limit.hpp"
 #include "fabric/word/room_watch.hpp"
 #include "fabric/word/word_batch_stream.hpp"
-#include "platform/interruption.hpp"
 
 namespace fablock::detail::word {
 namespace {
@@ -20,14 +19,6 @@ constexpr std::size_t kMaxBacklogBytes = 16 << 20;
 constexpr std::size_t kMaxPrefetchBytes = 8 << 20;
 // A tool has no other accesses for its long reads to give way to.
 constexpr std::size_t kToolBacklogBytes = 4 << 20;
-// So a read with no time to wait still succeeds, unless it is very long.
-constexpr Duration kLongestLateBulk = 500ms;
-constexpr Duration kPollPause = 1ms;
-
-template <class Visit>
-void for_each(Stripes stripes, Visit visit) {
-  for (; stripes != 0; stripes &= stripes - 1) visit(static_cast<std::uint32_t>(std::countr_zero(stripes)));
-}
 
 // An access of several pieces is bulk, and gives way to others: it keeps no more under way than fills a link
 // of a byte a nanosecond.
@@ -52,11 +43,19 @@ void forget_room(Accesses& mine) {
 
 void note_queued(Accesses& mine, std::uint32_t stripe, Operation operation) {
   mine.last_stripe = stripe;
+  mine.gave_up_read = false;
   mine.unsent |= only_stripe(stripe);
   mine.owes_trip |= operation == Operation::read || operation == Operation::pinned_read;
   if (operation == Operation::read) return;
   if (Accesses::Runs& runs = mine.runs[stripe]; runs.write != runs.any) runs.write = runs.any;
   mine.unfenced |= only_stripe(stripe);
+  mine.last_written_stripe = stripe;
+}
+
+// Any stripe can show that a life has access. A caller that does without a silent stripe's answer must not
+// wait for that stripe after all, since it may hold a lock on another.
+std::uint32_t stripe_to_probe(const Accesses& mine) {
+  return mine.gave_up_read ? mine.last_written_stripe.value_or(mine.last_stripe) : mine.last_stripe;
 }
 
 }  // namespace
@@ -136,8 +135,8 @@ void WordFabric::fence() {
   Accesses& mine = accesses();
   reads().fetched.fence();
   mine.just_fenced = true;
-  for_each(mine.unfenced,
-           [&](std::uint32_t stripe) { mine.runs[stripe].fenced_write = mine.runs[stripe].write; });
+  for_each_stripe(mine.unfenced,
+                  [&](std::uint32_t stripe) { mine.runs[stripe].fenced_write = mine.runs[stripe].write; });
   mine.fenced |= std::exchange(mine.unfenced, 0);
 }
 
@@ -146,7 +145,7 @@ void WordFabric::complete() {
   Accesses& mine = accesses();
   check(mine);
   // Only an answer to a run that has yet to leave shows that the life has access now.
-  const std::uint32_t last = mine.last_stripe;
+  const std::uint32_t last = stripe_to_probe(mine);
   const RequestTicket probe = mine.runs[last].any = link_of(mine, last).open_run();
   mine.unsent |= only_stripe(last);
   mine.owes_trip = true;
@@ -219,7 +218,7 @@ Time WordFabric::deadline() const { return this_call(platform_).deadline; }
 Stripes WordFabric::followed() {
   const Accesses& mine = accesses();
   Stripes stripes = 0;
-  for_each(mine.fenced | mine.unfenced, [&](std::uint32_t stripe) {
+  for_each_stripe(mine.fenced | mine.unfenced, [&](std::uint32_t stripe) {
     const Accesses::Runs& runs = mine.runs[stripe];
     const RequestTicket& last = (mine.unfenced & only_stripe(stripe)) != 0 ? runs.write : runs.fenced_write;
     if (!last->finished()) stripes |= only_stripe(stripe);
@@ -331,8 +330,8 @@ void WordFabric::write(Operation operation, Address address, std::uint64_t size,
     }
     if (!await_fenced_writes(mine, stripe)) {
       std::vector<RequestTicket> earlier;
-      for_each(mine.fenced & ~only_stripe(stripe),
-               [&](std::uint32_t other) { earlier.push_back(mine.runs[other].fenced_write); });
+      for_each_stripe(mine.fenced & ~only_stripe(stripe),
+                      [&](std::uint32_t other) { earlier.push_back(mine.runs[other].fenced_write); });
       link.hold_back(earlier);
       platform_.mark("word.write_held_back", attach_.seat);
     }
@@ -413,104 +412,6 @@ std::size_t WordFabric::queue(Accesses& mine, std::uint32_t stripe, const Access
   const std::size_t offset = link.add(access, joins, runs.any);
   note_queued(mine, stripe, access.operation);
   return offset;
-}
-
-// Waits for those on stripes other than this one.
-bool WordFabric::await_fenced_writes(Accesses& mine, std::uint32_t stripe) {
-  while (const Stripes others = mine.fenced & ~only_stripe(stripe)) {
-    const auto other = static_cast<std::uint32_t>(std::countr_zero(others));
-    const RequestTicket run = mine.runs[other].fenced_write;
-    if (!run->finished() && (mine.unsent & others) != 0) {
-      mine.owes_trip = true;
-      start_trip(mine);
-    }
-    if (!await(mine, other, *run)) return false;
-    if (mine.runs[other].fenced_write == run) mine.fenced &= ~only_stripe(other);
-  }
-  return true;
-}
-
-bool WordFabric::await_room(Accesses& mine, std::uint32_t stripe, std::size_t backlog_bytes) {
-  StripeLink& link = link_of(mine, stripe);
-  while (link.backlog_bytes() > backlog_bytes) {
-    link.send();
-    const RequestTicket oldest = link.oldest();
-    if (oldest && !await(mine, stripe, *oldest)) return false;
-  }
-  return true;
-}
-
-void WordFabric::receive(Accesses& mine, Address address, const Fetched::Place& place, std::byte* into) {
-  if (!place.run->finished() && place.size > kPieceBytes / 2 && is_late_for_bulk()) time_out(mine);
-  if (!place.run->finished()) start_trip(mine);
-  if ((!place.run->finished() || place.run->error) && !await(mine, stripe_of(address), *place.run))
-    time_out(mine);
-  std::memcpy(into, place.run->reply.data() + place.offset, place.size);
-}
-
-// No deadline gives up on a server that answers, but a long read may go on for any time.
-bool WordFabric::is_late_for_bulk() {
-  CallState& call = this_call(platform_);
-  const bool has_no_bound = call.deadline == kNever && attach_.role != Role::peer;
-  const bool late = SilenceLimit::past(platform_, call.deadline).late == 0ns &&
-                    platform_.expired(has_no_bound ? kFarOff : call.deadline);
-  call.late_since = late ? std::min(call.late_since, platform_.now()) : kNever;
-  return late && platform_.now() - call.late_since > kLongestLateBulk;
-}
-
-// Sends all that the caller has queued, so that its answers come back together.
-void WordFabric::start_trip(Accesses& mine) {
-  life_.require_own_process();
-  if (std::exchange(mine.owes_trip, false)) ++this_caller(platform_).round_trips;
-  for_each(mine.unsent, [&](std::uint32_t stripe) { link_of(mine, stripe).send(); });
-  mine.unsent = 0;
-  if (!mine.urgent) return;
-  // Heartbeats also send the writes of a caller that went idle without waiting for them.
-  for (std::uint32_t stripe = 0; stripe < spec_.stripes; ++stripe) life_.main(stripe).send_stray_writes();
-  if (with_heartbeats_) with_heartbeats_();
-}
-
-bool WordFabric::await(Accesses& mine, std::uint32_t stripe, const LinkRequest& run) {
-  StripeLink& link = link_of(mine, stripe);
-  const Time deadline = bound_of_waits(platform_, attach_.role);
-  const bool answered = deadline == kNever
-                            ? await_without_deadline(link, run)
-                            : wait_in_call(link, run, deadline, SilenceLimit::past(platform_, deadline));
-  if (!answered) {
-    SilenceLimit::spend(platform_, deadline);
-    has_loose_ends(platform_) = true;
-  }
-  if (answered && run.error) check(mine);
-  return answered;
-}
-
-// A peer outlasts any outage, unless its user interrupts. A tool had better say what is wrong.
-bool WordFabric::await_without_deadline(StripeLink& link, const LinkRequest& run) {
-  const Interruption* const interruption = Interruption::current();
-  const bool peer = attach_.role == Role::peer;
-  while (
-      !wait_in_call(link, run, peer && interruption == nullptr ? kNever : platform_.now() + kReachTimeout)) {
-    const bool interrupted = interruption != nullptr && interruption->happened();
-    if (peer && !interrupted) continue;
-    if (link.silent(!interrupted ? kReachTimeout : peer ? kLongestSilence : 0ns)) {
-      if (interrupted) return false;
-      fail(Errc::unavailable, link.trouble());
-    }
-    platform_.sleep_until(platform_.now() + kPollPause);  // An interrupted wait returns at once.
-  }
-  return true;
-}
-
-// It names the server that has kept the caller waiting longest.
-void WordFabric::time_out(Accesses& mine) {
-  reads().owes_timeout = false;
-  const StripeLink* slowest = &link_of(mine, mine.last_stripe);
-  for (std::uint32_t stripe = 0; stripe < spec_.stripes; ++stripe) {
-    if (link_of(mine, stripe).waiting_for() > slowest->waiting_for()) slowest = &link_of(mine, stripe);
-  }
-  platform_.mark("word.timeout", attach_.seat);
-  const bool only_long = this_call(platform_).late_since != kNever && !slowest->silent();
-  fail(Errc::timeout, only_long ? "the deadline passed during a long read" : slowest->trouble());
 }
 
 }  // namespace fablock::detail::word

@@ -9,6 +9,8 @@
 // fence waits until the caller's earlier writes to other stripes have been answered.
 #pragma once
 
+#include <bit>
+
 #include "fabric/word/caller.hpp"
 #include "fabric/word/life_links.hpp"
 
@@ -49,6 +51,11 @@ class WordFabric final : public Fabric {
   std::shared_ptr<BatchStream> own_stream(std::uint32_t stripe, StreamKind kind) override;
 
  private:
+  template <class Visit>
+  static void for_each_stripe(Stripes stripes, Visit visit) {
+    for (; stripes != 0; stripes &= stripes - 1) visit(static_cast<std::uint32_t>(std::countr_zero(stripes)));
+  }
+
   Accesses& accesses();
   Reads& reads();
   StripeLink& link_of(const Accesses& mine, std::uint32_t stripe) const;
@@ -62,11 +69,12 @@ class WordFabric final : public Fabric {
   bool has_room(Accesses& mine, Address address, std::uint64_t size);
   bool request(Accesses& mine, Address address, std::size_t size);
   std::size_t queue(Accesses& mine, std::uint32_t stripe, const Access& access);
+
+  // word_fabric_waits.cpp
   bool await_fenced_writes(Accesses& mine, std::uint32_t stripe);
   bool await_room(Accesses& mine, std::uint32_t stripe, std::size_t backlog_bytes);
   void receive(Accesses& mine, Address address, const Fetched::Place& place, std::byte* into);
   bool is_late_for_bulk();
-
   void start_trip(Accesses& mine);
   // False if it timed out.
   bool await(Accesses& mine, std::uint32_t stripe, const LinkRequest& run);

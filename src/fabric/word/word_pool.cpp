@@ -49,7 +49,7 @@ WordPool::WordPool(Platform& platform, Network& network, const std::string& url,
       reach_by_(reach_by) {
   for (std::uint32_t stripe = 0; stripe < remote_.stripes(); ++stripe)
     links_.push_back(std::make_unique<StripeLink>(remote_, control_of(stripe)));
-  ask(0, greeting());
+  const bool is_first = awaits_first_write(*ask(0, greeting()));
   const Welcome welcome = links_[0]->welcome();
   spec_ = {Backend::shim,        static_cast<Profile>(welcome.profile),
            welcome.seats,        remote_.stripes(),
@@ -60,8 +60,9 @@ WordPool::WordPool(Platform& platform, Network& network, const std::string& url,
   revoked_ = std::vector<std::atomic<Life>>(spec_.seat_limit());
   region_ = {welcome.region.format, restoring ? 0 : welcome.region.restore};
   remote_.expect(region_);
-  if (spec_.stripes > 1 && restoring) ask_all(greeting());
-  if (saved_) rollback_check_.emplace(remote_, *saved_, region_, control_of(0));
+  // A stripe whose first server finds that others have been written takes its file for an old copy.
+  if (spec_.stripes > 1 && (restoring || is_first)) ask_all(greeting());
+  if (saved_) rollback_check_.emplace(remote_, *saved_, welcome, control_of(0));
   if (!restoring) refuse_wrong_files();
   reach_by_ = Time::min();
 }
@@ -178,7 +179,8 @@ Costs WordPool::costs() const { return {true, true, kWordBytes, remote_.round_tr
 std::unique_ptr<Fabric> WordPool::attach(Seat seat, Life life) {
   spec_.require_seats(seat);
   if (lacks(seat)) return nullptr;
-  begin_first_use();
+  // A steward comes only after a peer, and must need no stripe but its own.
+  if (!is_office_seat(seat)) begin_first_use();
   Attach attach = attach_as(Role::peer);
   attach.seat = seat;
   attach.life = life;
@@ -189,6 +191,7 @@ std::unique_ptr<Fabric> WordPool::attach(Seat seat, Life life) {
 }
 
 std::unique_ptr<Fabric> WordPool::observe() {
+  for (const auto& link : links_) link->keep_in_touch();
   return std::make_unique<WordFabric>(remote_, spec_, attach_as(Role::observer), nullptr);
 }
 
@@ -410,13 +413,14 @@ std::vector<std::string> WordPool::find_damage(std::uint32_t stripe) {
   }
 }
 
-void WordPool::begin_restore(Cause cause) {
+void WordPool::close_for_restore(const std::vector<bool>& stripes) {
   // The time keeps apart two restores of one backup. No stripe is touched unless all are there.
   std::uint64_t highest = std::chrono::system_clock::now().time_since_epoch() / 1ns;
   for (const auto& link : links_) highest = std::max(highest, link->welcome().region.restore);
   region_.restore = operators_restore_above(highest);
   // A server first reads all of its file, and says meanwhile that it is working.
   for (std::uint32_t stripe = spec_.stripes; stripe-- > 0;) {
+    if (!stripes[stripe]) continue;
     StripeLink& link = *links_[stripe];
     const RequestTicket begun = link.call(message(Verb::begin_restore, region_.restore));
     const Time deadline = this_call(platform_).deadline;
@@ -424,6 +428,10 @@ void WordPool::begin_restore(Cause cause) {
       begun->sleep(platform_, std::min(deadline, platform_.now() + kSuspectAfter));
     await(stripe, *begun);
   }
+}
+
+void WordPool::begin_restore(Cause cause) {
+  close_for_restore(std::vector<bool>(spec_.stripes, true));
   remote_.expect(region_);
 
   std::vector<Life> newest(spec_.seats);

@@ -29,6 +29,7 @@ class WordPool : public Pool {
   Time recovered_at() const override { return remote_.recovered_at(); }
   void note_crowd(int factor) override { remote_.note_crowd(factor); }
   std::uint64_t start_name() const override { return remote_.start_name(); }
+  bool shares_servers_with(const WordPool& other) const { return remote_.shares_servers_with(other.remote_); }
   bool silent_for(std::uint32_t stripe, Duration length) const override {
     return links_[stripe]->silent(length);
   }
@@ -61,6 +62,8 @@ class WordPool : public Pool {
   // Has the server read all of its file.
   std::vector<std::string> find_damage(std::uint32_t stripe);
 
+  // The first step of begin_restore(), for only some stripes. This pool is of no use afterwards.
+  void close_for_restore(const std::vector<bool>& stripes);
   // Between these two the servers answer nobody else. The first ends every life.
   void begin_restore(Cause cause);
   void end_restore();

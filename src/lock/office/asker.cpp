@@ -1,6 +1,5 @@
 #include "lock/office/asker.hpp"
 
-#include "fabric/silence_limit.hpp"
 #include "lock/office/columns.hpp"
 
 namespace fablock::detail {
@@ -37,18 +36,27 @@ void OfficeAsker::stand_in(std::span<const DomainIndex> columns) {
 
 // A caller that kept the office while it waited for anything could deadlock with a steward.
 void OfficeAsker::stand_in(Office& office, std::span<const DomainIndex> columns) {
-  // Unlike a load, a wait for a batch ends at the deadline, and a call with no time must get through this.
-  const Duration enough =
-      std::max<Duration>(std::chrono::milliseconds(100), 16 * member_.pool.costs().access);
-  const Overtime overtime(member_.platform, member_.fabric,
-                          std::max(member_.fabric.deadline(), member_.platform.now() + enough));
+  const TimeToStandIn enough(member_.platform, member_.pool, member_.fabric);
+  const OfficeMap& map = office.watch.map();
   if (office.watch.look().held) return;
-  const std::unique_ptr<Term> term = Term::try_take(candidate_, office.watch.map());
-  if (!term) return;
+  if (!member_.pool.has_office_seats(map.stripe()))
+    return Term::stand_in(candidate_, map, [&](Term& term) { let_go(term, columns); });
+  // It stands in as a life of the office's seat, so that if it is paused there, the next waiter can revoke
+  // it.
+  if (!office.candidacy)
+    office.candidacy.emplace(member_.platform, member_.pool, member_.fabric, map, Rank::passer_by);
+  const std::unique_ptr<Stewardship> held = office.candidacy->try_take();
+  if (!held) return;
+  const Result<> done = attempt([&] { let_go(held->term(), columns); });
+  if (!done.is(Errc::revoked)) done.value();  // That life's revocation is no news of this peer's.
+}
+
+void OfficeAsker::let_go(Term& term, std::span<const DomainIndex> columns) {
   member_.platform.mark("office.stood_in", columns.front());
-  OfficeColumns held(member_.platform, member_.pool, member_.fabric, term->map());
+  const ScopedDeadline bounded(term.fabric(), member_.fabric.deadline());
+  OfficeColumns held(member_.platform, member_.pool, term.fabric(), term.map());
   for (const DomainIndex index : columns) held.let_go(index);
-  if (held.finish({.silence = Duration::zero()}) == WaitEnd::done) term->close();
+  if (held.finish({.silence = Duration::zero()}) == WaitEnd::done) term.close();
 }
 
 OfficeAsker::Office* OfficeAsker::office_for(DomainIndex index) {

@@ -3,9 +3,8 @@
 
 #include <map>
 
+#include "lock/office/candidacy.hpp"
 #include "lock/office/requests.hpp"
-#include "lock/office/term.hpp"
-#include "lock/office/watch.hpp"
 #include "membership/member.hpp"
 
 namespace fablock::detail {
@@ -18,7 +17,7 @@ class OfficeAsker {
 
   // Sends a request to let go of the column. It waits for no answer.
   void request(DomainIndex index);
-  // If the office has no live holder, this life takes it, lets go of the columns itself, and leaves it again.
+  // If the office has no live holder, this peer takes it, lets go of the columns itself, and leaves it again.
   // It also revokes a steward that has fallen silent.
   void stand_in(std::span<const DomainIndex> columns);
 
@@ -28,12 +27,14 @@ class OfficeAsker {
         : watch(member.platform, member.pool, member.fabric, map, member.seat) {}
 
     RequestWriter requests;
-    std::atomic<bool> watched{false};  // One thread at a time uses the watch.
+    std::atomic<bool> watched{false};  // One thread at a time uses the next two.
     OfficeWatch watch;
+    std::optional<Candidacy> candidacy;
   };
 
   Office* office_for(DomainIndex index);
   void stand_in(Office& office, std::span<const DomainIndex> columns);
+  void let_go(Term& term, std::span<const DomainIndex> columns);
 
   Member& member_;
   Candidate& candidate_;

@@ -9,6 +9,7 @@ constexpr unsigned kMostDoublings = 6;
 // A life's winner raises its flag within a few round trips, unless it loses its processor.
 constexpr int kTripsToRaiseAFlag = 8;
 constexpr std::chrono::milliseconds kLeastTimeToRaiseAFlag{5};
+constexpr std::chrono::milliseconds kLeastTimeToStandIn{200};
 
 }  // namespace
 
@@ -24,6 +25,18 @@ Stewardship::~Stewardship() {
   std::ignore = attempt([&] { pool_.post_revocation(life_.seat, {life_.life, kNoSeat, Cause::left}); });
 }
 
+bool Stewardship::try_close(Time deadline) {
+  return bool(attempt([&] {
+    const ScopedDeadline bounded(*life_.fabric, deadline);
+    term_->close();
+  }));
+}
+
+TimeToStandIn::TimeToStandIn(Platform& platform, Pool& pool, Fabric& fabric)
+    : Overtime(platform, fabric,
+               std::max(fabric.deadline(),
+                        platform.now() + kLeastTimeToStandIn + kTripsToStandIn * pool.costs().access)) {}
+
 Candidacy::Candidacy(Platform& platform, Pool& pool, Fabric& fabric, const OfficeMap& map, Rank rank)
     : platform_(platform),
       pool_(pool),
@@ -33,7 +46,28 @@ Candidacy::Candidacy(Platform& platform, Pool& pool, Fabric& fabric, const Offic
       seat_(platform, pool, map.salt(), map.own_seat(), {map.seat_claim()}) {}
 
 std::unique_ptr<Stewardship> Candidacy::try_take() {
-  if (!make_way()) return nullptr;
+  if ((!in_the_way_.empty() && !close_other_offices()) || !make_way()) return nullptr;
+  std::unique_ptr<Stewardship> held = contend(Term::try_take);
+  if (!held) close_other_offices();
+  return held;
+}
+
+// Closes the terms of the other back end, each as a life of its own office's seat (T4). False if one is left.
+bool Candidacy::close_other_offices() {
+  bool all = true;
+  for (const OfficeMap& office : Term::open_on_other_back_end(fabric_, watch_.map())) {
+    if (office.own_seat() == seat_.seat()) continue;
+    std::unique_ptr<Candidacy>& other = in_the_way_[office.id()];
+    if (!other) other = std::make_unique<Candidacy>(platform_, pool_, fabric_, office, Rank::passer_by);
+    const std::unique_ptr<Stewardship> stand_in =
+        other->make_way() ? other->contend(Term::take_alone) : nullptr;
+    all &= stand_in && stand_in->try_close(fabric_.deadline());
+  }
+  if (all) in_the_way_.clear();
+  return all;
+}
+
+std::unique_ptr<Stewardship> Candidacy::contend(Taking& take) {
   TermOptions options{.rank = rank_, .takes_fenced_rows = true, .was_taken_for_dead = needs_patience_};
   if (Revocation last; last_life_ != 0) {
     pool_.read_revocations(seat_.seat(), {&last, 1});
@@ -44,7 +78,7 @@ std::unique_ptr<Stewardship> Candidacy::try_take() {
     auto held = std::make_unique<Stewardship>(platform_, pool_, *std::move(life));
     const Result<> taken = attempt([&] {
       const ScopedDeadline bounded(*held->life_.fabric, fabric_.deadline());
-      held->term_ = Term::try_take(held->candidate_, watch_.map(), options);
+      held->term_ = take(held->candidate_, watch_.map(), options);
     });
     if (!taken.is(Errc::revoked)) taken.value();
     if (held->term_) {

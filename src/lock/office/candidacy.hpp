@@ -1,6 +1,7 @@
 // How a steward comes to hold an office, with a life of its own.
 #pragma once
 
+#include "fabric/silence_limit.hpp"
 #include "lock/office/term.hpp"
 #include "lock/office/watch.hpp"
 #include "membership/office_seat.hpp"
@@ -16,6 +17,8 @@ class Stewardship {
   ~Stewardship();
 
   Term& term() const { return *term_; }
+  // For one that only stood in. False if it failed, since this life's revocation is no news of the caller's.
+  bool try_close(Time deadline);
 
  private:
   friend class Candidacy;
@@ -24,6 +27,13 @@ class Stewardship {
   const OfficeLife life_;
   Candidate candidate_;
   std::unique_ptr<Term> term_;
+};
+
+// While it lives, the calling thread has time to stand in for a steward, however little its call has. A life
+// of the office that was abandoned half way would only make the next caller wait.
+class TimeToStandIn : Overtime {
+ public:
+  TimeToStandIn(Platform& platform, Pool& pool, Fabric& fabric);
 };
 
 // Only for a stripe of which Pool::has_office_seats() is true. Not thread-safe.
@@ -42,6 +52,10 @@ class Candidacy {
   OfficeWatch& watch() { return watch_; }
 
  private:
+  using Taking = decltype(Term::try_take);
+
+  std::unique_ptr<Stewardship> contend(Taking& take);
+  bool close_other_offices();
   bool make_way();
   bool is_abandoned(Life life);
   void back_off();
@@ -58,6 +72,7 @@ class Candidacy {
   Time suspect_since_{};
   unsigned collisions_ = 0;  // Since the office was last seen to be held.
   Time next_try_ = Time::min();
+  std::map<OfficeId, std::unique_ptr<Candidacy>> in_the_way_;  // For the offices that it must close first.
 };
 
 }  // namespace fablock::detail

@@ -10,10 +10,14 @@
 
 namespace fablock::detail {
 
+class Member;
+
 class Candidate {
  public:
   Candidate(Platform& platform, Pool& pool, Fabric& fabric, Seat seat, Life life)
       : platform_(platform), pool_(pool), fabric_(fabric), who_{seat, life} {}
+  // For a peer, which can also stand in: see Term::stand_in().
+  explicit Candidate(Member& member);
 
   // Whether a thread of this life has the office, or is trying for it.
   bool is_in(OfficeId office) const;
@@ -28,6 +32,7 @@ class Candidate {
   Pool& pool_;
   Fabric& fabric_;
   const SeatedLife who_;
+  Member* member_ = nullptr;
   mutable std::mutex mutex_;
   std::set<OfficeId> entered_;
 };

@@ -80,6 +80,9 @@ void ColumnMove::look(AccessBatch& batch) {
   reads_.bell = batch.read(lines_.bell(), kLineBytes);
   reads_.column_lines = batch.read(lines_.column(0), sizeof(ColumnLines));
   reads_.office_slot = batch.read(map_.slot(index_), kLineBytes);
+  const std::optional<Record>& last = plan_.seen_before;
+  if (last && last->owned && !last->delegated() && last->seat < map_.seats())
+    read_slots(batch, last->seat, 1);
 }
 
 void ColumnMove::see_look(AccessBatch& batch) {
@@ -100,6 +103,8 @@ void ColumnMove::see_look(AccessBatch& batch) {
     step_ = Step::withdraw;
   } else if (plan_.goal == Goal::let_go || record_.owned || cell_.torn()) {
     outcome_ = Outcome::occupied;
+    unclaimed_ = plan_.seen_before == record_ &&
+                 any_slot(batch, [&](Seat seat, const Slot& slot) { return !slot.may_hold(seat, record_); });
   } else {
     door_open_ = sign_of(batch, reads_.door) == Sign::open_door(record_);
     consider_claim();
@@ -109,11 +114,16 @@ void ColumnMove::see_look(AccessBatch& batch) {
 // Each term is a new owner, and so must not pass a waiter (I5).
 void ColumnMove::keep_or_release() {
   const bool whole = record_.delegated() && slot_.state == OfficeSlotState::holding && slot_.place;
-  if (plan_.goal == Goal::let_go || !whole || rung_ || record_.epoch >= kLastEpoch) {  // [office-bell]
+  // A row shows its epoch before the record does. If that were beyond the next, the row of a steward that
+  // died would look like the trace of a lost write. So the office skips to a floor only by taking the column
+  // anew.
+  const bool next_epoch_will_do = record_.epoch < kLastEpoch && record_.epoch + 1 >= plan_.floor;
+  if (plan_.goal == Goal::let_go || !whole || rung_ || !next_epoch_will_do) {  // [office-bell]
+    retakes_ = plan_.goal == Goal::take && !rung_ && record_.epoch + 1 < plan_.floor;
     step_ = Step::release;
     return;
   }
-  record_.epoch = std::max(record_.epoch + 1, plan_.floor);  // [term-epoch]
+  record_.epoch = record_.epoch + 1;  // [term-epoch]
   outcome_ = Outcome::held;
 }
 

@@ -2,6 +2,7 @@
 //
 //   take    read the record, the door, the bell and my slot
 //           if an earlier term took it: hold it under the next epoch, or let go if the bell has rung
+//             or that epoch is below the floor
 //           if it is free:  slot = passing;  write the claim
 //             the door was open: run the splitter, and see that no favourite is inside
 //             it was shut: see that no seat's slot shows a holder, a death, a repairer or a waiter
@@ -60,6 +61,10 @@ class ColumnMove {
   Outcome outcome() const { return outcome_; }
   Goal goal() const { return plan_.goal; }
   const Record& record() const { return record_; }
+  // It found the column granted to a waiter that has left. Only a peer can repair that.
+  bool found_unclaimed() const { return unclaimed_; }
+  // Of the take that must follow, if it has let go only to reach the floor.
+  std::optional<Plan> next_plan() const { return retakes_ ? std::optional(plan_) : std::nullopt; }
   HeldColumn held() const { return {cell_, record_, slot_.place.value(), column_lines_}; }
 
  private:
@@ -96,7 +101,8 @@ class ColumnMove {
   Record record_;
   OfficeSlot slot_;
   ColumnLines column_lines_{};
-  bool door_open_ = false, door_written_ = false, rung_ = false, bell_cleared_ = false;
+  bool door_open_ = false, door_written_ = false, rung_ = false, bell_cleared_ = false, unclaimed_ = false;
+  bool retakes_ = false;
 
   struct Reads {
     ReadSlot record, claim, door, bell, column_lines, office_slot, slots;

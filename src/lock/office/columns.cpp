@@ -12,6 +12,7 @@ constexpr std::size_t kLinesInABatch = 8192;
 constexpr std::size_t kColumnsOfARush = 2048, kLinesInARush = 4 * kLinesInABatch;
 // Behind a backlog one pass can fill a dataset's log, and that stay was not wasted.
 constexpr std::uint64_t kLinesWorthACommit = 128;
+constexpr std::chrono::milliseconds kTimeForARepairer{100};
 
 }  // namespace
 
@@ -68,6 +69,21 @@ void OfficeColumns::let_go_of_all() {
   survey_end_ = map_.layout().geometry().domains + 1;
 }
 
+bool OfficeColumns::calls_for_repair(DomainIndex index) {
+  const auto found = entries_.find(index);
+  if (found == entries_.end() || !found->second.unclaimed) return false;
+  const Time now = platform_.now();
+  if (now < found->second.next_call_for_repair) return false;
+  found->second.next_call_for_repair = now + kTimeForARepairer;
+  found->second.unclaimed = false;
+  return true;
+}
+
+Epoch OfficeColumns::last_epoch_seen(DomainIndex index) const {
+  const auto found = entries_.find(index);
+  return found == entries_.end() ? 0 : found->second.last_seen.value_or(Record{}).epoch;
+}
+
 HeldColumn* OfficeColumns::held(DomainIndex index) {
   const auto found = entries_.find(index);
   if (found == entries_.end()) return nullptr;
@@ -107,17 +123,20 @@ bool OfficeColumns::conclude(DomainIndex index, Entry& entry) {
   if (entry.move->outcome() == none) return false;
   const std::unique_ptr<ColumnMove> move = std::move(entry.move);
   entry.last_seen = move->record();
+  entry.unclaimed = move->found_unclaimed();
   if (move->outcome() == held && entry.unwanted) {
     start(index, entry, {});
   } else if (move->outcome() == held) {
     entry.policy.taken();
     entry.held = move->held();
     ++held_count_;
+  } else if (const std::optional<ColumnMove::Plan> again = move->next_plan(); again && !entry.unwanted) {
+    start(index, entry, *again);
   } else if (move->goal() == ColumnMove::Goal::take) {
     entry.unreported = true;
     entry.last_try = move->outcome() == declined ? TakeState::refused : TakeState::busy;
     move->outcome() == declined ? entry.policy.declined(platform_.now())
-                                : entry.policy.found_occupied(platform_.now());
+                                : entry.policy.found_occupied(platform_.now(), move->record().serving());
   }
   if (move->outcome() == held) platform_.mark("office.took_column", index);
   if (move->outcome() == let_go) platform_.mark("office.let_go", index);

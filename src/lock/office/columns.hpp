@@ -36,6 +36,13 @@ class OfficeColumns {
   // Those that earlier terms took too.
   void let_go_of_all();
 
+  // Whether a sender should go to the lock, to repair a grant that nobody has taken up. It says so once in a
+  // while, so that the others can stay away.
+  bool calls_for_repair(DomainIndex index);
+
+  // In the column's record, at the last try for it.
+  Epoch last_epoch_seen(DomainIndex index) const;
+
   // Null unless the column is held.
   HeldColumn* held(DomainIndex index);
   std::size_t held_count() const { return held_count_; }
@@ -56,6 +63,8 @@ class OfficeColumns {
     bool unwanted = false;  // Since its take began.
     TakeState last_try = TakeState::busy;
     bool unreported = false;
+    bool unclaimed = false;
+    Time next_call_for_repair = Time::min();
     std::optional<Record> last_seen;
     TakePolicy policy;
   };

@@ -3,6 +3,8 @@
 #include "fabric/access.hpp"
 #include "lock/office/candidacy.hpp"
 #include "lock/office/sender_lines.hpp"
+#include "platform/interruption.hpp"
+#include "platform/side_by_side.hpp"
 
 namespace fablock::detail {
 namespace {
@@ -44,9 +46,11 @@ class OfficeDrain::Office {
     if (busy_.exchange(true)) return;
     const auto free = [](Office* office) { office->busy_ = false; };
     const std::unique_ptr<Office, decltype(free)> in_use(this);
+    const TimeToStandIn enough(drain.platform_, drain.pool_, drain.fabric_);
+    if (!candidacy_) candidacy_.emplace(drain.platform_, drain.pool_, drain.fabric_, map, Rank::passer_by);
     if (drain.pool_.has_office_seats(map.stripe())) return press_with_a_seat(drain, map, lives, parcels);
-    if (drain.candidate_ == nullptr) return;
-    if (const std::unique_ptr<Term> term = Term::try_take(*drain.candidate_, map)) term->close();
+    if (candidacy_->watch().look().held || drain.candidate_ == nullptr) return;
+    Term::stand_in(*drain.candidate_, map, &Term::close);
   }
 
  private:
@@ -61,7 +65,6 @@ class OfficeDrain::Office {
   // It stands in as a life of that seat, so that if it is paused there, the next waiter can revoke it.
   void press_with_a_seat(const OfficeDrain& drain, const OfficeMap& map, const EndedLives& lives,
                          Parcels parcels) {
-    if (!candidacy_) candidacy_.emplace(drain.platform_, drain.pool_, drain.fabric_, map, Rank::passer_by);
     const OfficeState office = candidacy_->watch().look();
     OfficeSeat seat(drain.platform_, drain.pool_, map.salt(), map.own_seat(), {map.seat_claim()});
     if (office.held && office.term.holder.seat != seat.seat()) return;
@@ -73,19 +76,19 @@ class OfficeDrain::Office {
       if (wait.life < lives.revoked) wait = {lives.revoked};
       if (wait.steward != steward) wait = {wait.life, steward, now, wait.stewards + 1, office.held};
       const Duration patience = patience_for_a_farewell(parcels, drain.pool_.costs(), wait.had_its_term);
+      const bool overdue = parcels == Parcels::fenced && wait.stewards == 1 && drain.is_overdue(lives);
+      if (overdue && office.served()) {
+        seat.end(steward, Cause::silent, drain.fabric_.deadline());
+        return;  // This lasts, and whoever asks next stands in.
+      }
       if (now - wait.since >= patience * (1 << std::clamp(wait.stewards - 2, 0, kMostDoublings))) {
         seat.end(steward, Cause::silent, drain.fabric_.deadline());  // [no-farewell]
       } else if (office.held) {
         return;
       }
     }
-    if (const std::unique_ptr<Stewardship> stand_in = candidacy_->try_take()) {
-      // That life's revocation is no news of the caller's.
-      std::ignore = attempt([&] {
-        const ScopedDeadline bounded(stand_in->term().fabric(), drain.fabric_.deadline());
-        stand_in->term().close();
-      });
-    }
+    if (const std::unique_ptr<Stewardship> stand_in = candidacy_->try_take())
+      stand_in->try_close(drain.fabric_.deadline());
   }
 
   std::atomic<bool> busy_{false};
@@ -98,6 +101,24 @@ OfficeDrain::OfficeDrain(Platform& platform, Pool& pool, Fabric& fabric, OfficeS
     : platform_(platform), pool_(pool), fabric_(fabric), spaces_(spaces), candidate_(candidate) {}
 
 OfficeDrain::~OfficeDrain() = default;
+
+// Each peer times a steward's farewell by itself, so programs that all left sooner would never revoke it. A
+// peer that has only just joined cannot tell for how long those lives have been waited for already.
+void OfficeDrain::hurry_if_leaving(const EndedLives& lives) {
+  const Duration patience = patience_for_a_farewell(Parcels::fenced, pool_.costs(), /*has_its_term=*/true);
+  const Time now = platform_.now();
+  if (now - made_at_ > 2 * patience || fabric_.deadline() > now + 2 * patience) return;
+  const std::lock_guard lock(mutex_);
+  Answer& answer = fenced_[lives.seat];
+  if (lives.revoked <= answer.overdue_through) return;
+  answer.overdue_through = lives.revoked;
+  answer.ask_again_at = Time::min();
+}
+
+bool OfficeDrain::is_overdue(const EndedLives& lives) const {
+  const std::lock_guard lock(mutex_);
+  return fenced_.contains(lives.seat) && fenced_.at(lives.seat).overdue_through >= lives.revoked;
+}
 
 bool OfficeDrain::is_final_in(const OfficeMap& map, const EndedLives& lives) {
   return press_all(read_mailboxes({&map, 1}, lives.seat), lives, Parcels::all);
@@ -151,6 +172,7 @@ bool OfficeDrain::recall_or_ask(Seat seat, std::uint64_t through, const std::fun
 }
 
 bool OfficeDrain::are_fenced_rows_final(DomainIndex index, const EndedLives& lives, const LateLine& early) {
+  hurry_if_leaving(lives);
   const auto ask = [&] {
     if (!may_have_declared(index, lives, early)) return true;
     const ScopedDeadline bounded(fabric_, platform_.now() + 100ms + 32 * pool_.costs().access);
@@ -223,7 +245,18 @@ std::vector<OfficeDrain::Mailbox> OfficeDrain::read_mailboxes(std::span<const Of
 bool OfficeDrain::press_all(std::span<const Mailbox> mailboxes, const EndedLives& lives, Parcels parcels) {
   std::vector<OfficeMap> pressed;
   for (const Mailbox& mailbox : mailboxes) {
-    if (!mailbox.is_final(lives, parcels)) press(pressed.emplace_back(*mailbox.map), lives, parcels);
+    if (!mailbox.is_final(lives, parcels)) pressed.push_back(*mailbox.map);
+  }
+  if (pressed.size() > 1 && pool_.costs().network) {
+    // Standing in takes some 30 round trips for each office.
+    const Time deadline = fabric_.deadline();
+    const auto press_one = [&](std::size_t office) {
+      const OwnDeadline bounded(fabric_, deadline);
+      press(pressed[office], lives, parcels);
+    };
+    side_by_side(platform_, pressed.size(), kFarOff, press_one, pressed.size());
+  } else {
+    for (const OfficeMap& map : pressed) press(map, lives, parcels);
   }
   return pressed.empty() ||
          std::ranges::all_of(read_mailboxes(pressed, lives.seat),

@@ -68,8 +68,11 @@ class OfficeDrain {
     Life asked_through = 0;
     std::uint64_t final_through = 0;
     Time ask_again_at = Time::min();
+    Life overdue_through = 0;  // The present steward has had its time to bid these lives farewell.
   };
 
+  void hurry_if_leaving(const EndedLives& lives);
+  bool is_overdue(const EndedLives& lives) const;
   bool recall_or_ask(Seat seat, std::uint64_t through, const std::function<bool()>& ask);
   std::optional<OfficeMap> first_office_beside(DomainIndex index);
   bool may_have_declared(DomainIndex index, const EndedLives& lives, const LateLine& early);
@@ -83,8 +86,9 @@ class OfficeDrain {
   Fabric& fabric_;
   OfficeSpaces& spaces_;
   Candidate* const candidate_;
+  const Time made_at_ = platform_.now();
   std::atomic<Time> put_off_at_{Time::min()};
-  std::mutex mutex_;  // For the two maps.
+  mutable std::mutex mutex_;  // For the two maps.
   std::map<OfficeId, std::unique_ptr<Office>> offices_;
   std::map<Seat, Answer> fenced_;  // That of kNoSeat is for all, and counts as Roster::lives_revoked().
 };

@@ -2,10 +2,11 @@
 
 #include "fabric/access.hpp"
 #include "membership/office_seat.hpp"
+#include "membership/repair_lives.hpp"
 
 namespace fablock::detail {
 
-std::vector<SeatedLife> OfficeFlags::read_rivals(SeatedLife me) {
+std::vector<SeatedLife> OfficeFlags::read_raised() {
   fabric_.invalidate(map_.flag(0), (map_.seats() + 1) * kLineBytes);
   fabric_.fence();
   std::vector<SeatedLife> raised;
@@ -14,19 +15,26 @@ std::vector<SeatedLife> OfficeFlags::read_rivals(SeatedLife me) {
     const Seat seat = place < map_.seats() ? place : map_.own_seat();
     const std::optional<Life> life = load_flag(fabric_, map_, seat);
     if (!life) damaged_.push_back(seat);
-    if (life > 0U && seat != me.seat) raised.push_back({seat, *life});
+    if (life > 0U) raised.push_back({seat, *life});
   }
+  return raised;
+}
+
+std::vector<SeatedLife> OfficeFlags::read_rivals(SeatedLife me) {
+  std::vector<SeatedLife> raised = read_raised();
+  std::erase_if(raised, [&](const SeatedLife& who) { return who.seat == me.seat; });
   if (std::erase(damaged_, me.seat) != 0) {
     post_flag(fabric_, map_, me.seat, 0);
     fabric_.complete();
   }
   for (const Seat seat : damaged_) {
     if (seat != map_.own_seat()) {
-      require_empty(seat);
+      raised.push_back(end_stand_in(seat, me));
     } else if (!pool_.lacks(seat)) {
       raised.push_back(end_steward());
     }
   }
+  std::ranges::sort(raised, {}, &SeatedLife::seat);
   return unrevoked(std::move(raised));
 }
 
@@ -59,12 +67,21 @@ SeatedLife OfficeFlags::end_steward() {
   return {seat.seat(), life};
 }
 
-// A life beats before it raises a flag. One that begins after this look will see the reader's own flag.
-void OfficeFlags::require_empty(Seat seat) {
+// Gives the last life of the seat that can have raised its damaged flag unseen. A life beats before it raises
+// a flag, and one that begins after this look will see the reader's own flag. Where the office has a seat,
+// only a repair life need be revoked (T5), which costs its peer no lock.
+SeatedLife OfficeFlags::end_stand_in(Seat seat, SeatedLife me) {
+  if (ended_stand_ins_.contains(seat)) return {seat, ended_stand_ins_.at(seat)};
   const Life newest = read_newest_lives(fabric_, map_.layout(), {&seat, 1}).front();
-  if (unrevoked({{seat, newest}}).empty()) return;
-  fail(Errc::corrupt, "seat ", seat, "'s flag in office ", map_.shard(), " of stripe ", map_.stripe(),
-       " is damaged; it stops counting when that peer leaves");
+  if (unrevoked({{seat, newest}}).empty()) return {seat, newest};
+  const std::optional<Life> life =
+      me.seat == map_.own_seat() ? repair_life(newest, pool_.revoked_through(seat)) : std::nullopt;
+  if (!life) {
+    fail(Errc::corrupt, "seat ", seat, "'s flag in office ", map_.shard(), " of stripe ", map_.stripe(),
+         " is damaged; it stops counting when that peer leaves");
+  }
+  pool_.revoke(seat, {*life, kNoSeat, Cause::silent});
+  return {seat, ended_stand_ins_[seat] = *life};
 }
 
 }  // namespace fablock::detail

@@ -43,7 +43,7 @@ class StewardHeartbeat final : public Activity {
     // This thread needs little, and so may be on time while the one that has the sockets is not.
     if (!answered && now - awaited_since_ > beat_.lease / 2) patient_until_ = now + kPatientFor;
     const auto after_a_stall = strain_.note(now, beat_interval(beat_.lease), beat_.lease, 0);
-    beat_.grace = now < patient_until_ ? kLongestStewardGrace : after_a_stall;
+    beat_.grace = now < patient_until_ ? kLongestStewardGrace : std::min(after_a_stall, kLongestStewardGrace);
     if (!answered && now - awaited_since_ > kLongestUnanswered) return;
     ++beat_.count;
     const BatchTicket ticket = post(encode_heartbeat(map_, beat_));

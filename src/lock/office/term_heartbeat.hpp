@@ -11,7 +11,8 @@ inline std::chrono::milliseconds steward_lease(Rank rank) {
 }
 
 // What it asks for on a host that is short of processors, where each takeover would bring on the next.
-inline constexpr std::chrono::milliseconds kLongestStewardGrace{400};
+// With the watcher's looks it must fit in 250 ms.
+inline constexpr std::chrono::milliseconds kLongestStewardGrace{220};
 
 // It beats on a thread of its own, by volatile writes, so neither a long pass nor a stalled disk silences it.
 std::unique_ptr<Activity> start_heartbeat(Platform& platform, Fabric& fabric, const OfficeMap& map,

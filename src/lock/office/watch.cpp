@@ -49,6 +49,26 @@ void OfficeWatch::listen_to(SeatedLife steward) {
   if (steward.life == 0 || (!has_beaten && flags_.unrevoked({steward}).empty())) silence_.reset();
 }
 
+// A stand-in has no heartbeat, so the count of terms is its sign of life. False if none has stalled.
+bool OfficeWatch::revoke_stalled_stand_ins(const TermLine& term) {
+  std::vector<SeatedLife> raised = flags_.read_raised();
+  std::erase_if(raised, [](const SeatedLife& who) { return who.life == last_ended(who.life); });
+  raised = flags_.unrevoked(std::move(raised));
+  std::erase_if(stand_ins_, [&](const auto& known) { return std::ranges::count(raised, known.first) == 0; });
+  bool any = false;
+  for (const SeatedLife& who : raised) {
+    Silence& silence = stand_ins_.try_emplace(who, who.life, steward_lease(Rank::passer_by)).first->second;
+    silence.observe({.count = static_cast<std::uint32_t>(term.number)}, platform_.now(),
+                    pool_.recovered_at());
+    silence.allow(kTripsToStandIn * pool_.costs().access);
+    if (!silence.dead()) continue;
+    platform_.mark("office.revoking", map_.shard());
+    pool_.revoke(who.seat, {who.life, seat_, Cause::silent});
+    any = true;
+  }
+  return any;
+}
+
 // A deposed leader still answers volatile reads, with a heartbeat that has stopped. But no strict read
 // succeeds there, and finding the next leader starts a grace. So the verdict is made again after such a read.
 OfficeState OfficeWatch::look() {
@@ -56,6 +76,8 @@ OfficeState OfficeWatch::look() {
     return silence_ && silence_->dead() && platform_.now() >= pool_.recovered_at() + kRecoverySpread;
   };
   OfficeState state = look_only();
+  if (pool_.lacks(map_.own_seat()) && !state.served() && revoke_stalled_stand_ins(state.term))
+    state = look_only();
   if (seems_dead()) state = look_only();
   if (!seems_dead()) return state;
   platform_.mark("office.revoking", map_.shard());

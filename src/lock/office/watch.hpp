@@ -1,5 +1,6 @@
 // Who has an office, for whoever waits for it. Nobody else watches a steward that has a life of its own, so
-// this also revokes one that has fallen silent. A holder in a peer's seat is watched as any peer is.
+// this also revokes one that has fallen silent, and a repair life that has stalled as a stand-in. A peer's
+// own life is watched as any peer is.
 #pragma once
 
 #include "fabric/batch_stream.hpp"
@@ -7,6 +8,9 @@
 #include "membership/silence.hpp"
 
 namespace fablock::detail {
+
+// Enough to take an office, let go of a column and leave again.
+inline constexpr int kTripsToStandIn = 48;
 
 struct OfficeState {
   TermLine term;
@@ -36,6 +40,7 @@ class OfficeWatch {
 
  private:
   void listen_to(SeatedLife steward);
+  bool revoke_stalled_stand_ins(const TermLine& term);
 
   Platform& platform_;
   Pool& pool_;
@@ -48,6 +53,7 @@ class OfficeWatch {
   const ReadSlot heartbeat_;
   std::optional<Beat> last_beat_;
   std::optional<Silence> silence_;  // Of the life that has the steward's flag raised.
+  std::map<SeatedLife, Silence> stand_ins_;
 };
 
 }  // namespace fablock::detail

@@ -1,5 +1,7 @@
 #include "server/core/answer.hpp"
 
+#include <algorithm>
+
 #include "server/core/state_machine.hpp"
 
 namespace fablock::detail::server {
@@ -9,11 +11,11 @@ using word::Verb;
 
 void put_reads(const word::Attach& client, const Request& run, const StripeView& stripe, Bytes& reply) {
   std::byte* next = word::extend(reply, run.read_bytes);
-  stripe.words().prefetch(run.reads);
+  std::ranges::copy(run.gathered, next);
   std::optional<View> pinned;
-  for (const auto& [address, size, is_pinned] : run.reads) {
+  for (const auto& [address, size, is_pinned, is_volatile] : run.reads) {
     if (!is_pinned) {
-      stripe.words().read(address, {next, size});
+      if (run.gathered.empty()) stripe.words().read(address, {next, size});
     } else {
       if (!pinned) pinned = stripe.state().streams.answer(client.stream, run.head.number);
       if (!pinned || pinned->size() < size) {
@@ -48,6 +50,11 @@ void identify(word::Attach& client, const StripeView& stripe) {
 bool has_seen_more(const word::Attach& client, const StripeView& stripe) {
   const State& state = stripe.state();
   if (client.region.restore != state.access.restore) return client.region.restore > state.access.restore;
+  if (client.restoring == 0 && client.seen.index != 0 && state.lineage.has_outlived(client.seen.index)) {
+    fail(Errc::refused, "it has had over ", Lineage::kMaxTerms,
+         " terms since this client's last visit, and cannot ",
+         "tell whether it has an old disk: run `fablock restore`, or delete the client's records");
+  }
   // A restore's own connection lasts from one term into the next.
   return client.seen.index > stripe.applied().index ||
          (client.restoring == 0 && !state.lineage.includes(client.seen.index, client.seen.term_name));
@@ -65,7 +72,7 @@ void answer(const word::Attach& client, const Request& request, const StripeView
   reply.clear();
   word::put(reply, word::Status::ok, stripe.applied().index);
   const auto [begin, end] = request.range;
-  if (request.verb == Verb::run) {
+  if (request.verb == Verb::run || !request.gathered.empty()) {
     put_reads(client, request, stripe, reply);
   } else if (request.verb == Verb::read_revocations) {
     if (!is_office_seat(begin))
@@ -84,8 +91,12 @@ void answer(const word::Attach& client, const Request& request, const StripeView
     word::put(reply,
               word::Welcome{client.region, stripe.applied().term, state.lineage.newest(), spec.stripe_bytes,
                             spec.table_bytes, state.first_served, spec.seats,
-                            static_cast<std::uint8_t>(spec.profile), greeting.format, greeting.has_steward, 0,
-                            static_cast<std::uint64_t>(greeting.settling / std::chrono::microseconds(1))});
+                            static_cast<std::uint8_t>(spec.profile), greeting.format, greeting.has_steward,
+                            !greeting.access.empty(),
+                            static_cast<std::uint32_t>(greeting.settling / std::chrono::microseconds(1)),
+                            client.wants_copy_name != 0 ? greeting.copy_name : 0});
+    if (!greeting.access.empty()) word::put_varint(reply, greeting.access.size());
+    word::put_bytes(reply, greeting.access);
   }
 }
 

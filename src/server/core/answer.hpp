@@ -12,6 +12,8 @@ struct Greeting {
   Duration settling{};
   std::uint8_t format = 0;
   bool has_steward = false;
+  std::uint32_t copy_name = 0;
+  Bytes access{};  // Who may use its file, if it tells this client.
 };
 
 // Fails unless the client means this region, and fills in what it has yet to learn of it.

@@ -127,6 +127,7 @@ void Checkpoint::make_plan(const Area& area) {
   plan_.push_back({save_after});
   plan_.push_back({free_carries});
   count_costs();
+  carried_ = std::ranges::count(changes.items, true, &Item::carried);
   planned_ = true;
 }
 

@@ -36,6 +36,8 @@ class Checkpoint {
   }
   // How much of its cost is for bytes, and not for their being scattered. From 0 to 1.
   double density() const { return density_; }
+  // How many of the changed pages stay in memory. The first piece decides that.
+  std::size_t carried() const { return carried_; }
 
   PageChanges changes;
   // For steps 2 and 4. The first piece adds the checksums and the carries.
@@ -72,6 +74,7 @@ class Checkpoint {
   Carry carried_directories_{CarryOf::directories}, carried_pages_{CarryOf::pages};
   std::vector<Action> plan_;
   double density_ = 1;
+  std::size_t carried_ = 0;
   bool planned_ = false;
   std::size_t next_ = 0;
 };

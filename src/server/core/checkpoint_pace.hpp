@@ -18,7 +18,15 @@ class CheckpointPace {
 
   explicit CheckpointPace(double first_load) : first_(std::min(first_load, 0.99)) {}
 
-  void note_progress(double progress) { progress_ = progress; }
+  // `freed` is the share of the memory that the checkpoint's end will give back.
+  void note_progress(double progress, double freed) {
+    progress_ = progress;
+    freed_ = freed;
+  }
+
+  // The pages that a checkpoint carries stay in memory. If it frees too little for the next one to keep step,
+  // the writers must leave the rest, so this much more of the memory counts as used.
+  double memory_set_aside() const { return progress_ * std::max(kRoomForTheNext - freed_, 0.0); }
 
   bool piece_is_due(double load) const { return lead(load) >= 0; }
   bool holds_writers(double load) const { return lead(load) > 1; }
@@ -30,6 +38,7 @@ class CheckpointPace {
 
  private:
   static constexpr double kMargin = 0.4;
+  static constexpr double kRoomForTheNext = 0.3;
   // A sync waits behind a piece of every server that shares the disk. journal/carries.md has the figures.
   static constexpr std::size_t kLargestPacedBytes = 1 << 20;
 
@@ -38,7 +47,7 @@ class CheckpointPace {
     return ((load - first_) / (1 - first_) - progress_ * (1 - kMargin)) / kMargin;
   }
 
-  double first_, progress_ = 0;
+  double first_, progress_ = 0, freed_ = 0;
 };
 
 }  // namespace fablock::detail::server

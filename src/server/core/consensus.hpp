@@ -27,6 +27,8 @@ class Consensus {
     virtual void on_deposed() = 0;
     // The lead will soon move to the server at that address. Gives the number of clients that were told.
     virtual std::size_t on_successor(const std::string& /*address*/) { return 0; }
+    // About how many are using this server.
+    virtual std::size_t count_processes() const = 0;
     // Follows each Store::apply() while it leads.
     virtual void on_applied() = 0;
     // Pipeline::wants_entry() may have become true, or Pipeline::crowded() false.

@@ -2,7 +2,6 @@
 
 #include <utility>
 
-#include "fabric/crowd.hpp"
 #include "server/core/answer.hpp"
 
 namespace fablock::detail::server {
@@ -27,6 +26,13 @@ bool is_steward(const word::Attach& client) {
 
 bool has_verb(View message, Verb verb) { return !message.empty() && static_cast<Verb>(message[0]) == verb; }
 
+// A welcome must fit in a connection's first message, so a long access list is left out altogether.
+Bytes unless_long(Bytes access) {
+  constexpr std::size_t kMostBytes = 512;
+  if (access.size() > kMostBytes) access.clear();
+  return access;
+}
+
 Bytes not_now(std::string reason) { return word::Redirect{0, "", std::move(reason)}.reply(); }
 
 }  // namespace
@@ -47,7 +53,7 @@ void FrontEnd::on_message(ConnectionId connection, View message) {
   if (client == nullptr) client = admit(connection, message);
   if (client == nullptr || client->failed) return;
   client->heard = loop_.now();
-  if (!only_reads(client->attach) || (readers_line_.empty() && readers_weight_ < kMaxBufferedBytes))
+  if (!only_reads(client->attach) || (readers_line_.empty() && readers_have_room()))
     return take_or_refuse(*client, message);
   ++client->held;
   readers_line_.emplace_back(connection, Bytes(message.begin(), message.end()));
@@ -56,17 +62,6 @@ void FrontEnd::on_message(ConnectionId connection, View message) {
 
 void FrontEnd::take_or_refuse(Client& client, View message) {
   if (const Result<> taken = attempt([&] { take(client, message); }); !taken) refuse(client, taken.error());
-}
-
-void FrontEnd::take_from_readers() {
-  while (!readers_line_.empty() && readers_weight_ < kMaxBufferedBytes) {
-    const auto [connection, message] = std::move(readers_line_.front());
-    readers_line_.pop_front();
-    if (Client* const client = find(connection)) {
-      --client->held;
-      take_or_refuse(*client, message);
-    }
-  }
 }
 
 FrontEnd::Client* FrontEnd::admit(ConnectionId connection, View message) {
@@ -116,6 +111,7 @@ void FrontEnd::take(Client& client, View message) {
                              verb == Verb::find_damage || verb == Verb::begin_restore;
   if (stripe == nullptr || (stripe_ == nullptr && !opens_restore)) return turn_away(client);
   if (verb == Verb::attach) identify(*client.attach, *stripe);
+  if (verb == Verb::attach && only_reads(client.attach)) count_as_reader(client);
   if (!upgraded_) require_upgrade_for(request);
   if (verb == Verb::attach && client.attach->urgent != 0) network_.serve_first(client.id);
   if (verb == Verb::attach && is_steward(*client.attach)) network_.serve_apart(client.id);
@@ -125,7 +121,7 @@ void FrontEnd::take(Client& client, View message) {
   if (client.pending.empty()) client.spoken = client.heard;
   client.weight += request.weight();
   if (only_reads(client.attach)) readers_weight_ += request.weight();
-  client.pending.push_back({std::move(request), asked_ + 1});
+  client.pending.push_back({std::move(request), asked_ + 1, client.heard});
   // A run that is sent again needs the round too, and only judging it will tell.
   if (!needs_turn(*client.attach, client.pending.back().request)) awaiting_round_.push_back(client.id);
   pace(client);
@@ -143,7 +139,7 @@ void FrontEnd::require_upgrade_for(const Request& request) const {
   }
 }
 
-// A client sends only a few of these ahead of their answers, so it must be getting them.
+// A client sends none of these while an answer is overdue, so it must be getting the answers.
 void FrontEnd::take_relaxed_run(Client& client, View message) {
   answer_relaxed_run(client, check_relaxed_run(message, *client.attach, options_.spec, options_.stripe));
   if (!stripe_->reads_were_sound()) return dismiss(client, not_now("it has found a fault"));
@@ -225,6 +221,8 @@ void FrontEnd::on_deposed() {
   ++depositions_;
   urgent_line_ = ordinary_line_ = awaiting_space_ = authors_ = {};
   awaiting_round_ = awaiting_commands_ = {};
+  awaiting_offer_.clear();
+  awaiting_pages_ = readers_awaiting_pages_ = {};
   readers_line_.clear();
   readers_weight_ = 0;
   std::vector<ConnectionId> attached;
@@ -296,6 +294,7 @@ void FrontEnd::turn() {
     for (std::deque<ConnectionId>* line : {&urgent_line_, &ordinary_line_}) fill_entry(*line);
     return;
   }
+  for (const ConnectionId connection : std::exchange(awaiting_offer_, {})) answer_ready(connection);
   for (; !awaiting_space_.empty(); awaiting_space_.pop_back())
     ordinary_line_.push_front(awaiting_space_.back());
   if (const std::optional<Error> full = pipeline_->lack_of_space()) refuse_for_space(*full);
@@ -318,7 +317,8 @@ void FrontEnd::fill_entry(std::deque<ConnectionId>& line) {
     line.pop_front();
     if (!waits) continue;
     const Pending& next = client->pending[client->judged];
-    if (proposer_ && &line == &ordinary_line_ && proposer_->should_await_space(next.request)) {
+    if (proposer_ && &line == &ordinary_line_ &&
+        proposer_->should_await_space(next.request, loop_.now() - next.arrived)) {
       awaiting_space_.push_back(client->id);
       pipeline_->hurry_checkpoint();
       continue;
@@ -367,7 +367,7 @@ void FrontEnd::confirm() {
         if (deposed != depositions_) return;
         confirmed_ = round;
         for (const ConnectionId connection : waiting) answer_ready(connection);
-        readers_weight_ = 0;
+        if (std::exchange(readers_weight_, 0) != 0) drop_readers_that_lag();
         if (!readers_line_.empty()) loop_.post([this] { take_from_readers(); });
       });
 }
@@ -384,6 +384,7 @@ void FrontEnd::answer_ready(ConnectionId connection) {
   Client* const client = find(connection);
   if (client == nullptr) return;
   while (client->judged > 0 && is_ready(*client) && network_.unsent_bytes(connection) < kMaxBufferedBytes) {
+    if (stripe_ != nullptr && !gather_reads(*client)) break;
     const Result<> made = attempt([&] { make_reply(*client); });
     // The reply may rest on damage. The Consensus is about to depose this server.
     if (stripe_ != nullptr && !stripe_->reads_were_sound()) return;
@@ -402,6 +403,10 @@ bool FrontEnd::is_ready(const Client& client) {
   if (stripe_ == nullptr) return stripe_for(client) != nullptr;
   const Pending& first = client.pending.front();
   if (!first.verdict.logged && first.round > confirmed_) return false;
+  if (first.request.verb == Verb::room && proposer_->should_await_offer(first.request.range)) {
+    awaiting_offer_.insert(client.id);
+    return false;
+  }
   if (first.verdict.after <= proposer_->applied()) return true;
   if (!first.verdict.logged) awaiting_commands_.push_back(client.id);
   return false;
@@ -411,7 +416,8 @@ void FrontEnd::make_reply(const Client& client) {
   const Pending& first = client.pending.front();
   const StripeView& stripe = *stripe_for(client);
   if (first.verdict.refusal) throw Error(*first.verdict.refusal);
-  if (first.request.verb == Verb::relaxed_run) return answer_relaxed_run(client, first.request.body);
+  if (first.request.verb == Verb::relaxed_run && first.request.gathered.empty())
+    return answer_relaxed_run(client, first.request.body);
   if (first.request.verb == Verb::attach && stripe_ != nullptr && has_seen_more(*client.attach, stripe)) {
     // A restore that has begun knows already.
     if (client.attach->read_only == 0 && !stripe.state().access.restoring)
@@ -427,7 +433,9 @@ void FrontEnd::make_reply(const Client& client) {
   Greeting greeting;
   if (first.request.verb == Verb::attach)
     greeting = {std::max(settled_at_ - loop_.now(), Duration{}),
-                upgraded_ ? word::kRegionFormat : std::uint8_t{0}, options_.has_steward};
+                upgraded_ ? word::kRegionFormat : std::uint8_t{0}, options_.has_steward, copy_name(stripe)};
+  if (first.request.verb == Verb::attach && client.attach->wants_access != 0)
+    greeting.access = unless_long(options_.describe_access());
   answer(*client.attach, first.request, stripe, greeting, reply_);
   add_what_no_store_knows(first.request);
 }
@@ -443,7 +451,9 @@ void FrontEnd::add_what_no_store_knows(const Request& request) {
     word::put(reply_, proposer_->allowance(), proposer_->pages_on_offer(),
               proposer_->new_pages_in(request.range));
   } else if (request.verb == Verb::read_revocations && request.range.begin == request.range.end) {
-    word::put(reply_, proposer_->allowance());
+    const State& state = stripe_->state();
+    const bool awaits_first_write = state.lineage.began_after(state.last_write.index);
+    word::put(reply_, proposer_->allowance(), static_cast<std::uint8_t>(awaits_first_write));
   } else if (request.verb == Verb::attach) {
     for (const std::string& address : mirrors_) word::put_text(reply_, address);
   }
@@ -467,27 +477,6 @@ void FrontEnd::keep_dropping_idle_lines() {
     dropping_idle_lines_ = false;
     volatile_lines_.drop_idle();
     keep_dropping_idle_lines();
-  });
-}
-
-// So that clients can tell a slow disk from a dead server. A crowd is more patient, and telling it as often
-// would make the server slower still.
-void FrontEnd::keep_saying_working() {
-  if (std::exchange(saying_working_, true)) return;
-  loop_.post_at(loop_.now() + word::kWorkingEvery / 2, [this] {
-    saying_working_ = false;
-    const Time now = loop_.now();
-    const Duration pause = word::kWorkingEvery * crowd_factor_of(std::exchange(beats_waiting_, 0));
-    for (auto& [id, client] : clients_) {
-      if (client.pending.empty()) continue;
-      keep_saying_working();
-      if (client.attach->role == Role::peer && client.attach->urgent != 0) ++beats_waiting_;
-      if (now - client.spoken < pause || network_.unsent_bytes(id) > 0) continue;
-      network_.send(id, word::message(word::Status::working, std::uint64_t{0}));
-      client.spoken = now;
-    }
-    // A disk that has filled up wakes nobody else.
-    if (saying_working_) turn();
   });
 }
 

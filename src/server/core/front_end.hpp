@@ -14,8 +14,10 @@
 #pragma once
 
 #include <deque>
+#include <set>
 
 #include "server/core/consensus.hpp"
+#include "server/core/gathering.hpp"
 #include "server/core/proposer.hpp"
 #include "server/core/volatile_lines.hpp"
 
@@ -27,6 +29,8 @@ struct FrontEndOptions {
   std::size_t max_connections = 8192;
   std::function<Bytes(View)> note_keeper{};
   bool has_steward = false;
+  std::uint32_t copy_name = 0;                                      // As in word::Welcome.
+  std::function<Bytes()> describe_access = [] { return Bytes(); };  // As in StoreOptions.
 };
 
 class FrontEnd : private Network::Handler, private Consensus::Listener {
@@ -35,6 +39,8 @@ class FrontEnd : private Network::Handler, private Consensus::Listener {
   static constexpr std::size_t kMaxBufferedBytes = 512 << 10;
   // All of a stripe's rows come on its steward's connection, which could commit only that much at a time.
   static constexpr std::size_t kMaxBufferedBytesOfASteward = 16 << 20;
+  // These two are for all users who may only read.
+  static constexpr std::size_t kMaxReaders = 256, kMaxUnsentBytesOfReaders = 32 << 20;
   static constexpr std::size_t kMaxVolatileBytes = 256 << 20;
   // A volatile page that nobody uses is dropped after once or twice this time.
   static constexpr std::chrono::seconds kVolatileIdle{10};
@@ -48,7 +54,9 @@ class FrontEnd : private Network::Handler, private Consensus::Listener {
   struct Pending {
     Request request;
     Round round = 0;  // The first that was asked for after it arrived.
+    Time arrived{};
     Proposer::Verdict verdict{};
+    Gathering gathering{};
     bool prepared = false;  // For a restore's beginning.
   };
 
@@ -58,10 +66,12 @@ class FrontEnd : private Network::Handler, private Consensus::Listener {
     std::deque<Pending> pending{};
     std::size_t judged = 0;  // So many of them, from the front.
     std::size_t weight = 0;
-    std::size_t held = 0;       // Its messages in readers_line_.
-    std::uint64_t settled = 0;  // As its last run said.
+    std::size_t held = 0;           // Its messages in readers_line_.
+    std::uint64_t settled = 0;      // As its last run said.
+    std::uint64_t pieces_told = 0;  // The checkpoints' progress, when it last heard of any.
     bool welcomed = false;
     bool in_line = false;
+    bool awaits_pages = false, has_gathered_more = false;
     bool paused = false;
     bool failed = false;  // A request of its has been refused, so nothing after that is taken.
     Time heard{}, spoken{};
@@ -75,6 +85,7 @@ class FrontEnd : private Network::Handler, private Consensus::Listener {
   void on_leading(const StripeView& stripe, Pipeline& pipeline) override;
   void on_deposed() override;
   std::size_t on_successor(const std::string& address) override;
+  std::size_t count_processes() const override;
   void on_applied() override;
   void on_room() override;
 
@@ -85,7 +96,6 @@ class FrontEnd : private Network::Handler, private Consensus::Listener {
   void take_or_refuse(Client& client, View message);
   void take(Client& client, View message);
   void take_relaxed_run(Client& client, View message);
-  void take_from_readers();
   void require_upgrade_for(const Request& request) const;
   bool shows_that_replies_arrive(Client& client, const word::RunHead& head) const;
   void turn_away(Client& client);
@@ -106,17 +116,34 @@ class FrontEnd : private Network::Handler, private Consensus::Listener {
   void answer_ready(ConnectionId connection);
   bool is_ready(const Client& client);
   void make_reply(const Client& client);
+  // The files of mirrors come and go, so all that were founded together count as one copy.
+  std::uint32_t copy_name(const StripeView& stripe) const {
+    if (consensus_.mirrors().empty()) return options_.copy_name;
+    return static_cast<std::uint32_t>(stripe.state().lineage.first());
+  }
   void add_what_no_store_knows(const Request& request);
   void pace(Client& client);
-  void keep_saying_working();
   void answer_relaxed_run(const Client& client, View accesses);
   void keep_dropping_idle_lines();
+
+  // front_end_shares.cpp
+  void count_as_reader(const Client& client);
+  bool readers_have_room() const;
+  void take_from_readers();
+  void drop_readers_that_lag();
+  bool gather_reads(Client& client);
+  void give_turns_at_the_file();
+  bool take_progress(Client& client);
+  void keep_saying_working();
 
   EventLoop& loop_;
   Network& network_;
   Consensus& consensus_;
   const FrontEndOptions options_;
   std::unordered_map<ConnectionId, Client> clients_;
+  std::set<ConnectionId> readers_;  // Some may have gone.
+  LoadAllowance loads_{loop_};
+  bool file_turn_posted_ = false;
 
   // All these are for as long as it leads.
   const StripeView* stripe_ = nullptr;
@@ -131,6 +158,8 @@ class FrontEnd : private Network::Handler, private Consensus::Listener {
       awaiting_space_;                // They have stepped out of the ordinary line until the next turn.
   std::deque<ConnectionId> authors_;  // Of the commands that are not applied yet.
   std::vector<ConnectionId> awaiting_round_, awaiting_commands_;
+  std::set<ConnectionId> awaiting_offer_;  // Their questions about room are looked at again in each turn.
+  std::deque<ConnectionId> awaiting_pages_, readers_awaiting_pages_;
   std::deque<std::pair<ConnectionId, Bytes>> readers_line_;
   std::size_t readers_weight_ = 0;  // Of what they have asked since the last confirmation.
 

@@ -5,7 +5,7 @@
 namespace fablock::detail::server {
 
 void Lineage::open(Index first, std::uint64_t name) {
-  if (terms_.size() == kMaxTerms) terms_.pop_front();
+  while (terms_.size() >= kMaxTerms) terms_.pop_front();
   terms_.push_back({first, name});
 }
 

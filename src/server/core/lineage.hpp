@@ -22,13 +22,21 @@ struct WriteId {
 
 class Lineage {
  public:
-  static constexpr std::size_t kMaxTerms = 256;
+  static constexpr std::size_t kMaxTerms = 16384;  // Each adds 16 bytes to the stripe's state.
 
   void open(Index first, std::uint64_t name);
   // 0 before the first term.
   std::uint64_t newest() const { return terms_.empty() ? 0 : terms_.back().name; }
+  // Tells apart the stripes that began as copies of one unused file. It is 0 once the first term is
+  // forgotten.
+  std::uint64_t first() const {
+    return terms_.empty() || terms_.size() >= kMaxTerms ? 0 : terms_.front().name;
+  }
   // Whether the stripe can have been at that index in the term of that name. True if it is too long ago.
   bool includes(Index index, std::uint64_t name) const;
+  bool began_after(Index index) const { return terms_.empty() || index < terms_.front().first; }
+  // Whether kMaxTerms have begun since that index.
+  bool has_outlived(Index index) const { return terms_.size() >= kMaxTerms && began_after(index); }
 
   // The last entry up to that one which opens no term. It has no name if its term is forgotten.
   WriteId last_write(Index last) const;

@@ -38,18 +38,27 @@ std::string StoredNode::damage(const Area& area, const Result<>& read) const {
               read ? " are damaged" : text(" cannot be read (", read.error().what(), ")"));
 }
 
-Pages::Pages(Disk& disk, const Area& area, Sum root, std::size_t cache_bytes,
-             std::pmr::memory_resource& memory)
+Pages::Pages(Disk& disk, const Area& area, Sum root, PageBudget budget, std::pmr::memory_resource& memory)
     : disk_(disk),
       area_(area),
-      cache_pages_(cache_bytes / kPageBytes),
+      budget_(budget),
       pool_(memory),
-      shortcuts_(std::bit_ceil(2 * std::min(cache_pages_, area.pages()))),
+      shortcuts_(std::bit_ceil(2 * std::min(budget.cached, area.pages()))),
       top_{.page = pool_.take(),
            .children = std::make_unique<std::array<Node*, kFanOut>>(),
            .level = static_cast<std::uint8_t>(area.depth() + 1),
            .dirty = true} {
   *top_.page = {root};
+}
+
+bool Pages::is_loaded_or_hole(PageNumber number) const {
+  const Node* node = &top_;
+  for (unsigned level = top_.level; level-- > 0;) {
+    const std::size_t slot = number / span_of(level) % kFanOut;
+    if ((*node->children)[slot] == nullptr) return (*node->page)[slot] == kHole;
+    node = (*node->children)[slot];
+  }
+  return true;
 }
 
 std::byte* Pages::find_slowly(PageNumber number) {
@@ -237,7 +246,8 @@ void Pages::list_stored(PageNumber number, std::vector<StoredNode>& into) {
 // Second chance: a node goes if it has not been used since it was last looked at.
 void Pages::evict() {
   const std::size_t steps = kEvictionSteps + kEvictionStepsForANode * std::exchange(newly_loaded_, 0);
-  for (std::size_t step = 0; step < steps && loaded_.size() > cache_pages_ + unsaved_pages(); ++step) {
+  const std::size_t most = unsaved_pages() + budget_.unchanged_beside(unsaved_pages());
+  for (std::size_t step = 0; step < steps && loaded_.size() > most; ++step) {
     std::unique_ptr<Node> node = std::move(loaded_.front());
     loaded_.pop_front();
     if (node->parent != nullptr) forget_shortcut(*node);

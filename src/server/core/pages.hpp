@@ -75,14 +75,27 @@ struct PageChanges {
   std::vector<Item> items;  // They come after the holes.
 };
 
+// In pages. Those that are as the file has them give way to changed ones, so that the two share one limit.
+struct PageBudget {
+  std::size_t cached, changed;
+
+  std::size_t unchanged_beside(std::size_t unsaved) const {
+    return std::clamp(changed - std::min(changed, unsaved), cached / 8, cached);
+  }
+};
+
 class Pages {
  public:
-  Pages(Disk& disk, const Area& area, Sum root, std::size_t cache_bytes, std::pmr::memory_resource& memory);
+  Pages(Disk& disk, const Area& area, Sum root, PageBudget budget, std::pmr::memory_resource& memory);
 
   // A pointer lasts until the next evict() or freeze(). Null stands for a hole.
   const std::byte* find(PageNumber number) {
     const Shortcut& known = shortcut(number);
     return known.tag >> 1 == number ? known.bytes : find_slowly(number);
+  }
+  // Whether find() would read nothing from the file.
+  bool is_at_hand(PageNumber number) {
+    return shortcut(number).tag >> 1 == number || is_loaded_or_hole(number);
   }
   // The caller changes only those lines.
   std::byte* change(PageNumber number, LineSet lines) {
@@ -170,6 +183,7 @@ class Pages {
     const Shortcut& known = shortcut(number);
     return known.tag == (number << 1 | 1) ? known : change_slowly(number);
   }
+  bool is_loaded_or_hole(PageNumber number) const;
   std::byte* find_slowly(PageNumber number);
   const Shortcut& change_slowly(PageNumber number);
   const Shortcut& make_shortcut(Node& node);
@@ -188,7 +202,7 @@ class Pages {
 
   Disk& disk_;
   const Area& area_;
-  const std::size_t cache_pages_;
+  const PageBudget budget_;
   PagePool pool_;
   std::vector<Shortcut> shortcuts_;
   Node top_;                                  // Its one child is the tree's root. It is not stored.

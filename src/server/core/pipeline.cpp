@@ -9,6 +9,8 @@ bool Pipeline::wants_entry() const { return committer_.wants_entry() && !store_.
 
 bool Pipeline::crowded() const { return store_.crowded(); }
 
+std::uint64_t Pipeline::checkpoint_pieces() const { return store_.checkpoint_pieces(); }
+
 void Pipeline::after_each_command(Step step) { store_.machine().after_each_command(std::move(step)); }
 
 std::optional<Error> Pipeline::lack_of_space() const {
@@ -18,10 +20,20 @@ std::optional<Error> Pipeline::lack_of_space() const {
 
 Room Pipeline::room() { return committer_.room(store_.room()); }
 
+std::uint64_t Pipeline::pages_in_doubt() { return committer_.pages_in_doubt(store_.room()); }
+
 void Pipeline::promise_pages(std::uint64_t pages) { store_.promise_pages(pages); }
 
 bool Pipeline::checkpoint_is_going_on() const { return store_.checkpoint_is_going_on(); }
 
-void Pipeline::hurry_checkpoint() { store_.hurry_checkpoint(); }
+bool Pipeline::room_may_grow() {
+  return checkpoint_is_going_on() || committer_.another_checkpoints() || pages_in_doubt() != 0;
+}
+
+bool Pipeline::shares_its_disk() const { return store_.shares_its_disk(); }
+
+void Pipeline::hurry_checkpoint() {
+  if (checkpoint_is_going_on()) store_.hurry_checkpoint();
+}
 
 }  // namespace fablock::detail::server

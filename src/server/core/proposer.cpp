@@ -99,8 +99,22 @@ std::optional<std::uint64_t> Proposer::pages_to_promise(View accesses) {
   return pages;
 }
 
-bool Proposer::should_await_space(const Request& request) {
-  return pipeline_.checkpoint_is_going_on() && !request.control && !pages_to_promise(request.recorded);
+// Nothing tells of the checkpoints of other stripes on the same disk, so a shortage gets a short time to
+// pass.
+bool Proposer::should_await_space(const Request& request, Duration waited) {
+  constexpr std::chrono::seconds kPassingShortage{1};
+  const bool may_pass = pipeline_.shares_its_disk() && waited < kPassingShortage;
+  const bool may_grow = may_pass || pipeline_.room_may_grow();
+  return may_grow && !request.control && !pages_to_promise(request.recorded);
+}
+
+// A client adds up the pages of a whole commit, of which the server sees only this range. So it is also
+// spared a small offer that may yet double.
+bool Proposer::should_await_offer(AddressRange range) {
+  constexpr std::uint64_t kAmple = (128 << 20) / kPageBytes;
+  const std::uint64_t in_doubt = pipeline_.pages_in_doubt();
+  const std::uint64_t wanted = in_doubt == 0 ? 0 : new_pages_in(range);
+  return wanted != 0 && pages_on_offer() < wanted + std::min(in_doubt, kAmple);
 }
 
 void Proposer::promise_space(View accesses) {

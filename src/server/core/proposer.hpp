@@ -33,7 +33,9 @@ class Proposer {
     return payload_.size() + kMaxCommandHeadBytes + request.recorded.size() <= kMaxPayloadBytes;
   }
   // Whether it lacks space that may only seem to be taken. Its client may have been offered that space.
-  bool should_await_space(const Request& request);
+  bool should_await_space(const Request& request, Duration waited);
+  // The same for a question about room, whose answer should wait for a mirror that may have more.
+  bool should_await_offer(AddressRange range);
   // For a request that may need logging. If it does, it joins the next entry.
   Verdict judge(word::Attach& client, const Request& request);
   // Empty if nothing has joined it. A mirror of format 3 refuses one that is compressed.

@@ -82,14 +82,17 @@ bool was_used(const Recovery& found) {
          (!found.state.streams.empty() || std::ranges::any_of(found.state.access.ended, is_revoked));
 }
 
-std::optional<Fault> fault_by_marks(const Recovery& found, const StoreOptions& options) {
+Claim claim_of(const Recovery& found, const StoreOptions& options) {
   const Ledger& ledger = found.ledger;
-  const Claim claim{{ledger.restore, found.log_end()},
-                    options.moved ? 0 : ledger.marked_at,
-                    (found.unapplied.empty() ? ledger.position : found.unapplied.back().position).index,
-                    ledger.named_stints(),
-                    options.marks->floors()};
-  const std::optional<Doubt> doubt = options.marks->testimony().doubt(claim);
+  return {{ledger.restore, found.log_end()},
+          options.moved ? 0 : ledger.marked_at,
+          (found.unapplied.empty() ? ledger.position : found.unapplied.back().position).index,
+          ledger.named_stints(),
+          options.marks->floors()};
+}
+
+std::optional<Fault> fault_by_marks(const Recovery& found, const StoreOptions& options) {
+  const std::optional<Doubt> doubt = options.marks->testimony().doubt(claim_of(found, options));
   if (!doubt) return std::nullopt;
   switch (doubt->kind) {
     case Doubt::Kind::outranked:
@@ -149,6 +152,11 @@ Recovery recover(Disk& disk, const Area& area, TwinRecord& ledger, const StoreOp
     // What --moved cannot help comes first.
     if (!moving_explains(fault->kind)) found.fault.reset();
     note(found, *fault);
+  }
+  // A restore must name this loss. But --moved may still serve the copy, beside its original.
+  if (found.fault && found.fault->kind == Kind::copied) {
+    if (const std::optional<std::string> mark = options.marks->mark_of_later_copy(claim_of(found, options)))
+      found.damage.push_back(text("its file is a copy, and the mark ", *mark, " remembers later state"));
   }
   return found;
 }

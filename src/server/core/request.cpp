@@ -24,6 +24,7 @@ class Parser {
       take_range(word::kMaxRoomBytes);
     } else if (verb == Verb::relaxed_run) {
       word::put_bytes(request_.body, relaxed_run(client->role));
+      if (client->role == Role::observer) list_relaxed_reads();
     } else if ((client->role == Role::control) == (verb == Verb::run)) {
       fail(Errc::refused, "that request does not belong on this kind of connection");
     } else {
@@ -72,7 +73,8 @@ class Parser {
     if (client.stripe != stripe_ || client.stripes != spec_.stripes) {
       fail(Errc::refused, "it serves stripe ", stripe_, " of a region with ", spec_.stripes,
            ", but is number ", client.stripe, " in a list of ", client.stripes,
-           ": list every server in order, as in tcp://A:PORT,B:PORT");
+           ": list every stripe's server in order, as in tcp://A:PORT,B:PORT, and join a stripe's mirrors "
+           "with +");
     }
     if (client.role == Role::peer) require_seats(client.seat, 1);
     request_.attach = client;
@@ -100,6 +102,15 @@ class Parser {
     }
     if (!is_recorded) return;
     has_plain_reads ? record_without_plain_reads() : word::put_bytes(request_.recorded, reader_.rest());
+  }
+
+  // An observer's relaxed run has nothing else.
+  void list_relaxed_reads() {
+    for (word::AccessReader accesses(request_.body); !accesses.done();) {
+      const word::Access access = accesses.take();
+      request_.reads.push_back({access.address, access.size, false, access.operation == word::kVolatileRead});
+      request_.read_bytes += access.size;
+    }
   }
 
   void record_without_plain_reads() {

@@ -12,6 +12,7 @@ struct Request {
     Address address;
     std::uint32_t size;
     bool pinned;
+    bool is_volatile = false;
   };
 
   word::Verb verb = word::Verb::attach;
@@ -24,6 +25,9 @@ struct Request {
   std::optional<Command> control{};  // For a revocation, or a restore's beginning or end.
   AddressRange range{};              // Of addresses or of seats.
   Bytes body{};                      // Of a note or a relaxed run.
+  // If the reads need the file, they are made over several turns (gathering.hpp). These are their bytes so
+  // far, with gaps for the pinned ones.
+  Bytes gathered{};
 
   // Roughly what it and its reply take up in memory.
   std::size_t weight() const {

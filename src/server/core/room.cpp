@@ -18,6 +18,7 @@ std::uint64_t RoomGauge::free_pages(Time now, std::uint64_t growth) {
     // A debt that is paid between the two questions counts twice. In the other order it would not count.
     std::ignore = attempt([&] {
       const std::uint64_t others = disk_.share_debt(told_ * kPageBytes), free = disk_.free_bytes();
+      has_neighbours_ = others != 0;
       free_pages_ = (free - std::min(free, others)) / kPageBytes;
     });
   }

@@ -26,9 +26,11 @@ class RoomGauge {
   std::uint64_t free_pages(Time now, std::uint64_t growth);
   // Some of those have been written.
   void expire() { due_ = {}; }
+  bool has_neighbours() const { return has_neighbours_; }
 
  private:
   Disk& disk_;
+  bool has_neighbours_ = false;
   std::uint64_t free_pages_ = 0;  // Less what the others owe.
   std::uint64_t told_ = 0;        // What they take this one to owe.
   Time due_{};

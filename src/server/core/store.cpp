@@ -21,6 +21,7 @@ void Store::Parts::start() {
   ledger.fault = fault_number(fault ? std::optional(fault->kind) : std::nullopt);
   ledger_record.save(ledger.stored());
   hard_state_record.save(hard_state);
+  if (ledger.position.index == 0) discard_log_beyond_ring();
   // A log that is about to be dropped gets no more than a place.
   if (fault) found.flushes.clear();
   log.emplace(loop, disk, area, hard_state_record,
@@ -32,6 +33,13 @@ void Store::Parts::start() {
   ledger.free_other_carries(disk, area);  // rule: freeing carries after a crash
   log->erase_below(ledger.erase_below);
   loop.post([this] { consider_checkpoint(); });
+}
+
+// A ledger that was lost took the log's length with it. Nothing would read or erase the old log's far end.
+void Store::Parts::discard_log_beyond_ring() {
+  for (const auto [begin, end] : {area.log_from(ledger.log_blocks * kBlockBytes), area.rest_of_log()}) {
+    if (begin < end) disk.discard(begin, end - begin);
+  }
 }
 
 // The log must be on disk, and no checkpoint under way. The ledger speaks of the mark only once it is there.
@@ -194,8 +202,8 @@ bool Store::congested() const {
 }
 
 bool Store::crowded() const {
-  const double load = parts_->load();
-  return load > 1 || (parts_->under_way && parts_->under_way->pace.holds_writers(load));
+  return parts_->load() > 1 ||
+         (parts_->under_way && parts_->under_way->pace.holds_writers(parts_->paced_load()));
 }
 
 bool Store::memory_is_full() const { return parts_->under_way && parts_->memory_load() > 1; }
@@ -244,6 +252,8 @@ std::optional<Error> Store::lack_of_space() const {
   if (!trouble || trouble->code() != Errc::no_space) return std::nullopt;
   return Error(Errc::no_space, text("the server's disk is full: ", trouble->what()));
 }
+
+bool Store::shares_its_disk() const { return parts_->gauge.has_neighbours(); }
 
 DiskUse Store::disk_use() const { return parts_->disk.use(); }
 

@@ -136,6 +136,8 @@ class Store {
   // Until such a checkpoint ends, room() counts the pages that it has written twice.
   bool checkpoint_is_going_on() const;
   void hurry_checkpoint();
+  // Whether another stripe is being served from its file.
+  bool shares_its_disk() const;
   DiskUse disk_use() const;
   // Then it stores nothing more, a truncation included, until there is room or it is wiped.
   bool checkpoint_lacks_space() const;

@@ -47,7 +47,8 @@ void Store::Parts::go_on() {
 }
 
 void Store::Parts::consider_checkpoint() {
-  if (under_way && under_way->paused && (in_a_hurry() || under_way->pace.piece_is_due(load()))) write_piece();
+  if (under_way && under_way->paused && (in_a_hurry() || under_way->pace.piece_is_due(paced_load())))
+    write_piece();
   if (!log || under_way || stopping || (fault && !filling)) return;
   const double first_load = hastened(CheckpointPace::kFirstLoad);
   const bool log_is_long = log_load() > first_load && applied != ledger.position && !filling;
@@ -94,7 +95,8 @@ void Store::Parts::launch_checkpoint() {
 void Store::Parts::write_piece() {
   UnderWay& job = *under_way;
   job.paused = false;
-  const std::size_t bytes = in_a_hurry() ? Checkpoint::kLargestPieceBytes : job.pace.piece_bytes(load());
+  const std::size_t bytes =
+      in_a_hurry() ? Checkpoint::kLargestPieceBytes : job.pace.piece_bytes(paced_load());
   loop.offload(
       Worker::checkpoint,
       [this, &job, bytes] {
@@ -113,7 +115,8 @@ void Store::Parts::end_piece(const Result<>& outcome) {
     return on_flush_failed(outcome.error());
   }
   if (under_way->checkpoint.done()) return end_checkpoint();
-  under_way->pace.note_progress(under_way->checkpoint.progress());
+  const std::size_t freed = under_way->checkpoint.changes.items.size() - under_way->checkpoint.carried();
+  under_way->pace.note_progress(under_way->checkpoint.progress(), 1.0 * freed / max_dirty_pages());
   under_way->paused = true;
   // Scattered pages must not keep discarded bytes in the file for longer.
   const bool erases = under_way->checkpoint.midway.erase_below != ledger.erase_below;
@@ -137,7 +140,7 @@ void Store::Parts::end_checkpoint() {
   checkpoint_trouble.reset();
   const std::unique_ptr<UnderWay> job = std::move(under_way);
   pages->finish(job->checkpoint.changes);
-  carried_pages = std::ranges::count(job->checkpoint.changes.items, true, &PageChanges::Item::carried);
+  carried_pages = job->checkpoint.carried();
   gauge.expire();
   ledger = job->checkpoint.after;
   if (job->done) job->done();

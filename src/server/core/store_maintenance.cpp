@@ -33,7 +33,7 @@ void StoreMaintenance::clear(Step cleared) const {
     parts.filling = parts.wipe_waits = false;
     parts.found.stranded = parts.found.unapplied = {};
     parts.found.losses = parts.found.damage = {};
-    parts.pages.emplace(parts.disk, parts.area, kHole, parts.options.cache_bytes, *parts.options.page_memory);
+    parts.pages.emplace(parts.disk, parts.area, kHole, parts.page_budget(), *parts.options.page_memory);
     parts.pages->discard({0, parts.area.pages()});
     parts.machine.replace(blank_state(parts.options.label));
     parts.applied = kFirstPosition;

@@ -27,7 +27,7 @@ class Store::Parts : public Log::Listener {
         listener(listener),
         found(recover(disk, area, ledger_record, options)),
         hard_state(hard_state_record.load().value_or(Bytes())),
-        pages(std::in_place, disk, area, ledger.root, options.cache_bytes, *options.page_memory),
+        pages(std::in_place, disk, area, ledger.root, page_budget(), *options.page_memory),
         machine(*pages, this->options.label, options.stripe, std::move(found.state)) {
     std::exchange(found.carried_directories, Carry(CarryOf::directories)).put_into(*pages);
     const Carry carried = std::exchange(found.carried_pages, Carry(CarryOf::pages));
@@ -40,6 +40,7 @@ class Store::Parts : public Log::Listener {
   }
 
   void start();
+  void discard_log_beyond_ring();
   void make_mark();
   void keep_watching();
   std::uint64_t pages_left();
@@ -77,6 +78,7 @@ class Store::Parts : public Log::Listener {
   std::size_t max_dirty_pages() const {
     return options.cache_bytes / kPageBytes * longest_log_bytes(options.label.spec) / kLogBytesInArea;
   }
+  PageBudget page_budget() const { return {options.cache_bytes / kPageBytes, max_dirty_pages()}; }
   // A checkpoint of a copy should be short, since the entries that come meanwhile stay in memory.
   std::size_t max_copied_bytes() const { return options.cache_bytes / 4; }
   // As in CheckpointPace.
@@ -89,6 +91,9 @@ class Store::Parts : public Log::Listener {
     return static_cast<double>(pages->unsaved_pages() - pages->copied_pages()) / max_dirty_pages();
   }
   double load() const { return std::max(log_load(), memory_load()); }
+  double paced_load() const {
+    return std::max(log_load(), memory_load() + under_way->pace.memory_set_aside());
+  }
 
   EventLoop& loop;
   Disk& disk;

@@ -13,6 +13,8 @@ class StripeMarks {
 
   // As it was before the area was opened, but for its place, which save() may change.
   virtual const Testimony& testimony() const = 0;
+  // For a copy: the path of a mark by which another file of the pool has writes that this one lacks.
+  virtual std::optional<std::string> mark_of_later_copy(const Claim& /*copy*/) const { return std::nullopt; }
   // Whether a client had written to any stripe of this file by then.
   virtual bool file_had_writes() const = 0;
   // As Claim::floors.

@@ -29,6 +29,8 @@ class Words {
     }
   }
 
+  // Whether its page can be read without the file.
+  bool is_at_hand(Address address) const { return pages_.is_at_hand(page_of(address)); }
   // As Pool::next_written().
   AddressRange next_written(AddressRange within) const;
   // Whether writing there would take no more of the disk.

@@ -33,7 +33,7 @@ void Channel::on_own_thread(void (Channel::*step)()) {
 
 // The socket must have no operation under way.
 bool Channel::move_if_asked() {
-  if (destination_ == nullptr || awaiting_room_ || lane_) return false;
+  if (destination_ == nullptr || awaiting_room_ || lane_ || !can_take_sockets(*destination_)) return false;
   const std::lock_guard wire_lock(wire_mutex_);
   std::error_code code;
   const tcp protocol = socket_.local_endpoint(code).protocol();
@@ -138,7 +138,8 @@ Result<bool> Channel::decrypt(std::size_t size) {
   return attempt([&] {
     const std::lock_guard lock(wire_mutex_);
     framing_.receive(View(input_).first(size));
-    if (size == input_.size() && !screen_) input_.resize(std::min(4 * size, kLargeReadBytes));
+    const std::size_t most = keeps_buffers() ? kLargeReadBytes : word::kRestingBufferBytes;
+    if (size == input_.size() && !screen_) input_.resize(std::min(4 * size, most));
     return !framing_.output().empty();
   });
 }
@@ -159,6 +160,7 @@ void Channel::parse() {
       if (screen_) {
         lock.unlock();
         allowed_ = std::exchange(screen_, {})(lane_ ? *lane_->socket() : socket_);
+        if (lane_) lane_->vouch_for_trunk();
         lock.lock();
       }
       allowed_ == Intent::write ? inbox_.push(*message) : inbox_.push(as_readers(*message));
@@ -166,6 +168,7 @@ void Channel::parse() {
       stalled = stalled_ = max_message_bytes_ == 0 || inbox_.bytes() >= kMaxInboxBytes;
       if (stalled) break;
     }
+    if (!keeps_buffers()) framing_.shrink();
   });
   if (arrived) events_.arrived(served_first_);
   if (!parsed) return end(parsed.error());
@@ -176,6 +179,7 @@ std::optional<View> Channel::take_message() {
   if (taking_.bytes() == 0) {
     const std::lock_guard lock(mutex_);
     taking_.refill_from(inbox_);
+    if (!keeps_buffers()) inbox_.shrink();
     if (max_message_bytes_ != 0 && std::exchange(stalled_, false)) on_own_thread(&Channel::parse);
   }
   return taking_.pop();
@@ -218,6 +222,8 @@ void Channel::write() {
 }
 
 std::size_t Channel::put_on_wire(View bytes) {
+  // A channel that is paused has no read under way to tell it.
+  if (lane_ && lane_->has_ended()) throw broken(asio::error::eof);
   if (lane_) return lane_->send(bytes);
   const ssize_t size =
       ::send(socket_.native_handle(), bytes.data(), bytes.size(), MSG_NOSIGNAL | MSG_DONTWAIT);
@@ -237,6 +243,7 @@ Result<bool> Channel::write_some() {
     const View output = open_ ? framing_.output() : View();
     const std::size_t size = output.empty() ? 0 : put_on_wire(output);
     if (size > 0) framing_.sent(size);
+    if (!keeps_buffers()) sending_.shrink(), framing_.shrink();
     lock.lock();
     framed_bytes_ = framing_.unsent_bytes();
     drained = framed_bytes_ == 0 && backlogged_;
@@ -263,6 +270,7 @@ void Channel::close_here() {
   closed_ = true;
   std::error_code ignored;
   socket_.close(ignored);
+  if (lane_) lane_->close();
 }
 
 }  // namespace fablock::detail::server

@@ -18,7 +18,7 @@ class Channel : public std::enable_shared_from_this<Channel> {
  public:
   // Says what the other end may do, or refuses it by throwing. It sees an incoming connection at its first
   // message, and a dialled one at its first bytes, since a socket has no owner until it is accepted.
-  using Screen = std::function<Intent(const tcp::socket&)>;
+  using Screen = std::function<Intent(tcp::socket&)>;
 
   // They are called with no lock held, perhaps after close().
   struct Events {
@@ -65,6 +65,8 @@ class Channel : public std::enable_shared_from_this<Channel> {
   void close_here();
 
  private:
+  // Mirrors and stewards are few, and heartbeats are small. Senders may be hundreds.
+  bool keeps_buffers() const { return served_first_; }
   void on_own_thread(void (Channel::*step)());
   tcp::socket::executor_type own_thread() const;
   bool move_if_asked();

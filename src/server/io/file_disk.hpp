@@ -1,6 +1,7 @@
 // The real Disk. It never maps the file, so a full or failing disk gives an error and not a signal.
 #pragma once
 
+#include <atomic>
 #include <mutex>
 
 #include "fabric/file/distant_mark.hpp"
@@ -30,6 +31,9 @@ class FileDisk : public Disk {
     debts_.emplace(medium_, stripe, stripes);
   }
 
+  // What use() says from now on.
+  void set_second_mark(SecondMark second_mark) { second_mark_ = second_mark; }
+
   void resize(std::uint64_t size) const;
 
  private:
@@ -41,7 +45,7 @@ class FileDisk : public Disk {
   void write(int descriptor, std::uint64_t offset, View bytes, int flags) const;
 
   const Medium& medium_;
-  const SecondMark second_mark_ = second_mark_of(medium_);
+  std::atomic<SecondMark> second_mark_ = second_mark_of(medium_);
   // The kernel reports a failed write-back once to each open file. So each write_through() has one to itself
   // while it lasts, and none shares that of sync(), which must hear of every write since the last.
   const Descriptor synced_;

@@ -9,12 +9,32 @@ FileMarks::FileMarks(StripeFile& file, std::uint32_t stripe, std::optional<std::
                      std::function<RestoredTo()> table_floors)
     : medium_(file.medium()),
       disk_(file.disk()),
+      pool_id_(file.label().id),
+      stripe_(stripe),
       marks_(file.medium(), file.label().id, stripe, mirror),
       testimony_(marks_.read()),
       file_had_writes_(has_taken_writes(file.medium())),
       stint_(system_platform().random() | 1),
       table_floors_(std::move(table_floors)),
+      siblings_(medium_, disk_, file.label(), stripe),
       mark_{.pool_id = file.label().id, .floors = testimony_.floors} {}
+
+void FileMarks::stage() {
+  const std::lock_guard lock(mutex_);
+  mark_.staged = !testimony_.damaged && std::ranges::all_of(testimony_.of_this_pool, [](const auto& heard) {
+    return heard.first.staged;
+  });
+}
+
+std::optional<std::string> FileMarks::mark_of_later_copy(const Claim& copy) const {
+  const std::filesystem::path folder = std::filesystem::absolute(marks_.path()).parent_path();
+  for (const auto& [mark, path, stripe] : find_marks_of_pool(pool_id_, medium_.access(), {folder})) {
+    if (stripe == stripe_ && !mark.staged &&
+        (mark.rank.restore > copy.rank.restore || copy.has_last_write(mark) == Claim::Has::no))
+      return path;
+  }
+  return std::nullopt;
+}
 
 RestoredTo FileMarks::floors() const { return restored_to(medium_); }
 
@@ -56,6 +76,17 @@ void FileMarks::write() {
   mark_.floors = mark_.floors.raised_to(floors_in_file());
   open_ = marks_.write(mark_, Marks::Sync::yes);
   testimony_.place = marks_.place();
+  next_try_ = Time::min();
+  make_missing_marks();
+}
+
+// The state folder's disk may have been full for only a moment.
+void FileMarks::make_missing_marks() {
+  const Time now = system_platform().now();
+  if (now < next_try_) return;
+  next_try_ = now + std::chrono::milliseconds(100);
+  open_.make_missing(mark_);
+  disk_.set_second_mark(open_.second_mark());
 }
 
 // A mark that the power takes back is only behind the file, which is allowed.
@@ -65,9 +96,11 @@ void FileMarks::note_flush(std::uint64_t end, bool writes) {
     disk_.write_through(taken_writes_offset(), word::message(std::uint64_t{1}));
     writes_stamped_ = true;
   }
+  if (writes) siblings_.note_write();
   mark_.rank.count = std::max(mark_.rank.count, end);
   if (writes) mark_.written = {stint_, end};
   if (!open_.put(mark_)) fail_errno(marks_.path());
+  make_missing_marks();
 }
 
 }  // namespace fablock::detail::server

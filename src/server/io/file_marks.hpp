@@ -4,6 +4,7 @@
 #include <mutex>
 
 #include "server/core/stripe_marks.hpp"
+#include "server/io/siblings.hpp"
 #include "server/io/stripe_file.hpp"
 
 namespace fablock::detail::server {
@@ -14,7 +15,11 @@ class FileMarks final : public StripeMarks {
   FileMarks(StripeFile& file, std::uint32_t stripe, std::optional<std::uint32_t> mirror,
             std::function<RestoredTo()> table_floors);
 
+  // For a server that only a restore will use. Its marks say that nothing has been used here, if that is so.
+  void stage();
+
   const Testimony& testimony() const override { return testimony_; }
+  std::optional<std::string> mark_of_later_copy(const Claim& copy) const override;
   bool file_had_writes() const override { return file_had_writes_; }
   RestoredTo floors() const override;
   std::uint64_t begin_stint(std::span<const Stint> earlier) override;
@@ -27,9 +32,12 @@ class FileMarks final : public StripeMarks {
   LastWrite last_write_at(CopyRank rank) const;
   RestoredTo floors_in_file() const { return floors().raised_to(table_floors_()); }
   void write();
+  void make_missing_marks();
 
   const Medium& medium_;
-  Disk& disk_;
+  FileDisk& disk_;
+  const std::uint64_t pool_id_;
+  const std::uint32_t stripe_;
   const Marks marks_;
   Testimony testimony_;
   const bool file_had_writes_;
@@ -37,9 +45,11 @@ class FileMarks final : public StripeMarks {
   const std::function<RestoredTo()> table_floors_;
 
   std::mutex mutex_;
+  Siblings siblings_;
   Mark mark_;
   std::vector<Stint> recent_;
   OpenMarks open_;
+  Time next_try_ = Time::min();
   bool writes_stamped_ = false;
 };
 

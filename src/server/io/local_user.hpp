@@ -10,13 +10,13 @@ namespace fablock::detail::server {
 
 // What the user at the other end of a connection on this machine may do: anything for root and the server's
 // own user, and else what the file's mode and access list say. Fails with Errc::refused if that is nothing.
-Intent local_access(const asio::ip::tcp::socket& socket, const Medium& file);
+Intent local_access(asio::ip::tcp::socket& socket, const Medium& file);
 
 // A message from a user who may only read, as the core must see it. Fails with Errc::refused if it is a
 // mirror's.
 word::Bytes as_readers(word::View message);
 
-// Who may use the file, for another mirror of this machine.
+// Who may use the file, for a client or another mirror on this machine.
 word::Bytes describe_access(const Medium& file);
 // Gives a file the same, unless somebody has chosen its mode.
 void take_access(const Medium& file, word::View described);

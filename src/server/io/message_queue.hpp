@@ -3,7 +3,7 @@
 
 #include <optional>
 
-#include "wire/bytes.hpp"
+#include "wire/framing.hpp"
 
 namespace fablock::detail::server {
 
@@ -31,6 +31,10 @@ class MessageQueue {
     buffer_.clear();
     popped_ = 0;
     std::swap(*this, other);
+  }
+  void shrink() {
+    if (bytes() == 0) buffer_.clear(), popped_ = 0;
+    word::shrink_after_burst(buffer_);
   }
 
  private:

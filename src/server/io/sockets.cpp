@@ -78,9 +78,7 @@ ConnectionId Sockets::add(tcp::socket socket, word::Side side, Handler& handler,
   Channel::Events events{
       arrived, [this, drained] { loop_.post(drained); },
       [this, id](const Error& error) { loop_.post([this, id, error] { broke(id, error); }); },
-      [this](const std::shared_ptr<Lane>& opened) {
-        loop_.post([this, opened] { take_in_if_room(opened); });
-      }};
+      [this](const std::shared_ptr<Lane>& opened) { loop_.post([this, opened] { line_up(opened); }); }};
   asio::io_context& handshakes =
       side == word::Side::client ? loop_.dialling_context() : loop_.handshake_context(id);
   connections_[id] = {std::make_shared<Channel>(std::move(socket), std::move(lane), handshakes, side, secret_,
@@ -109,7 +107,7 @@ void Sockets::keep_sampling(Time last, Duration worked) {
 }
 
 void Sockets::spread_over(unsigned threads) {
-  threads_ = threads;
+  for (threads_ = 1; threads_ < threads && can_take_sockets(loop_.socket_context(threads_));) ++threads_;
   for (const auto& [id, connection] : connections_) {
     if (!connection.to_mirror && !connection.apart) connection.channel->move_to(context_for(id));
   }
@@ -138,10 +136,22 @@ void Sockets::accept() {
   });
 }
 
-// Lanes cost their opener next to nothing, so they push no stranger out.
-void Sockets::take_in_if_room(const std::shared_ptr<Lane>& lane) {
-  if (strangers_.size() < kMaxStrangers) return take_in(tcp::socket(lane->thread()), lane);
-  asio::post(lane->thread(), [lane] { lane->close(); });
+// A caller that was dropped in its handshake would only call again, so each gets some time.
+bool Sockets::has_room_for_a_stranger() const {
+  return strangers_.size() < kMaxStrangers || strangers_.begin()->second + kStrangersLeastStay <= loop_.now();
+}
+
+// Lanes wait here, as connections do in the kernel's queue.
+void Sockets::line_up(const std::shared_ptr<Lane>& lane) {
+  if (waiting_lanes_.size() >= Trunk::kMaxLanes) return asio::post(lane->thread(), [lane] { lane->close(); });
+  waiting_lanes_.push_back(lane);
+  if (waiting_lanes_.size() == 1) take_in_lanes();
+}
+
+void Sockets::take_in_lanes() {
+  for (; !waiting_lanes_.empty() && has_room_for_a_stranger(); waiting_lanes_.pop_front())
+    take_in(tcp::socket(waiting_lanes_.front()->thread()), waiting_lanes_.front());
+  if (!waiting_lanes_.empty()) loop_.post_at(loop_.now() + kAcceptRetry, [this] { take_in_lanes(); });
 }
 
 void Sockets::take_in(tcp::socket socket, std::shared_ptr<Lane> lane) {
@@ -162,10 +172,8 @@ void Sockets::take_in_those_waiting() {
   }
 }
 
-// A caller that was dropped in its handshake would only call again. So the next waits in the kernel's queue.
 void Sockets::accept_once_there_is_room() {
-  if (strangers_.size() < kMaxStrangers || strangers_.begin()->second + kStrangersLeastStay <= loop_.now())
-    return accept();
+  if (has_room_for_a_stranger()) return accept();
   loop_.post_at(loop_.now() + kAcceptRetry, [this] { accept_once_there_is_room(); });
 }
 

@@ -1,10 +1,11 @@
 // The real Network: TCP, with TLS if there is a secret.
 //
-// A connection that has yet to send a message is a stranger. Strangers soon make way for newer ones, so a
-// flood cannot keep a real client out, and never costs one its place.
+// A connection or a lane that has yet to send a message is a stranger. Strangers soon make way for newer
+// ones, so a flood cannot keep a real client out, and never costs one its place.
 #pragma once
 
 #include <asio/steady_timer.hpp>
+#include <deque>
 #include <map>
 #include <unordered_map>
 
@@ -60,7 +61,9 @@ class Sockets : public Network {
   void take_in_those_waiting();
   void accept_once_there_is_room();
   void take_in(tcp::socket socket, std::shared_ptr<Lane> lane = {});
-  void take_in_if_room(const std::shared_ptr<Lane>& lane);
+  bool has_room_for_a_stranger() const;
+  void line_up(const std::shared_ptr<Lane>& lane);
+  void take_in_lanes();
   void patrol();
   void drop_strangers(Time arrived_before);
   void deliver(ConnectionId connection);
@@ -74,6 +77,7 @@ class Sockets : public Network {
   Handler* listener_ = nullptr;
   std::unordered_map<ConnectionId, Connection> connections_;
   std::map<ConnectionId, Time> strangers_;
+  std::deque<std::shared_ptr<Lane>> waiting_lanes_;
   std::vector<ConnectionId> unflushed_;
   ConnectionId last_id_ = 0;
   unsigned threads_ = 1;

@@ -5,6 +5,7 @@
 #include "fabric/locate.hpp"
 #include "platform/system.hpp"
 #include "server/core/recovery.hpp"
+#include "server/io/siblings.hpp"
 
 namespace fablock::detail::server {
 namespace {
@@ -52,6 +53,7 @@ std::optional<std::uint32_t> stripe_served_elsewhere(const std::string& path) {
   std::optional<std::uint32_t> unserved;
   std::optional<std::vector<word::Ended>> of_first;
   for (std::uint32_t stripe = 0; stripe < label.spec.stripes; ++stripe) {
+    if (const std::optional<std::uint32_t> missed = Siblings::missed_by(medium, stripe)) return missed;
     const Area area(label, stripe);
     TwinRecord record(disk, area.ledger_at(), area.seed());
     const std::optional<Ledger> ledger = load_ledger(record);

@@ -25,7 +25,7 @@ class StripeFile {
 
   const Medium& medium() const { return medium_; }
   const Label& label() const { return label_; }
-  Disk& disk() { return disk_; }
+  FileDisk& disk() { return disk_; }
   StoreOptions store_options() const { return store_options(stripe_); }
   // Of stripe 0, as the last checkpoint left it.
   Line stored_line(Address address);

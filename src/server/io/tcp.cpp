@@ -4,13 +4,6 @@
 #include <netinet/tcp.h>
 
 namespace fablock::detail::server {
-namespace {
-
-// A connection whose other end has acknowledged no packet for this long is dropped. The kernel of a paused
-// process still acknowledges, but only until its buffer is full.
-constexpr std::chrono::milliseconds kLinkTimeout{3000};
-
-}  // namespace
 
 void configure(tcp::socket& socket) {
   const auto set = [&](int level, int option, int value) {
@@ -22,6 +15,13 @@ void configure(tcp::socket& socket) {
   set(IPPROTO_TCP, TCP_KEEPIDLE, 10);  // A crowd has thousands of idle connections.
   set(IPPROTO_TCP, TCP_KEEPINTVL, 1);
   fcntl(socket.native_handle(), F_SETFD, FD_CLOEXEC);
+}
+
+bool can_take_sockets(asio::io_context& context) try {
+  const tcp::socket first(context);
+  return true;
+} catch (const std::system_error&) {
+  return false;
 }
 
 // Asio's own messages cannot be had while the process exits.

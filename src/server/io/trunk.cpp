@@ -15,12 +15,15 @@ using namespace std::chrono_literals;
 using Clock = std::chrono::steady_clock;
 using word::Reader;
 
-constexpr std::size_t kLargestPiece = UINT16_MAX, kInputBytes = 2 * kLargestPiece;
+constexpr std::size_t kLargestPiece = UINT16_MAX;
+constexpr std::size_t kFirstInputBytes = 4 << 10, kMostInputBytes = 2 * kLargestPiece;
+constexpr std::size_t kMostQueuedWhileReading = 1 << 20;
 constexpr std::uint16_t kCreditStep = 32 << 10;
 // A relay gathers its lanes' bytes for longer the more of them there are, and not at all for one. See
 // journal/relay.md.
 constexpr Duration kGatheringForALane = 500us, kLongestGathering = 4ms;
 constexpr Duration kLongestUnanswered = 500ms;
+constexpr Duration kPatrolEvery = 500ms;
 
 View magic() { return std::as_bytes(std::span(kTrunkMagic)); }
 
@@ -29,7 +32,7 @@ View magic() { return std::as_bytes(std::span(kTrunkMagic)); }
 Lane::Lane(const std::shared_ptr<Trunk>& trunk, std::uint32_t number)
     : trunk_(trunk), thread_(trunk->thread_), number_(number) {}
 
-std::shared_ptr<const tcp::socket> Lane::socket() const {
+std::shared_ptr<tcp::socket> Lane::socket() const {
   const std::shared_ptr<Trunk> trunk = trunk_.lock();
   if (!trunk || trunk->ended_) throw broken(asio::error::eof);
   return {trunk, &trunk->socket_};
@@ -71,16 +74,19 @@ std::size_t Lane::send(View bytes) {
   return taken;
 }
 
+void Lane::vouch_for_trunk() {
+  if (const std::shared_ptr<Trunk> trunk = trunk_.lock()) trunk->serve_lanes();
+}
+
 void Lane::close() {
   ended_ = true;
-  arrived_.clear();
+  arrived_ = Bytes();
   call_back();
-  const std::shared_ptr<Trunk> trunk = trunk_.lock();
-  if (trunk && trunk->lanes_.erase(number_) > 0) trunk->queue({number_, TrunkHead::kClose});
+  if (const std::shared_ptr<Trunk> trunk = trunk_.lock()) trunk->forget(number_);
 }
 
 Trunk::Trunk(tcp::socket socket, OnLane on_lane)
-    : socket_(std::move(socket)), on_lane_(std::move(on_lane)), input_(kInputBytes) {}
+    : socket_(std::move(socket)), on_lane_(std::move(on_lane)), input_(kFirstInputBytes) {}
 
 // It has lanes left only if its context is being destroyed. Their callbacks would keep their owners alive.
 Trunk::~Trunk() {
@@ -96,13 +102,46 @@ std::shared_ptr<Lane> Trunk::add_lane() {
   return lanes_[number] = std::make_shared<Lane>(shared_from_this(), number);
 }
 
+void Trunk::serve_lanes() {
+  if (!std::exchange(is_stranger_, false)) return;
+  for (const auto& [number, lane] : lanes_) {
+    if (number != 0) on_lane_(lane);
+  }
+}
+
+void Trunk::forget(std::uint32_t lane) {
+  if (lanes_.erase(lane) == 0) return;
+  queue({lane, TrunkHead::kClose});
+  if (is_servers() && is_stranger_ && lane == 0) lanes_.clear();  // The others have no owner yet.
+}
+
+// The kernel drops a connection that is not read, but it sees nothing amiss with a lane that gets no credit.
+// Nor may a trunk's last bytes keep it open.
+void Trunk::patrol() {
+  patrol_.expires_after(kPatrolEvery);
+  patrol_.async_wait(
+      [self = shared_from_this(), was_empty = lanes_.empty()](const std::error_code& cancelled) {
+        if (cancelled || self->ended_) return;
+        if (was_empty) return self->end();
+        std::vector<std::shared_ptr<Lane>> unread;
+        for (const auto& [number, lane] : self->lanes_) {
+          const bool lacks_credit = self->is_servers() && lane->on_room_;
+          if (lacks_credit && (lane->without_credit_ += kPatrolEvery) > kLinkTimeout) unread.push_back(lane);
+        }
+        for (const std::shared_ptr<Lane>& lane : unread) lane->close();
+        self->patrol();
+      });
+}
+
 std::shared_ptr<Lane> Trunk::accept(View first_bytes) {
   std::shared_ptr<Lane> first = add_lane();
   first->credit_ -= word::Framing::kGreetingBytes;
   awaits_magic_ = true;
+  input_.resize(std::max(input_.size(), first_bytes.size()));
   std::ranges::copy(first_bytes, input_.begin());
   filled_ = first_bytes.size();
   asio::post(thread_, [self = shared_from_this()] { self->parse(); });
+  patrol();
   return first;
 }
 
@@ -112,6 +151,7 @@ std::shared_ptr<Lane> Trunk::connect(asio::io_context& context, const std::strin
   filled_ = head_of_greeting.size();
   word::put_bytes(queued_, magic());
   write_is_due_ = true;
+  unanswered_since_ = Clock::now();
 
   const auto connected = [self = shared_from_this()](const std::error_code& code,
                                                      const tcp::endpoint& theirs) {
@@ -122,20 +162,29 @@ std::shared_ptr<Lane> Trunk::connect(asio::io_context& context, const std::strin
     self->write();
   };
   const auto [host, port] = word::split_address(address);
-  look_up(context, host, port,
-          [this, connected](const Endpoints& found) { asio::async_connect(socket_, found, connected); });
-  return add_lane();
+  look_up(context, host, port, [this, connected](const Endpoints& found) {
+    if (!ended_) asio::async_connect(socket_, found, connected);
+  });
+  std::shared_ptr<Lane> first = add_lane();
+  patrol();
+  return first;
 }
 
 std::shared_ptr<Lane> Trunk::open_lane() {
   if (const std::lock_guard lock(mutex_); unanswered_since_ < Clock::now() - kLongestUnanswered)
     return nullptr;
   if (lanes_.empty() || lanes_.size() >= kMaxLanes / 2 || next_lane_ == UINT32_MAX) return nullptr;
+  if (is_stranger_ && next_lane_ >= kMaxLanesOfAStranger) return nullptr;
   queue({next_lane_, TrunkHead::kOpen});
   return add_lane();
 }
 
+// A server takes no more requests or credit from a relay that lets its answers pile up.
 void Trunk::read() {
+  if (const std::lock_guard lock(mutex_); is_servers() && queued_.size() > kMostQueuedWhileReading) {
+    read_awaits_write_ = true;
+    return;
+  }
   socket_.async_read_some(asio::buffer(input_.data() + filled_, input_.size() - filled_),
                           [self = shared_from_this()](const std::error_code& code, std::size_t size) {
                             self->filled_ += size;
@@ -163,24 +212,36 @@ void Trunk::parse() {
     if (queued_.size() > 2 * (lanes_.size() + 1) * Lane::kWindow) Reader::malformed("a trunk is not read");
   });
   if (!parsed) return end();
+  const bool was_full = filled_ == input_.size();
   std::memmove(input_.data(), rest.data(), filled_ = rest.size());
+  if (was_full) input_.resize(std::min(2 * input_.size(), kMostInputBytes));
   read();
 }
 
+void Trunk::take_opening(std::uint32_t lane) {
+  const std::uint32_t last = is_stranger_ ? kMaxLanes : UINT32_MAX - 1;
+  if (!is_servers() || lane != next_lane_ || lane > last || lanes_.empty() || lanes_.size() == kMaxLanes)
+    Reader::malformed("a lane cannot be opened");
+  const std::shared_ptr<Lane> opened = add_lane();
+  if (!is_stranger_) return on_lane_(opened);
+  if (lanes_.size() > kMaxLanesOfAStranger) opened->close();
+}
+
 void Trunk::take(const TrunkHead& head, View data) {
-  if (head.kind == TrunkHead::kOpen) {
-    if (!on_lane_ || head.lane != next_lane_ || head.lane == UINT32_MAX || lanes_.size() == kMaxLanes)
-      Reader::malformed("a lane cannot be opened");
-    return on_lane_(add_lane());
-  }
+  if (head.kind == TrunkHead::kOpen) return take_opening(head.lane);
   const auto found = lanes_.find(head.lane);
   if (found == lanes_.end()) return;  // This end has closed it.
-  Lane& lane = *found->second;
+  const std::shared_ptr<Lane> kept = found->second;
+  Lane& lane = *kept;
+  if (!is_servers() && head.lane != 0 && !data.empty()) is_stranger_ = false;
+  const bool waits = is_servers() && lane.into_.empty();
+  if (waits && lane.arrived_.size() + data.size() > Lane::kMostBytesWhileWaiting) return lane.close();
   if (head.kind == TrunkHead::kData &&
       lane.arrived_.size() + lane.credit_owed_ + head.size <= Lane::kWindow) {
     word::put_bytes(lane.arrived_, data);
   } else if (head.kind == TrunkHead::kCredit && lane.credit_ + head.size <= Lane::kWindow) {
     lane.credit_ += head.size;
+    if (head.size != 0) lane.without_credit_ = {};
   } else if (head.kind == TrunkHead::kClose) {
     lane.ended_ = true;
   } else {
@@ -193,7 +254,8 @@ void Trunk::queue(const TrunkHead& head, View data) {
   const std::lock_guard lock(mutex_);
   word::put(queued_, head);
   word::put_bytes(queued_, data);
-  if (!data.empty() && unanswered_since_ == kNever) unanswered_since_ = Clock::now();
+  const bool wants_answer = !data.empty() || head.kind == TrunkHead::kOpen;
+  if (wants_answer && unanswered_since_ == kNever) unanswered_since_ = Clock::now();
   if (!std::exchange(write_is_due_, true))
     asio::post(thread_, [self = shared_from_this()] { self->write(); });
 }
@@ -223,6 +285,7 @@ void Trunk::write() {
   writing_.swap(queued_);
   lock.unlock();
   asio::async_write(socket_, asio::buffer(writing_.data(), writing_.size()), go_on);
+  if (std::exchange(read_awaits_write_, false)) read();
 }
 
 void Trunk::end() {

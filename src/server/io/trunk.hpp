@@ -2,6 +2,9 @@
 // knows nothing of their bytes, so each client keeps its own encryption, attachment and life. A lane whose
 // reader has stopped holds up no other. docs/wire-format.md has the format.
 //
+// To a server, a trunk is one stranger until the client of its first lane has been let in. Until then its
+// other lanes wait, and it ends with that first one. So it is under the very limits that a connection is.
+//
 // Every call is for the socket's thread, unless it says otherwise.
 #pragma once
 
@@ -33,12 +36,14 @@ class Lane {
 
   // So many bytes may have been sent and not yet read, each way.
   static constexpr std::size_t kWindow = 256 << 10;
+  // A server closes a lane that brings more while it waits to be served. A greeting and a first message fit.
+  static constexpr std::size_t kMostBytesWhileWaiting = 1088;
 
   Lane(const std::shared_ptr<Trunk>& trunk, std::uint32_t number);
 
   const tcp::socket::executor_type& thread() const { return thread_; }
   // The trunk's. Fails with Errc::unavailable if that has ended.
-  std::shared_ptr<const tcp::socket> socket() const;
+  std::shared_ptr<tcp::socket> socket() const;
 
   // Like a socket's, these two call back later, and one of each may be under way.
   void read(std::span<std::byte> into, OnRead then);
@@ -47,6 +52,8 @@ class Lane {
   // It drops them once the lane has ended, which a read then reports.
   std::size_t send(View bytes);
   bool has_ended() const { return ended_; }
+  // Its client has been let in, so the trunk is no stranger.
+  void vouch_for_trunk();
   // Its owner must call this, even if the other end has.
   void close();
 
@@ -62,7 +69,8 @@ class Lane {
   std::atomic<bool> ended_ = false;
   Bytes arrived_;
   std::size_t credit_owed_ = 0;
-  std::span<std::byte> into_;
+  Duration without_credit_{};  // While it had bytes to send.
+  std::span<std::byte> into_;  // Empty until its first read.
   OnRead on_read_;
   Step on_room_;
 };
@@ -73,6 +81,7 @@ class Trunk : public std::enable_shared_from_this<Trunk> {
   using OnLane = std::function<void(std::shared_ptr<Lane>)>;
 
   static constexpr std::size_t kMaxLanes = 4096;
+  static constexpr std::size_t kMaxLanesOfAStranger = 128;
 
   // Only a server's has an `on_lane`, which is given each lane but the first.
   explicit Trunk(tcp::socket socket, OnLane on_lane = {});
@@ -90,8 +99,13 @@ class Trunk : public std::enable_shared_from_this<Trunk> {
   friend Lane;
 
   std::shared_ptr<Lane> add_lane();
+  bool is_servers() const { return static_cast<bool>(on_lane_); }
+  void serve_lanes();
+  void forget(std::uint32_t lane);
+  void patrol();
   void read();
   void parse();
+  void take_opening(std::uint32_t lane);
   void take(const TrunkHead& head, View data);
   // Any thread may call it.
   void queue(const TrunkHead& head, View data = {});
@@ -105,11 +119,13 @@ class Trunk : public std::enable_shared_from_this<Trunk> {
   std::unordered_map<std::uint32_t, std::shared_ptr<Lane>> lanes_;
   std::uint32_t next_lane_ = 0;
   bool awaits_magic_ = false, ended_ = false;
+  bool is_stranger_ = true;  // A relay learns otherwise when a second lane is answered.
+  bool read_awaits_write_ = false;
   Bytes input_;
   std::size_t filled_ = 0;
   Bytes writing_;
   Time written_at_{};
-  asio::steady_timer gathering_{thread_};
+  asio::steady_timer gathering_{thread_}, patrol_{thread_};
 
   std::mutex mutex_;  // For the rest.
   Bytes queued_;

@@ -25,7 +25,7 @@ void Mirror::consider_pledging() {
   const GroupReports all = group_reports();
   if (!all[companion].knows_format_4 || all[self_].unfounded || all.awaits_founding(self_)) return;
   const Number absent = third(self_, companion);
-  const bool has_ended = links_.is_refused_by(absent) && addresses_[absent] == options_.addresses[absent];
+  const bool has_ended = links_.is_refused_by(absent) && !has_moved(absent);
   const Ticks wait = has_ended ? options_.tuning.ended : options_.tuning.long_silence;
   if (!leaving_ && alone_with_one_for_ < wait) return;
   pledges_.bind_to(companion);

@@ -4,10 +4,21 @@
 
 #include "fabric/file/boot_stamp.hpp"
 #include "fabric/file/create.hpp"
+#include "fabric/file/latest.hpp"
 #include "server/core/recovery.hpp"
 #include "server/io/stripe_file.hpp"
 
 namespace fablock::detail::server::mirror {
+
+std::uint64_t region_served_at(const std::string& path) {
+  const FileAccess access(path);
+  for (std::uint32_t stripe = 0; stripe < word::kMaxStripes; ++stripe) {
+    const auto mark =
+        attempt([&] { return read_mark(Marks::path_for(path, stripe), access).value_or(Mark{}); });
+    if (mark && mark->pool_id != 0) return mark->pool_id;
+  }
+  return 0;
+}
 
 bool needs_filling(const std::string& path) {
   if (!std::filesystem::exists(path)) return true;
@@ -15,7 +26,8 @@ bool needs_filling(const std::string& path) {
   // Zeros are what a blank volume holds, or a copy that the power cut short.
   std::array<std::byte, kLineBytes> start{};
   file.read_start(start);
-  return (is_zero(start) && !file.is_device()) || has_damaged_label(file) ||
+  const bool lost_its_label = is_zero(start) || (!starts_as_a_label(file) && region_served_at(path) != 0);
+  return (lost_its_label && !file.is_device()) || has_damaged_label(file) ||
          file.size() < read_label(file).medium_bytes();
 }
 

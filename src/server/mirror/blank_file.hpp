@@ -6,8 +6,11 @@
 
 namespace fablock::detail::server::mirror {
 
+// The id of the region whose server has left its mark beside that path. It is 0 if there is none.
+std::uint64_t region_served_at(const std::string& path);
+
 // True if it is missing or empty, or is a region whose label is damaged or whose end is cut off. Fails if it
-// is some other file.
+// is some other file, unless a server's mark shows that the path is no slip.
 bool needs_filling(const std::string& path);
 
 // A damaged file is kept as PATH.damaged. The servers of several stripes may call it at once.

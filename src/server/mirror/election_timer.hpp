@@ -20,14 +20,19 @@ class ElectionTimer {
   }
 
   // Whether it is time to campaign.
-  bool tick() { return ++now_ >= due_; }
+  bool tick(Ticks missed) {
+    spend_leeway(missed);
+    return ++now_ >= due_;
+  }
   bool leader_silent() const { return now_ >= silent_at_; }
 
-  void hear_leader() {
-    silent_at_ = now_ + tuning_.leader_silent;
-    due_ = now_ + tuning_.election + first_stagger_;
+  void hear_leader(Ticks leeway) {
+    silent_at_ = now_ + tuning_.leader_silent + leeway;
+    due_ = now_ + tuning_.election + leeway + first_stagger_;
+    leeway_ = leeway;
     elections_ = 0;
   }
+  void end_leeway() { spend_leeway(leeway_); }
   // A closed connection says so long before the silence would.
   void lose_leader() {
     silent_at_ = now_;
@@ -38,13 +43,24 @@ class ElectionTimer {
   void make_way() { due_ = std::max(due_, now_ + 3 * tuning_.stagger); }
   // Both ends write to their disks, which may be slow. So each election that comes to nothing doubles the
   // wait.
-  void await_election() { due_ = now_ + ((tuning_.election + stagger_) << std::min(elections_++, 4U)); }
+  void await_election() {
+    leeway_ = 0;
+    due_ = now_ + ((tuning_.election + stagger_) << std::min(elections_++, 4U));
+  }
 
  private:
+  // The usual wait is never cut short, and nor is the stagger.
+  void spend_leeway(Ticks most) {
+    if (leader_silent()) return;
+    const Ticks spent = std::min({most, leeway_, silent_at_ - now_});
+    leeway_ -= spent;
+    now_ += spent;
+  }
+
   const Tuning& tuning_;
   const Ticks stagger_;
   Ticks first_stagger_ = stagger_;
-  Ticks now_ = 0, due_ = 0, silent_at_ = 0;
+  Ticks now_ = 0, due_ = 0, silent_at_ = 0, leeway_ = 0;
   unsigned elections_ = 0;
 };
 

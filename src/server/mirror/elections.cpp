@@ -23,7 +23,7 @@ bool Mirror::follow(Number leader, Term term) {
   note_founded();
   if (!follower_) follower_.emplace(leader, term, replica_, links_, options_.tuning);
   timer_.note_leader((rank_ + kMirrors + leader - self_) % kMirrors);
-  timer_.hear_leader();
+  timer_.hear_leader(leeway_.ticks());
   return true;
 }
 
@@ -73,7 +73,7 @@ void Mirror::check_role() {
   }
   if (!raft_->leading() || leader_) return;
   links_.set_leading(true);
-  leader_.emplace(self_, *raft_, replica_, links_, startup_, options_.tuning, chance_());
+  leader_.emplace(self_, *raft_, replica_, links_, startup_, leeway_, options_.tuning, chance_());
   if (leaving_) leader_->resign();
   work_soon();
 }

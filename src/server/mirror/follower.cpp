@@ -82,7 +82,8 @@ void Follower::answer() {
   if (with_old_round == sent_ && replica_.about_to_store()) return;
   if (news == std::exchange(sent_, news)) return;
   const Space space{replica_.state() == Replica::State::intact ? replica_.store().room() : Room{},
-                    replica_.stuck() ? replica_.size().value_or(Size{}).in_file : 0};
+                    replica_.stuck() ? replica_.size().value_or(Size{}).in_file : 0,
+                    replica_.store().checkpoint_is_going_on() ? 1U : 0U};
   const bool plenty = space.room.pages == Room::kPlenty && space.stuck_at == 0;
   links_.send(leader_, news, plenty ? View() : std::as_bytes(std::span(&space, 1)));
 }

@@ -5,7 +5,9 @@
 // A mirror makes a start only once both others have told it which they last knew, and tells of it only once
 // it is on its own disk. So if they know one that the disk does not, the disk is old or has been replaced.
 //
-// The holder of its pledge (pledges.hpp) speaks for both, unless the mirror has moved.
+// The holder of its pledge (pledges.hpp) speaks for both, unless the mirror has moved. But the holder may
+// have been replaced while it was cut off, and only the pledger is sure to have heard of that. So the
+// holder's word is good only to a mirror that has forgotten nothing.
 #pragma once
 
 #include "server/mirror/messages.hpp"
@@ -28,10 +30,12 @@ class Incarnations {
   bool consulted(Number other) const { return consulted_[other]; }
   void end_start() { consulted_ = {}; }
   // Another mirror has said what it knows. Whether that has begun the next start.
-  bool consult(const Report& report, std::uint64_t nonce) {
+  bool consult(const Report& report, bool has_forgotten_nothing, std::uint64_t nonce) {
     if (started()) return false;
     consulted_[report.mirror] = true;
-    if (report.vouches_for(self_) && report.starts[self_].place == place_) consulted_.fill(true);
+    const bool is_holder = report.vouches_for(self_) && report.starts[self_].place == place_ &&
+                           report.starts[report.mirror] == starts_[report.mirror];
+    if (is_holder && has_forgotten_nothing) consulted_.fill(true);
     if (!started()) return false;
     const Start earlier = own();
     const bool moved = earlier.count != 0 && earlier.place != place_;

@@ -5,11 +5,12 @@
 namespace fablock::detail::server::mirror {
 
 Leader::Leader(Number self, Raft& raft, Replica& replica, Links& links, const Startup& heard,
-               const Tuning& tuning, std::uint64_t term_name)
+               const Leeway& leeway, const Tuning& tuning, std::uint64_t term_name)
     : raft_(raft),
       replica_(replica),
       links_(links),
       heard_(heard),
+      leeway_(leeway),
       tuning_(tuning),
       term_(raft.term()),
       first_(replica.tail().last().index + 1),
@@ -19,7 +20,8 @@ Leader::Leader(Number self, Raft& raft, Replica& replica, Links& links, const St
 
 Index Leader::append(std::uint8_t kind, Bytes payload) {
   const Index index = replica_.tail().last().index + 1;
-  if (payload.capacity() > 2 * payload.size()) payload.shrink_to_fit();
+  // The limit of the tail counts only sizes.
+  if (payload.capacity() > payload.size() / 8 * 9) payload.shrink_to_fit();
   replica_.append({{index, term_}, kind, std::make_shared<const Bytes>(std::move(payload))});
   return index;
 }
@@ -37,11 +39,10 @@ bool Leader::must_give_way() const {
   return replica_.store().short_of_space() && std::ranges::any_of(feeds_, has_room);
 }
 
+bool Leader::stores(const Feed& feed) const { return links_.reaches(feed.follower()) && feed.matched() != 0; }
+
 Room Leader::room(const Room& own) const {
-  const auto stores = [&](const Feed& feed) {
-    return links_.reaches(feed.follower()) && feed.matched() != 0;
-  };
-  if (std::ranges::none_of(feeds_, stores)) return own;
+  if (!stores(feeds_[0]) && !stores(feeds_[1])) return own;
   const auto room_of = [&](const Feed& feed) {
     const Room& said = spaces_[feed.follower()].room;
     if (!stores(feed)) return Room{0, own.after};
@@ -50,6 +51,24 @@ Room Leader::room(const Room& own) const {
   std::array rooms{own, room_of(feeds_[0]), room_of(feeds_[1])};
   std::ranges::sort(rooms, {}, &Room::pages);
   return rooms[1];
+}
+
+// A follower stores nothing at the start of each term and of each connection. If it has room after all, the
+// larger of the other two rooms will count.
+std::uint64_t Leader::pages_in_doubt(const Room& own) const {
+  bool expects_one = false;
+  std::uint64_t largest = own.pages;
+  for (const Feed& feed : feeds_) {
+    expects_one |= !stores(feed) && ticks_ < stored_at_[feed.follower()] + tuning_.await_room;
+    if (stores(feed)) largest = std::max(largest, spaces_[feed.follower()].room.pages);
+  }
+  if (!stores(feeds_[0]) && !stores(feeds_[1])) largest = Room::kPlenty;
+  return expects_one ? largest - room(own).pages : 0;
+}
+
+bool Leader::a_follower_checkpoints() const {
+  return std::ranges::any_of(
+      feeds_, [this](const Feed& feed) { return stores(feed) && spaces_[feed.follower()].checkpoints != 0; });
 }
 
 Duration Leader::gap() const {
@@ -99,6 +118,7 @@ void Leader::hear(Number follower, const Ack& ack, const Space& space) {
   // An offer that is declined or lost has cost nothing, and may be made again at once.
   if (offered_refill && feed(follower).emptied()) next_refill_ = ticks_ + tuning_.refill;
   spaces_[follower] = space;
+  unanswered_ = 0;
   raft_.acknowledged(follower, feed(follower).matched());
   answered_ = std::max(answered_, ack.round);
   while (!reads_.empty() && reads_.front().round <= answered_) {  // rule: confirming reads
@@ -110,9 +130,14 @@ void Leader::hear(Number follower, const Ack& ack, const Space& space) {
 
 void Leader::tick() {
   if (++ticks_ % tuning_.heartbeat == 0) ++round_;
-  raft_.tick();
+  // The library may take twice its patience to notice a silence, so the leeway is no part of that.
+  unanswered_ += 1 + leeway_.missed();
+  if (unanswered_ > leeway_.ticks()) raft_.tick(tuning_.patience);
   const std::uint64_t answered = std::exchange(answered_by_last_tick_, answered_);
-  for (Feed& feed : feeds_) feed.compare(answered);
+  for (Feed& feed : feeds_) {
+    feed.compare(answered);
+    if (stores(feed)) stored_at_[feed.follower()] = ticks_;
+  }
   consider_handing_over();
   consider_refilling(feeds_[0], feeds_[1]);
   consider_refilling(feeds_[1], feeds_[0]);
@@ -131,7 +156,7 @@ void Leader::consider_refilling(Feed& feed, const Feed& other) {
 }
 
 // To the preferred mirror once it keeps up. To either, if this one's disk is full or holds everybody up, if
-// clients can reach only the others, or if it is about to stop.
+// its machine keeps stalling, if clients can reach only the others, or if it is about to stop.
 void Leader::consider_handing_over() {
   const Store& store = replica_.store();
   const bool blocked = store.crowded() || replica_.applied() < raft_.committed();
@@ -146,10 +171,16 @@ void Leader::consider_handing_over() {
   for (const Feed& candidate : feeds_) {
     if (!fit(candidate) || candidate.matched() < raft_.committed()) continue;
     const std::optional<Report>& report = heard_.report(candidate.follower());
-    const bool failing = stuck_ > tuning_.election || held_up_ > tuning_.calm || must_give_way();
-    const bool shunned = report->sought && ticks_ > used_at_ + tuning_.shunned;
+    const Ticks leeway = leeway_.ticks();
+    const bool failing = stuck_ > tuning_.election + leeway || held_up_ > tuning_.calm + leeway ||
+                         must_give_way() || leeway_.is_sick();
+    // The peers that reach a leader which another mirror cannot call are most likely those of its own
+    // machine. But in an overload, that mirror's call only waits behind those of impatient clients.
+    const bool shunned = (report->sought == Sought::and_cannot_call_leader && !leeway_.is_overloaded()) ||
+                         (report->sought != Sought::no && ticks_ > used_at_ + tuning_.shunned + leeway);
     const bool urgent = failing || shunned;
-    if (!(report->bids && candidate.keeps_up()) && !urgent && !resigning_) continue;
+    const bool preferred = report->bids && candidate.keeps_up() && !leeway_.any_overloaded();
+    if (!preferred && !urgent && !resigning_) continue;
     if (!urgent && hand_over_ && !candidate.keeps_up()) continue;
     hand_over_ = {candidate.follower(), urgent ? std::optional(ticks_) : std::nullopt, shunned};
     next_hand_over_ = ticks_ + tuning_.bid;

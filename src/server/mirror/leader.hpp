@@ -6,6 +6,7 @@
 #pragma once
 
 #include "server/mirror/feed.hpp"
+#include "server/mirror/leeway.hpp"
 #include "server/mirror/raft.hpp"
 #include "server/mirror/startup.hpp"
 
@@ -14,8 +15,8 @@ namespace fablock::detail::server::mirror {
 class Leader {
  public:
   // The library has just counted the term's first entry, which this adds to the log.
-  Leader(Number self, Raft& raft, Replica& replica, Links& links, const Startup& heard, const Tuning& tuning,
-         std::uint64_t term_name);
+  Leader(Number self, Raft& raft, Replica& replica, Links& links, const Startup& heard, const Leeway& leeway,
+         const Tuning& tuning, std::uint64_t term_name);
 
   // Its first entry is applied, and so is all that earlier leaders committed.
   bool established() const { return replica_.applied() >= first_; }
@@ -42,6 +43,9 @@ class Leader {
   bool must_give_way() const;
   // The second largest, of the mirrors that can store entries now.
   Room room(const Room& own) const;
+  // By how much that may grow when a follower answers that has not been given up yet.
+  std::uint64_t pages_in_doubt(const Room& own) const;
+  bool a_follower_checkpoints() const;
   // The earliest time at which it wants another entry, if the pipeline has room.
   std::optional<Time> next_entry() const;
   Index propose(Bytes payload, Time now);
@@ -49,6 +53,10 @@ class Leader {
   void interpose(Bytes payload, Time now) { first_ = propose(std::move(payload), now); }
   // An observer's read is no sign that peers can use this leader, and nor is a write whose answer is lost.
   void note_peer() { used_at_ = ticks_; }
+  // A crowd that is opening the region reaches it, though nobody has a life yet.
+  void note_processes(std::size_t count) {
+    if (count > most_processes_) most_processes_ = count, note_peer();
+  }
   void confirm(Step confirmed);
   // The same for the round that reads are waiting for.
   std::optional<Time> next_round() const;
@@ -82,24 +90,29 @@ class Leader {
   void consider_handing_over();
   void consider_refilling(Feed& feed, const Feed& other);
   bool fit(const Feed& feed) const;
+  bool stores(const Feed& feed) const;
   bool may_wipe(const Feed& feed) const;
 
   Raft& raft_;
   Replica& replica_;
   Links& links_;
   const Startup& heard_;
+  const Leeway& leeway_;
   const Tuning& tuning_;
   const Term term_;
   Index first_;
   std::array<Feed, 2> feeds_;
-  std::array<Space, kMirrors> spaces_{};  // As the followers last said.
+  std::array<Space, kMirrors> spaces_{};     // As the followers last said.
+  std::array<Ticks, kMirrors> stored_at_{};  // When each could last store entries, or else the term's start.
   Time proposed_at_{}, round_at_{};
   std::optional<Timed> timed_;
   Duration commit_time_{};
   std::uint64_t round_ = 1, answered_ = 0, answered_by_last_tick_ = 0;
   std::deque<Read> reads_;
   Ticks ticks_ = 0, used_at_ = 0, held_up_ = 0, stuck_ = 0, next_hand_over_ = 0, next_refill_ = 0;
+  Ticks unanswered_ = 0;  // Since either follower last answered, by the clock.
   std::uint64_t checkpoint_pieces_ = 0;
+  std::size_t most_processes_ = 0;
   std::optional<HandOver> hand_over_;
   bool both_emptied_ = false;
   bool resigning_ = false;

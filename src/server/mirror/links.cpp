@@ -27,6 +27,8 @@ bool Links::tick(bool dials_both) {
   for (const Number mirror : others(self_)) {
     Other& other = others_[mirror];
     const bool needs_own = other.route == 0 || leading_ || dials_both;
+    const bool in_vain = dials_both && !has_answered_call(mirror);
+    other.called_in_vain = in_vain ? other.called_in_vain + 1 : 0;
     if (!needs_own || other.dialled != 0 || other.until_dial-- > 0) continue;
     other.until_dial = tuning_.redial;
     other.dialled = network_.connect(addresses_[mirror], *this);
@@ -49,6 +51,11 @@ void Links::shun(Number mirror) {
 
 bool Links::is_connected(Number mirror) const {
   return std::ranges::any_of(links_, [mirror](const auto& link) { return link.second.mirror == mirror; });
+}
+
+bool Links::has_answered_call(Number mirror) const {
+  const auto dialled = links_.find(others_[mirror].dialled);
+  return dialled != links_.end() && dialled->second.mirror == mirror;
 }
 
 void Links::close_all() {

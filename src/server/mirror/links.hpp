@@ -52,6 +52,9 @@ class Links : private Network::Handler {
   bool was_dialled(ConnectionId connection, Number mirror) const {
     return others_[mirror].dialled == connection;
   }
+  // Whether that mirror has answered a call from this one, on a connection that is still open.
+  bool has_answered_call(Number mirror) const;
+  Ticks called_in_vain_for(Number mirror) const { return others_[mirror].called_in_vain; }
   // At the last call, its machine said that nothing listens there.
   bool is_refused_by(Number mirror) const { return others_[mirror].refused; }
   bool reaches(Number mirror) const { return route(mirror) != 0; }
@@ -85,7 +88,7 @@ class Links : private Network::Handler {
     std::uint64_t nonce = 0;
     ConnectionId route = 0;
     ConnectionId dialled = 0;
-    Ticks until_dial = 0;
+    Ticks until_dial = 0, called_in_vain = 0;
     std::string trouble;
     bool refused = false;
   };

@@ -63,6 +63,10 @@ enum class Kind : std::uint8_t {
   pledge,  // Only for a mirror that knows format 4.
 };
 
+// Whether clients keep coming to a mirror, though it sends them to the leader. Earlier releases take both of
+// the last two for the first of them.
+enum class Sought : std::uint8_t { no, by_clients, and_cannot_call_leader };
+
 // Sent on every connection, all the time and in every state. report_body.hpp has the body.
 struct Report {
   static constexpr Kind kKind = Kind::report;
@@ -74,10 +78,10 @@ struct Report {
   Position last;     // Zero if it has no log that it can trust.
   Position remains;  // What a restore could salvage from it.
   Standing standing = Standing::starting;
-  std::uint8_t lost = 0;      // It may have acknowledged entries that it no longer has.
-  std::uint8_t fit = 0;       // It is whole, and its disk keeps up.
-  std::uint8_t bids = 0;      // It would like to lead.
-  std::uint8_t sought = 0;    // A client keeps coming to it, though it is sent to the leader.
+  std::uint8_t lost = 0;  // It may have acknowledged entries that it no longer has.
+  std::uint8_t fit = 0;   // It is whole, and its disk keeps up.
+  std::uint8_t bids = 0;  // It would like to lead.
+  Sought sought = Sought::no;
   std::uint8_t has_room = 0;  // It has a log, and space on its disk.
   // group_reports.hpp and founding.hpp have the rules for these.
   std::uint16_t damaged : 1 = 0;    // Some of what remains fails its checksum.
@@ -94,7 +98,7 @@ struct Report {
   std::uint16_t pledged : 1 = 0;
   std::uint16_t vouches_for_next : 1 = 0;
   std::uint16_t vouches_for_previous : 1 = 0;
-  std::uint16_t reserved : 4 = 0;
+  std::uint16_t leeway : 4 = 0;  // The steps of it that it asks for.
 
   bool used() const { return written != 0 || mapped != 0; }
   bool vouches_for(Number other) const {
@@ -152,6 +156,18 @@ struct Append {
 struct Space {
   Room room{};
   std::uint64_t stuck_at = 0;  // Its Size::in_file, if Replica::stuck().
+  std::uint64_t checkpoints =
+      0;  // Its room is too low until that ends. Earlier releases leave this word out.
+
+  static Space from(View body) {
+    Space space;
+    if (body.empty()) return space;
+    word::Reader reader(body);
+    space.room = reader.take<Room>();
+    space.stuck_at = reader.take<std::uint64_t>();
+    if (!reader.rest().empty()) space.checkpoints = reader.take<std::uint64_t>();
+    return space;
+  }
 };
 
 // The body is the follower's Space, unless it has plenty.

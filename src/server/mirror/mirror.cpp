@@ -62,7 +62,7 @@ void Mirror::stop(std::function<void(Result<>)> done) {
 
 void Mirror::rebuild_raft(Ballot ballot) {
   pledges_.drop_held();
-  raft_.emplace(self_, ballot, replica_.tail(), options_.tuning.patience);
+  raft_.emplace(self_, ballot, replica_.tail());
   told_stored_ = replica_.tail().last().index;
 }
 
@@ -126,14 +126,16 @@ void Mirror::take(Number from, Kind kind, word::Reader rest) {
       return campaign(true);
     case Kind::append:
       if (const auto append = rest.take<Append>(); follow(from, append.term)) {
-        follower_->hear(*raft_, append, rest.rest());
+        const View payload = rest.rest();
+        leeway_.note_entry(payload.size());
+        follower_->hear(*raft_, append, payload);
         told_stored_ =
             std::min(told_stored_, std::max(replica_.stored().index, replica_.tail().base().index));
       }
       return;
     case Kind::ack:
       if (const auto ack = rest.take<Ack>(); in_term(ack.term) && leader_)
-        leader_->hear(from, ack, rest.rest().empty() ? Space{} : rest.take<Space>());
+        leader_->hear(from, ack, Space::from(rest.rest()));
       return;
     case Kind::copy_begin:
       if (const auto begin = rest.take<CopyBegin>(); follow(from, begin.term) && follower_->hear(begin)) {
@@ -168,14 +170,24 @@ void Mirror::tick() {
   loop_.post_at(loop_.now() + options_.tuning.tick, [this] { guarded([this] { tick(); }); });
   announce();
   ++ticks_;
+  const unsigned asked = leeway_.own_steps();
+  leeway_.tick(loop_.now(), options_.processor_time());
+  if (ticks_ % options_.tuning.report == 0) {
+    const std::size_t processes = listener_->count_processes();
+    leeway_.note_clients(processes);
+    if (leader_) leader_->note_processes(processes);
+  }
   replica_.tick();
   seekers_.tick(ticks_, serving_term());
   if (replica_.store().crowded()) calm_at_ = ticks_ + options_.tuning.calm;
   if (replica_.disk_wait() > options_.tuning.slow_disk)
     bid_at_ = std::max(bid_at_, ticks_ + options_.tuning.bid);
+  const bool is_sought = sought() != Sought::no;
   const Ticks between_reports =
-      startup_.whole() && !report().sought ? options_.tuning.report : options_.tuning.heartbeat;
-  if (links_.tick(!has_taken_part_) || ticks_ % between_reports == 0) send_report();
+      startup_.whole() && !is_sought ? options_.tuning.report : options_.tuning.heartbeat;
+  if (links_.tick(!has_taken_part_ || is_sought) || ticks_ % between_reports == 0 ||
+      leeway_.own_steps() > asked)
+    send_report();
   if (leader_) {
     leader_->tick();
     if (leader_->age() > options_.tuning.proven) bid_wait_ = options_.tuning.bid;
@@ -188,7 +200,7 @@ void Mirror::tick() {
   recovery_.tick(fresh_reports());
   if (ticks_ % options_.tuning.scrub == 0) replica_.scrub_again();
   replica_.scrub(options_.tuning.copy_part_bytes);
-  if (timer_.tick()) campaign(false);
+  if (timer_.tick(leeway_.missed())) campaign(false);
   work();
 }
 
@@ -274,6 +286,7 @@ bool Mirror::wants_entry() const {
 
 Index Mirror::propose(Bytes payload) {
   work_soon();
+  leeway_.note_entry(payload.size());
   return leader_->propose(std::move(payload), loop_.now());
 }
 

@@ -34,6 +34,8 @@ struct MirrorOptions {
   // The least era for a restore. If it is the date in milliseconds, it also outranks restores that no disk
   // recalls.
   std::function<std::uint64_t()> era = [] { return 0; };
+  // All that its process has used.
+  std::function<Duration()> processor_time = [] { return Duration{}; };
   Tuning tuning{};
   std::function<void(const std::string&)> report = [](const std::string&) {};
   // For its steward. Hears the term when this mirror begins to serve, and 0 when it stops. After a hand-over
@@ -72,6 +74,8 @@ class Mirror : public Consensus, private Committer, private Links::Listener, pri
   bool wants_entry() const override;
   bool gives_way() const override { return leader_->must_give_way(); }
   Room room(const Room& own) const override { return leader_->room(own); }
+  std::uint64_t pages_in_doubt(const Room& own) const override { return leader_->pages_in_doubt(own); }
+  bool another_checkpoints() const override { return leader_->a_follower_checkpoints(); }
   Index propose(Bytes payload) override;
   void on_message(Number from, Kind kind, word::Reader rest) override;
   void on_route(Number mirror) override;
@@ -104,6 +108,7 @@ class Mirror : public Consensus, private Committer, private Links::Listener, pri
   void retire(std::string why);
   bool outranked(const Report& by);
   bool of_an_earlier_era(const Report& report) const;
+  bool has_forgotten_nothing() const;
   void begin_if_answered();
 
   // elections.cpp
@@ -130,7 +135,10 @@ class Mirror : public Consensus, private Committer, private Links::Listener, pri
 
   // outlook.cpp
   bool report_is_stale(Number other) const { return ticks_ > heard_at_[other] + 3 * options_.tuning.report; }
+  // A mirror that has moved since this one started is never called at its new address.
+  bool has_moved(Number other) const { return addresses_[other] != options_.addresses[other]; }
   Report report() const;
+  Sought sought() const;
   GroupReports group_reports() const { return startup_.group_reports(report()); }
   bool whole() const { return startup_.whole() && replica_.saved().lost == 0; }
   std::optional<GroupReports> fresh_reports() const;
@@ -158,6 +166,7 @@ class Mirror : public Consensus, private Committer, private Links::Listener, pri
   Founding founding_;
   LossRecovery recovery_;
   ElectionTimer timer_;
+  Leeway leeway_{options_.tuning};
 
   std::optional<Raft> raft_;  // From when the others have answered.
   std::optional<Leader> leader_;
@@ -180,7 +189,7 @@ class Mirror : public Consensus, private Committer, private Links::Listener, pri
   std::array<Ticks, kMirrors> heard_at_{};
   Ticks alone_with_one_for_ = 0;
   Seekers seekers_{options_.tuning};
-  Ticks shunned_at_ = 0;  // It does not ask to lead again until a client has reached it since.
+  Ticks shunned_at_ = 0;  // It does not ask to lead again until a client calls it after the failover.
   Ticks ticks_ = 0, calm_at_ = 0, bid_at_ = 0, bid_wait_;
   bool work_posted_ = false;
   Time wake_at_{};

@@ -32,9 +32,19 @@ Report Mirror::report() const {
   report.fit = report.standing == Standing::follower && startup_.whole() && ticks_ >= calm_at_ &&
                !replica_.short_of_space();
   report.has_room = replica_.has_log() && !replica_.short_of_space();
-  report.bids = rank_ == 0 && ticks_ >= bid_at_ && (shunned_at_ == 0 || seekers_.last() > shunned_at_);
-  report.sought = seekers_.any_stuck(ticks_);
+  report.bids = rank_ == 0 && ticks_ >= bid_at_ &&
+                (shunned_at_ == 0 || seekers_.last() > shunned_at_ + options_.tuning.bid);
+  report.sought = sought();
+  report.leeway = leeway_.own_steps();
   return report;
+}
+
+Sought Mirror::sought() const {
+  if (!seekers_.any_stuck(ticks_)) return Sought::no;
+  const bool calls_in_vain =
+      follower_ && !has_moved(follower_->leader()) &&
+      links_.called_in_vain_for(follower_->leader()) > options_.tuning.unreachable + leeway_.ticks();
+  return calls_in_vain ? Sought::and_cannot_call_leader : Sought::by_clients;
 }
 
 std::optional<GroupReports> Mirror::fresh_reports() const {

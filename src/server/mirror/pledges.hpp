@@ -2,14 +2,12 @@
 // decided something by themselves. So it rules that out beforehand. spec/mirror.pml models these rules:
 //
 //   1. Pledge.   Exchange nothing but reports with the absent mirror. Then, while you are whole, tell the
-//   third
-//                your term and the end of your log.
+//                third your term and the end of your log.
 //   2. Hold.     The third holds the pledge once its own term and disk have reached those. It keeps it only
 //   in
 //                memory, and only for as long as it keeps its log.
-//   3. Vouch.    Its reports say so, and one of them is then all that a start of the pledger needs. That
-//   start
-//                is bound by the pledge too.
+//   3. Vouch.    Its reports say so, and one of them is then all that a start of the pledger needs, if its
+//                disk is sound (incarnations.hpp says why). Every start is bound by the pledge too.
 //   4. Withdraw. Deal with the absent mirror again only once the holder has said that it holds nothing.
 //
 // The price is that a pledger is of no use to a mirror that comes back while the holder is away. So it

@@ -70,12 +70,10 @@ std::optional<VoteRequest> request_in(const raft_update& update) {
 
 }  // namespace
 
-Raft::Raft(Number self, Ballot ballot, const Tail& log, unsigned patience)
-    : raft_(std::make_unique<raft>()), self_(self) {
+Raft::Raft(Number self, Ballot ballot, const Tail& log) : raft_(std::make_unique<raft>()), self_(self) {
   check(raft_init(raft_.get(), nullptr, nullptr, id_of(self), kNames[self]));
   // With any tracer, it formats each event into a static buffer that all threads share.
   raft_->tracer = nullptr;
-  raft_set_election_timeout(raft_.get(), patience);
   // The library needs a start. A mirror with no log gives it no entries, and lets it only vote.
   raft_snapshot_metadata snapshot = snapshot_at(newer(log.base(), kFirstPosition));
   raft_event start = event_of(RAFT_START);
@@ -181,7 +179,8 @@ void Raft::acknowledged(Number follower, Index stored) {
   receive(follower, message);
 }
 
-void Raft::tick() {
+void Raft::tick(unsigned patience) {
+  raft_set_election_timeout(raft_.get(), patience);
   ++ticks_;
   step(event_of(RAFT_TIMEOUT));
 }

@@ -25,8 +25,8 @@ struct BrokenRule : std::logic_error {
 
 class Raft {
  public:
-  // All of `log` must be on disk. A leader steps down after `patience` ticks with no word from a follower.
-  Raft(Number self, Ballot ballot, const Tail& log, unsigned patience);
+  // All of `log` must be on disk.
+  Raft(Number self, Ballot ballot, const Tail& log);
   Raft(const Raft&) = delete;
   ~Raft();
 
@@ -51,7 +51,8 @@ class Raft {
   // For a leader.
   void submit();
   void acknowledged(Number follower, Index stored);
-  void tick();
+  // It steps down after `patience` ticks with no word from a follower.
+  void tick(unsigned patience);
 
   // For a follower. `taken` says that the entry is new, and replaces whatever followed `previous`.
   enum class Match { none, held, taken };

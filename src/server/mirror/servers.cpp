@@ -1,6 +1,7 @@
 #include "server/mirror/servers.hpp"
 
 #include <arpa/inet.h>
+#include <ctime>
 
 #include <algorithm>
 #include <random>
@@ -51,6 +52,19 @@ Status ask_mirror(const Addresses& addresses, std::uint32_t stripe, Number mirro
   return status;
 }
 
+// The unit of a machine that a mirror has left may start again after the file was taken away. That must not
+// pass for a move back, which would stop a sound mirror. `other` is what another mirror has said.
+void require_no_heir(const word::ServerOptions& options, const Addresses& addresses, Number self,
+                     const Status& other, const word::Secret& secret) {
+  const std::string& heir = other.addresses[self];
+  if (options.moved || heir == addresses[self] || region_served_at(options.region) != other.label.id) return;
+  const Result<Status> its =
+      attempt([&] { return ask_mirror(other.addresses, other.numbers.report.stripe, self, secret); });
+  if (!its || its->label.id != other.label.id || its->numbers.report.standing == Standing::stopped) return;
+  fail(Errc::invalid_argument, options.region, " was the file of mirror ", self, ", and the server at ", heir,
+       " has replaced it. To take the number back, stop that server first, or give --moved");
+}
+
 std::string port_after(const std::string& address, std::uint32_t steps) {
   return text(address.substr(0, address.rfind(':') + 1),
               std::stoul(word::split_address(address).port) + steps);
@@ -75,6 +89,8 @@ bool await_file(const word::ServerOptions& options, const Place& place,
     if (!answers.empty() && answers.front().label.id == answers.back().label.id) {
       const Label& label = answers.front().label;
       require_stripes(stripes.size(), label.spec.stripes);
+      for (const Status& other : answers)
+        require_no_heir(options, stripes[place.stripe.value_or(0)], place.mirror, other, secret);
       create_blank_file(options, label, std::max(answers.front().table_id, answers.back().table_id));
       return true;
     }
@@ -107,6 +123,7 @@ MirrorServers::MirrorServers(const word::ServerOptions& options, const Place& pl
         .place = place.passing_ports ? "this machine" : "",
         .seed = std::uint64_t{entropy()} << 32 | entropy(),
         .era = [] { return std::chrono::system_clock::now().time_since_epoch() / 1ms; },
+        .processor_time = [] { return Duration(1s) / CLOCKS_PER_SEC * std::clock(); },
         .report = its.report,
         .on_lead = std::bind_front(on_lead, stripe)};
     its.make_consensus = [mirror](EventLoop& loop, Network& network, Disk& disk, const StoreOptions& store) {

@@ -49,7 +49,9 @@ bool Mirror::outranked(const Report& by) {
     const bool took_part = raft_ || replica_.remains().term >= kFirstMirroredTerm;
     if (incarnations_.replaced_by(known) &&
         (took_part || incarnations_.began_here())) {  // rule: giving way unfilled
-      retire("a server at another address has replaced it. To take the number back, remove its file");
+      retire(
+          "a server at another address has replaced it. To take the number back, remove its file, and start "
+          "it with --moved");
       return false;
     }
     // Both others have heard this start, so a later one is another process's. To ask again would oust that.
@@ -65,6 +67,15 @@ bool Mirror::outranked(const Report& by) {
   if (!incarnations_.started()) return true;
   ask();
   return false;
+}
+
+// Whether it still knows of every start that it has written down. A process has them in memory, whatever has
+// become of its disk. A new one needs a file that has passed its marks, and --moved waives those.
+bool Mirror::has_forgotten_nothing() const {
+  const StoreOptions& store = replica_.store().options();
+  const bool marks_are_waived = store.marks != nullptr && store.moved;
+  const bool has_sound_file = replica_.has_log() && !recovery_.lost() && !marks_are_waived;
+  return has_taken_part_ || has_sound_file;  // rule: no pledge for a lost disk
 }
 
 void Mirror::on_report(ConnectionId connection, const Report& report, View body) {
@@ -94,11 +105,19 @@ void Mirror::on_report(ConnectionId connection, const Report& report, View body)
   if (incarnations_.disputes(self_, report.starts[self_]) && !outranked(report)) return;
 
   links_.identify(connection, report.mirror, sender.nonce);
-  // The third mirror cannot be relied on to say that this process has been replaced. So it must be the one
-  // that answers at the address which the operator gave.
+  leeway_.hear(report.leeway);
+  // A leader that has stepped down has had its leeway already.
+  if (follower_ && follower_->leader() == report.mirror && report.standing != Standing::leader)
+    timer_.end_leeway();
+  // While the third mirror is away, nobody would say that this process has been replaced. So until that one
+  // has answered, this must be the one that answers at the address which the operator gave.
   const bool needs_proof = !has_taken_part_ && (report.pledged != 0 || report.vouches_for(self_));
-  if (needs_proof && !links_.was_dialled(connection, report.mirror)) return;  // rule: calling the holder
-  if (incarnations_.consult(report, chance_() | 1)) save([this] { send_report(); });
+  const bool was_called = links_.was_dialled(connection, report.mirror);
+  const bool unproven = needs_proof && !was_called;  // rule: calling the holder
+  const Number witness = third(self_, report.mirror);
+  if (unproven && !incarnations_.consulted(witness)) return;
+  if (incarnations_.consult(report, has_forgotten_nothing(), chance_() | 1)) save([this] { send_report(); });
+  if (unproven && !startup_.report(witness)) return;
   if (!incarnations_.started() || sender.nonce == 0 || sender != incarnations_.starts()[report.mirror])
     return;
   if (report.starts[self_] != incarnations_.own()) return;  // rule: fresh reports
@@ -106,7 +125,13 @@ void Mirror::on_report(ConnectionId connection, const Report& report, View body)
   const auto disputed = [&](Number other) { return incarnations_.disputes(other, report.starts[other]); };
   if (std::ranges::any_of(others(self_), disputed)) return;
   addresses_[report.mirror] = address;
-  startup_.hear(report);
+  // Clients are unlikely to reach a mirror that the leader cannot call.
+  Report believed = report;
+  if (!has_moved(report.mirror) && !links_.has_answered_call(report.mirror)) {
+    believed.bids = 0;
+    believed.sought = std::min(believed.sought, Sought::by_clients);
+  }
+  startup_.hear(believed);
   if (!raft_ && report.vouches_for(self_)) {  // rule: taking up the pledge
     pledges_.bind_to(report.mirror);
     links_.shun(pledges_.shunned());
@@ -127,7 +152,7 @@ void Mirror::begin_if_answered() {
   rebuild_raft(startup_.adopt(report(), std::max(ballot_.term, founding_.least_term(group_reports()))));
   has_taken_part_ = true;
   // Give a leader the time to be heard.
-  timer_.hear_leader();
+  timer_.hear_leader(0);
   bid_at_ = ticks_ + options_.tuning.bid / 4;
   save([this] { send_report(); });
 }

@@ -25,11 +25,28 @@ struct Tuning {
   Ticks bid = 200;           // The preferred mirror's wait before it asks to lead. Each try doubles it.
   Ticks proven = 500;        // Once it has led for so long, the wait is short again.
   Ticks shunned = 14;  // A leader that no peer reaches for so long hands over to a mirror that clients try.
+  Ticks unreachable = 50;  // So does one that such a mirror has called in vain for so long.
   // A leader that slows its writers for so long hands over, but only to a mirror that would not have had to.
   Ticks calm = 200;
   Ticks slow_disk = 8;      // It does not ask after a write has taken this long.
   Ticks refill = 6000;      // Between copies that full followers take.
   Ticks scrub = 8'640'000;  // A day. A mirror begins to read its file again.
+  // Writes that only an unheard follower may have room for wait so long for it, and are then refused.
+  Ticks await_room = 300;
+
+  // A mirror is overloaded if three ticks have come this far behind the one before, within so long.
+  Duration stall = std::chrono::milliseconds(60), stalls_within = std::chrono::milliseconds(1500);
+  Ticks leeway_step = 10;
+  Ticks leeway_lasts = 300;
+  // Stalls count only on a stripe that has lately logged at this rate for a sample, or had so many clients.
+  Ticks busy_sample = 50;
+  std::size_t busy_bytes_in_a_tick = 3000;
+  std::size_t busy_processes = 16;
+  Ticks crowd_lasts = 3000;  // They still press on a stripe that has no leader, though no mirror counts them.
+  // A leader that was kept from running for so long in one overload hands over, unless another mirror has
+  // been overloaded within `steady`. So stalls that follow the lead move it only once in that time.
+  Duration sick = std::chrono::seconds(2);
+  Ticks steady = 6000;
 
   // Before a planned hand-over, clients get this long to connect to the successor, and a tick more for each
   // so many of them.

@@ -14,7 +14,10 @@ bool Exchange::find_mailboxes(Member& member) {
   if (max_offer_bytes_ != 0) return true;
   const Time now = member.platform.now();
   if (const Lock lock(path_.context.mutex); now < looked_for_map_ + kLookForRoomAgain) return false;
-  const Extent space = offer_space(member.fabric, member.layout, stripe_);
+  // The caller may hold a column's lock, and can do without the mailboxes.
+  const UnlessSilent briefly(member.platform, member.fabric);
+  const Result<Extent> found = attempt([&] { return offer_space(member.fabric, member.layout, stripe_); });
+  const Extent space = found.is(Errc::timeout) ? Extent{} : *found;
   const Costs costs = member.pool.costs();
   const Lock lock(path_.context.mutex);
   if (space.size == 0) looked_for_map_ = now;

@@ -9,8 +9,12 @@ void Exchange::wake_task(Lock& lock) {
   if (work) left_behind_ = true;
   if (!has_task_ && (work || open_) && !path_.context.stopping()) {
     has_task_ = task_is_alert_ = true;
+    const auto failed = [this](Lock&, const Error&) {
+      has_task_ = false;
+      path_.context.peer.lacks_a_thread = true;
+    };
     path_.context.start_task(
-        lock, [this] { run(); }, [this](Lock&, const Error&) { has_task_ = false; });
+        lock, [this] { run(); }, failed);
   } else if (has_task_ && work && !std::exchange(task_is_alert_, true)) {
     ++nudges_;
     lock.wake(nudges_);

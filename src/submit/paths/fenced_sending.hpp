@@ -11,7 +11,10 @@ class FencedSending {
   // Around each packing. A guard that is lost from the first call on is released only after the runs that
   // keep a copy of sending() have been decided.
   void begin_packing(Tenure& tenure, Time now);
-  void end_packing() { sending_.reset(); }
+  void note_packed(const Fence& fence) { mark_ = std::max(mark_, fence.mark()); }
+  void end_packing() {
+    if (sending_) *std::exchange(sending_, nullptr) = std::exchange(mark_, 0);
+  }
   const Leftovers::Sending& sending() const { return sending_; }
 
   bool allows(const Fence& fence) const { return !fence.has_guards() || (declared_ && fence.may_be_sent()); }
@@ -27,6 +30,7 @@ class FencedSending {
   bool wanted_ = false, may_declare_ = true, declared_ = false;
   Time next_try_ = Time::min();
   Leftovers::Sending sending_;
+  GuardNumber mark_ = 0;
 };
 
 }  // namespace fablock::detail

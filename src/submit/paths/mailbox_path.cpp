@@ -7,6 +7,9 @@ MailboxPath::MailboxPath(SubmitContext& context, RowSource& rows, OfficePath& of
     : context(context), rows(rows), offices(offices), visit_briefly(std::move(visit_briefly)) {
   for (std::uint32_t stripe = 0; stripe < context.layout.geometry().stripes; ++stripe)
     exchanges_.emplace_back(*this, stripe);
+  offices.exceeds_mailbox = [this](const ColumnState& column, const Job& job) {
+    return exchange_of(column).max_offer_bytes() != 0 && !accepts(column, job);
+  };
 }
 
 bool MailboxPath::accepts(const ColumnState& column, const Job& job) const {
@@ -52,9 +55,10 @@ std::optional<OfferTarget> MailboxPath::target_from(const Record& record, const 
   return OfferTarget{record.seat, record.epoch, tail_of(record.cargo), record.dirty, now};
 }
 
-void MailboxPath::leave(ColumnState& column, std::shared_ptr<Holding> holding) {
-  const auto release = [this, &column, holding = std::move(holding)] {
-    std::ignore = attempt([&] { release_column(context, *holding, holding->hold().grant()); });
+void MailboxPath::leave(ColumnState& column, std::shared_ptr<Holding> holding, bool needs_cut) {
+  const auto release = [this, &column, holding = std::move(holding), needs_cut] {
+    const Grant grant = holding->hold().grant();
+    std::ignore = attempt([&] { release_column(context, *holding, needs_cut ? cut_short(grant) : grant); });
     const Time now = context.platform.now();
     Lock lock(context.mutex);
     rows.hand_back(lock, column, now);

@@ -9,6 +9,9 @@
 
 namespace fablock::detail {
 
+// Any commit has room for one such parcel. See lines_beyond_limit().
+inline constexpr std::uint64_t kLinesOfASmallParcel = Layout::kPageBytes / kLineBytes;
+
 class MailboxPath final : public Path {
  public:
   using BriefVisit = std::function<void(ColumnState&)>;
@@ -35,7 +38,7 @@ class MailboxPath final : public Path {
   void pause_offers(Time now) { offers_paused_until_ = now + pacing::kPauseOffersFor; }
   bool offers_are_paused(Time now) const { return offers_paused_until_.load() > now; }
   // Unlocks a column that it has served, and hands it back.
-  void leave(ColumnState& column, std::shared_ptr<Holding> holding);
+  void leave(ColumnState& column, std::shared_ptr<Holding> holding, bool needs_cut = false);
   // Asks for the column's lock, so that its holder stops serving.
   void interrupt_holder(Lock& lock, ColumnState& column);
 

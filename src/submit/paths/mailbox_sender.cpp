@@ -4,6 +4,7 @@
 #include "offer/drain.hpp"
 #include "offer/ruling.hpp"
 #include "submit/paths/mailbox_path.hpp"
+#include "submit/paths/own_commit.hpp"
 
 namespace fablock::detail {
 namespace {
@@ -247,7 +248,8 @@ void MailboxSender::read_target(Member& member, ColumnState& column, Time now) {
   }
   const Lock lock(path_.context.mutex);
   column.target = target.value_or(OfferTarget{.ended = true});
-  if (record) column.last_tail = {now, tail_of(record->cargo)};
+  // On memory the record may have come from a neighbour's store, which a crash can still take back.
+  if (record && path_.context.over_network) column.last_tail = {now, tail_of(record->cargo)};
 }
 
 void MailboxSender::decide(Lock& lock, Member& member, Mailbox& mailbox, Offer& offer, Time now) {
@@ -269,6 +271,9 @@ void MailboxSender::decide(Lock& lock, Member& member, Mailbox& mailbox, Offer& 
     if (verdict.kind == Verdict::intended)
       offer.run.place(token_for(column, 0), verdict.position, target.dirty);
     if (verdict.kind != Verdict::intended) offer.run.leave_unplaced(target.dirty);
+    // Every holder may refuse so large a parcel, so its rows wait for the lock.
+    if (!doubt && column.tries.grants_missed != 0 && lines_in(offer.run) > kLinesOfASmallParcel)
+      column.tries.must_wait = true;
     path_.rows.answer(lock, column, std::move(offer.run),
                       doubt ? RunAnswer::in_doubt(*doubt) : RunAnswer::not_committed());
   } else if (column.damage && column.damage->first == target.epoch) {

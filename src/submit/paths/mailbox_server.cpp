@@ -27,8 +27,8 @@ void MailboxServer::fetch() {
 // A large one would hold up the other columns.
 bool MailboxServer::takes(const Job& job, Holding& holding) {
   return !job.joint() && !job.lent && !job.bulk && job.bytes() <= pacing::kBatchBytes &&
-         !job.clears_notice(holding.hold().grant().dirty) && !job.fence.needs_confirming() &&
-         job.fence.may_land_in(life_id(*holding.tenure().member));
+         !job.clears_notice(holding.hold().grant().dirty) && !job.fence.awaits_unlock() &&
+         !job.fence.needs_confirming() && job.fence.may_land_in(life_id(*holding.tenure().member));
 }
 
 void MailboxServer::take_own_jobs() {
@@ -36,9 +36,11 @@ void MailboxServer::take_own_jobs() {
   Lock lock(path_.context.mutex);
   for (auto& [index, served] : served_) {
     if (served.column->first() == nullptr) continue;
+    Leftovers::Sending committing = served.holding->tenure().guards->begin_commit();
     served.own = path_.rows.take(
         lock, *served.column, Job::Place::written, pacing::kBatchBytes,
         [&hold = served](const Job& job) { return takes(job, *hold.holding) && hold.room->takes(job); });
+    served.own.keep_guards(std::move(committing));
     if (served.own.empty()) served.closing = true;
   }
 }
@@ -104,6 +106,7 @@ void MailboxServer::store_own_jobs(Served& served, const Owner& owner, Time now)
                   now))
     return;
   Lock lock(path_.context.mutex);
+  served.needs_cut |= leave_out(lock, served.own);
   path_.rows.put_back(lock, *served.column, std::exchange(served.own, {}));
 }
 
@@ -111,14 +114,22 @@ void MailboxServer::store_parcel(Served& served, Owner& owner, const Parcel& par
   if (parcel.header.epoch != owner.grant().epoch || served.closing) return;  // O1
   std::uint64_t lines = 0;
   for_each_row(parcel.rows, [&](Bytes row) { lines += frame_lines(row.size()); });
-  const Result<> room = attempt([&] { require_lines(*served.column, owner, *served.end, lines); });
-  if (room.is(Errc::revoked)) room.value();
   const auto is_current = [&](const SourceStamp& stamp) {
     return served.column->openings.is_current(owner, stamp.opening);
   };
   const bool shut_out = parcel.header.stamped && !all_stamps(parcel.rows, is_current);  // [offered-openings]
-  if (!room || shut_out || parcel.header.generation != owner.ring.entry.generation ||
-      !parcel.header.reaches(*served.end)) {
+  // This is asked last, since it may drop older rows. A parcel may join many writes, and only its sender can
+  // part them. So even the first parcel of a commit must keep to the commit's room.
+  const auto makes_room = [&] {
+    const std::uint64_t stored = *served.end - owner.tail();
+    const bool may_be_too_much = stored != 0 || lines > kLinesOfASmallParcel;
+    if (may_be_too_much && stored + lines > lines_of_a_commit(*served.holding)) return false;
+    const Result<> room = attempt([&] { require_lines(*served.column, owner, *served.end, lines); });
+    if (room.is(Errc::revoked)) room.value();
+    return bool(room);
+  };
+  if (shut_out || parcel.header.generation != owner.ring.entry.generation ||
+      !parcel.header.reaches(*served.end) || !makes_room()) {
     member_.platform.mark("offer.refused", parcel.header.index);
     served.closing = true;
     return;
@@ -176,9 +187,11 @@ void MailboxServer::load(const pacing::Stay& stay, Time now) {
   if (has_holds()) last_held_ = now;
   for (auto next = served_.begin(); next != served_.end();) {
     const auto served = next++;
+    if (served->second.last_row_in_pass + 1 == pass_)
+      Owner(*served->second.holding).drop_surplus(served->second.token.position);
     if (!should_leave(served->second, stay, now)) continue;
     const auto left = served_.extract(served);
-    path_.leave(*left.mapped().column, left.mapped().holding);
+    path_.leave(*left.mapped().column, left.mapped().holding, left.mapped().needs_cut);
   }
 }
 
@@ -195,7 +208,8 @@ void MailboxServer::close_idle(Time since) {
 }
 
 void MailboxServer::leave_all() {
-  for (auto& [index, served] : std::exchange(served_, {})) path_.leave(*served.column, served.holding);
+  for (auto& [index, served] : std::exchange(served_, {}))
+    path_.leave(*served.column, served.holding, served.needs_cut);
 }
 
 void MailboxServer::drop(const Error& error, Time now) {

@@ -57,9 +57,10 @@ class MailboxServer {
     Token token{};
     std::uint32_t passes = 0;
     std::uint64_t last_row_in_pass = 0;
-    bool declared = false;  // The record says that it is serving.
-    bool posted = false;    // The commit is under way.
-    bool closing = false;   // It takes nothing more (O2).
+    bool declared = false;   // The record says that it is serving.
+    bool posted = false;     // The commit is under way.
+    bool closing = false;    // It takes nothing more (O2).
+    bool needs_cut = false;  // See leave_out().
     bool looks_at_bell = false;
   };
 

@@ -27,6 +27,12 @@ void OfficeLink::add(Lock& lock, ColumnState& column, Time due) {
   wake_task(lock);
 }
 
+void OfficeLink::hurry(Lock& lock, ColumnState& column) {
+  if (std::erase_if(resting_, [&](const auto& rest) { return rest.second == &column; }) == 0) return;
+  column.listed = false;
+  add(lock, column);
+}
+
 void OfficeLink::wake_task(Lock& lock) {
   if (std::exchange(task_is_alert_, true)) return;
   if (has_task_) {
@@ -91,6 +97,9 @@ void OfficeLink::sleep(std::uint32_t ticket, Time until) {
 Time OfficeLink::review(Time now) {
   {
     Lock lock(context_.mutex);
+    if (tenure_)
+      commits_of_all_ =
+          tenure_->member->roster.live_count() * std::min(tick_.usual_wait(), pacing::kLongestCommit);
     bool served = tenure_ != nullptr, serves = false;
     for (std::size_t shard = 0; tenure_ && shard < mailboxes_.size(); ++shard) {
       Volunteer& volunteer = volunteers_[shard];
@@ -102,13 +111,19 @@ Time OfficeLink::review(Time now) {
       const bool looks_first = shard == place_ % mailboxes_.size();
       if (undecided.empty()
               ? !known && stage_ != Stage::unused && context_.over_network
-              : (overdue || (!known && looks_first)) && mailboxes_[shard].signs.call_for_a_look(now))
+              : (overdue || (!known && looks_first)) && mailboxes_[shard].signs.call_for_a_look(now)) {
         volunteer.find_steward(lock, tenure_, now);
+      } else {
+        volunteer.stop_asking(lock);
+      }
       served &= known;
       serves |= volunteer.serves(lock);
       period_.rows_served += volunteer.count_rows(lock);
     }
     if (served && stage_ == Stage::preparing) stage_ = Stage::in_use;
+    const auto is_dismissed = [](const Mailbox& mailbox) { return mailbox.sender.outbox.is_dismissed(); };
+    if (tenure_ && stage_ != Stage::unused && std::ranges::any_of(mailboxes_, is_dismissed))
+      pause(lock, now + pacing::kPauseOffersFor, now);
 
     const bool busy = is_busy(lock);
     last_busy_ = busy ? now : std::max(last_busy_, wanted_since_);
@@ -152,14 +167,19 @@ bool OfficeLink::find_life() {
     Member& member = *(*found)->member;
     const Result<> ready = attempt([&] {
       const ScopedDeadline bounded(member.fabric, kFarOff);
-      decide_for_ended_life((*found)->locks);
+      decide_for_ended_life(std::bind_front(final_verdicts, std::ref((*found)->locks)));
       find_offices(*found);
     });
     if (ready.is(Errc::revoked)) member.over = true;
     ready.value();
     return tenure_ != nullptr;
   }
-  if (found.is(Errc::no_space)) throw Error(found.error());
+  if (found.is(Errc::no_space)) {
+    // A new life needs a write, and the verdicts of the last need only reads.
+    decide_for_ended_life(
+        std::bind_front(observe_final_verdicts, std::ref(context_.platform), std::ref(context_.peer.pool())));
+    throw Error(found.error());
+  }
   const Time now = context_.platform.now();
   Lock lock(context_.mutex);
   if (!found.is(Errc::timeout)) return give_up(lock, found.error(), now), false;
@@ -194,11 +214,11 @@ void OfficeLink::find_offices(const std::shared_ptr<Tenure>& tenure) {
   tenure_ = tenure;
 }
 
-void OfficeLink::decide_for_ended_life(LockTable& locks) {
+void OfficeLink::decide_for_ended_life(const FinalVerdicts& read_verdicts) {
   for (Mailbox& mailbox : mailboxes_) {
     OfficeSender& sender = mailbox.sender;
     if (!sender.has_runs()) continue;
-    const ParcelFates fates = final_verdicts(locks, sender.outbox.map(), sender.sender());
+    const ParcelFates fates = read_verdicts(sender.outbox.map(), sender.sender());
     const Time now = context_.platform.now();
     Lock lock(context_.mutex);
     while (!sender.undecided().empty()) {
@@ -265,6 +285,11 @@ void OfficeLink::close(const Error& error) {
   if (tenure_ && !tenure_->member->over && tenure_->member->fabric.trouble().empty()) {
     const SilenceLimit bounded(context_.platform, tenure_->member->fabric, now);
     if (!attempt([&] { close_mailboxes(); })) tenure_->member->over = true;
+  }
+  // The rows that it gives up may still land, so no unlock that has been waiting for them may go ahead.
+  if (tenure_ && awaits_verdicts()) {
+    tenure_->member->over = true;
+    tenure_->member->fabric.shut();
   }
   {
     Lock lock(context_.mutex);

@@ -26,10 +26,14 @@ class OfficeLink {
   bool is_in_use() const { return stage_ == Stage::in_use; }
   bool is_in_use_for(const ColumnState& column) const { return is_in_use() && shards_.cover(column.index); }
   std::uint32_t place() const { return place_; }  // Among the live peers, on memory.
+  // About how long the live peers would need for one commit each.
+  Duration commits_of_all() const { return commits_of_all_; }
   bool can_carry(const Job& job) const { return OfficeSender::can_carry(job, largest_run_); }
 
   // Takes a column that has jobs, and sends none of them before that time.
   void add(Lock& lock, ColumnState& column, Time due = {});
+  // Ends that wait.
+  void hurry(Lock& lock, ColumnState& column);
   // On memory, for a thread that calls the library. Both say when the next packet is due.
   Time due() const { return due_.load(std::memory_order_relaxed); }
   Time send_as_caller(Time now);
@@ -65,6 +69,7 @@ class OfficeLink {
     BatchTicket ticket{};
     std::vector<Poll> polls{};
     Time sent{};
+    bool resends = false;
   };
   using Packets = std::list<Packet>;
 
@@ -78,7 +83,8 @@ class OfficeLink {
   bool find_life();
   void find_offices(const std::shared_ptr<Tenure>& tenure);
   void recover(const Error& error);
-  void decide_for_ended_life(LockTable& locks);
+  using FinalVerdicts = std::function<ParcelFates(const OfficeMap&, SeatedLife)>;
+  void decide_for_ended_life(const FinalVerdicts& read_verdicts);
   // Hands back the columns that have nothing undecided, and takes no more until then.
   void pause(Lock& lock, Time until, Time now);
   void stop_sending(const Lock& lock);
@@ -120,6 +126,7 @@ class OfficeLink {
   std::size_t largest_run_ = ParcelLimits::kLargestRow;  // A guess, until the offices have been found.
   UsedShards shards_{context_.layout};
   std::uint32_t place_ = 0;
+  Duration commits_of_all_{};
   std::vector<ColumnState*> arrived_;
   std::vector<std::pair<Time, ColumnState*>> resting_;  // After a bounce.
   std::deque<Volunteer> volunteers_;                    // By shard.

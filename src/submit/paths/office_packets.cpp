@@ -103,13 +103,16 @@ void OfficeLink::send(Time now) {
       mailbox.sender.fenced.end_packing();
     }
   }
-  const Pool& pool = tenure_->member->pool;
+  // A packet with no answer is still on its way, so further copies would only pile up behind it.
+  const bool may_resend = std::ranges::none_of(relaxed_, &Packet::resends);
   std::uint32_t sent_to = 0;
   Packet& packet = new_packet();
   for (Mailbox& mailbox : mailboxes_) {
     OfficeOutbox& outbox = mailbox.sender.outbox;
-    if (outbox.resend_if_due(now, pool.recovered_at(), tick_.length()))
+    if (may_resend && outbox.resend_if_due(now, stream_->server_term(), tick_.length())) {
+      packet.resends = true;
       context_.platform.mark("office_link.resends", stripe_);
+    }
     if (outbox.has_writes()) ++sent_to;
     outbox.add_writes(packet.batch);
     if (!context_.over_network) continue;
@@ -133,6 +136,7 @@ OfficeLink::Packet& OfficeLink::new_packet() {
   Packet& packet = spare_.front();
   packet.batch.clear();
   packet.polls.clear();
+  packet.resends = false;
   return packet;
 }
 

@@ -9,23 +9,52 @@ OfficePath::OfficePath(SubmitContext& context, RowSource& rows) : context_(conte
 
 bool OfficePath::accepts(const ColumnState& column, const Job& job) const {
   const OfficeLink& link = link_of(column);
+  // On memory hundreds of grants could pass an append before its bounce, and a look at the lock costs little.
+  if (job.blocking && !context_.over_network && !column.tries.saw_office && !link.for_every_row) return false;
   const bool must_wait = column.tries.must_wait && context_.over_network;
   return link.is_in_use_for(column) && !column.tries.off_office && !must_wait && link.can_carry(job);
 }
 
-// Somebody else has a column that has bounced. Its rows go again for a while, and then queue for the lock,
-// where they have the bound on bypasses. So does an append that would only end in doubt.
 void OfficePath::take_column(Lock& lock, ColumnState& column, Way /*way*/, Time now) {
   Tries& tries = column.tries;
   if (tries.bounced_since == kNever) return link_of(column).add(lock, column);
-  const Duration age = now - tries.bounced_since;
-  const Costs costs = context_.peer.pool().costs();
-  const Duration patience =
-      pacing::send_again_for(costs) + link_of(column).place() * pacing::kBetweenSendersThatQueue;
-  if (age < patience && column.first()->deadline - now > pacing::look_for(costs) / 2)
-    return link_of(column).add(lock, column, now + std::min(age / 4, pacing::kLazyTick));
+  if (sends_again(column, now))
+    return link_of(column).add(lock, column, now + pacing::rest_after_a_bounce(now - tries.bounced_since));
   tries.off_office = true;
+  if (column.has_append()) tries.grants_missed = kGrantsPastALook;  // So the rows ahead of it queue too.
   rows_.hand_back(lock, column, now);
+}
+
+void OfficePath::more_jobs(Lock& lock, ColumnState& column) {
+  link_of(column).add(lock, column);
+  if (column.tries.bounced_since != kNever && column.last_append == rows_.last_serial())
+    link_of(column).hurry(lock, column);
+}
+
+// Whether the column's first job is an append whose like no holder would clear from the lock's queue by
+// serving them. See pacing::kPatientTurns.
+bool OfficePath::gives_up_its_turn(const ColumnState& column) const {
+  const Job& first = *column.first();
+  if (!context_.over_network || !first.blocking || column.patient_turns == 0) return false;
+  return !first.may_offer_to_peer() || exceeds_mailbox(column, first) || column.has_long_lease;
+}
+
+// Somebody else may have a column that has bounced. Its rows go again for a while, and then queue for the
+// lock, where they have the bound on bypasses. An append stays out of the queue only while no grant passes
+// it. That is long enough for the office to follow a hold that has served, and so has cleared the queue.
+bool OfficePath::sends_again(const ColumnState& column, Time now) const {
+  const Tries& tries = column.tries;
+  const Job& first = *column.first();
+  const Costs costs = context_.peer.pool().costs();
+  if (first.deadline - now <= pacing::look_for(costs) / 2) return false;  // It would only end in doubt.
+  const Duration age = now - tries.bounced_since;
+  const Duration usual = pacing::send_again_for(costs);
+  if (column.has_append() && !gives_up_its_turn(column))
+    return first.blocking && !tries.passed_at_office && age < usual;
+  if (!context_.over_network) return age < usual + link_of(column).place() * pacing::kBetweenSendersThatQueue;
+  if (age < pacing::stay_away_for(column.queued_for, link_of(column).commits_of_all())) return true;
+  return tries.bounces < pacing::bounces_of_a_held_column(context_.visits) ||
+         age < pacing::beside_visits(usual, context_.visits);
 }
 
 void OfficePath::note_meeting(Lock& lock, const ColumnState& column, Time now) {

@@ -5,6 +5,8 @@
 // shown a demand for them, and until rows stop. journal/when-to-use-stewards.md has the reasons.
 #pragma once
 
+#include <functional>
+
 #include "submit/paths/office_link.hpp"
 
 namespace fablock::detail {
@@ -15,9 +17,12 @@ class OfficePath final : public Path {
 
   bool accepts(const ColumnState& column, const Job& job) const override;
   void take_column(Lock& lock, ColumnState& column, Way way, Time now) override;
-  void more_jobs(Lock& lock, ColumnState& column) override { link_of(column).add(lock, column); }
+  void more_jobs(Lock& lock, ColumnState& column) override;
   void stop() override;
   void close(const Error& error) override;
+
+  // Whether a job is known to be too large for an offer. The path through mailboxes sets this as it is made.
+  std::function<bool(const ColumnState&, const Job&)> exceeds_mailbox;
 
   // As OfficeLink's, for all stripes. The first says when a packet is due.
   Time note_caller();
@@ -50,6 +55,8 @@ class OfficePath final : public Path {
     std::uint32_t meetings = 0;
   };
 
+  bool gives_up_its_turn(const ColumnState& column) const;
+  bool sends_again(const ColumnState& column, Time now) const;
   OfficeLink& link_of(const ColumnState& column) {
     return stripes_[context_.layout.stripe_of(column.index)].link;
   }

@@ -10,7 +10,7 @@ constexpr std::size_t kFetchedAhead = 8;  // Columns.
 }  // namespace
 
 bool OfficeSender::carries(const Job& job) const {
-  return can_carry(job, outbox.largest_run()) && fenced.allows(job.fence) &&
+  return can_carry(job, outbox.largest_run()) && !job.fence.awaits_unlock() && fenced.allows(job.fence) &&
          job.fence.may_land_in(life_id(sender_.seat, sender_.life));
 }
 
@@ -19,7 +19,7 @@ void OfficeSender::pack(Lock& lock, Time now) {
     if (is_probing(column) && column.undecided != 0) return false;
     return !column.bounced && column.first() != nullptr && carries(*column.first());
   };
-  while (!listed_.empty()) {
+  for (std::size_t held_back = 0; held_back < listed_.size();) {
     if (listed_.size() > kFetchedAhead) listed_[kFetchedAhead]->prefetch();
     if (listed_.size() > kFetchedAhead / 2) prefetch(listed_[kFetchedAhead / 2]->first(), sizeof(Job));
     ColumnState& column = *listed_.front();
@@ -28,7 +28,9 @@ void OfficeSender::pack(Lock& lock, Time now) {
       if (cut(now)) continue;
       return;  // It keeps its turn, or small rows could keep a large one out for ever.
     }
-    const bool stays = has_more(column);  // A guard may be lost between two questions.
+    const bool waits = !column.bounced && column.first() != nullptr && column.first()->fence.awaits_unlock();
+    held_back = waits ? held_back + 1 : 0;
+    const bool stays = waits || has_more(column);  // A guard may be lost between two questions.
     if (stays) listed_.push_back(&column);
     listed_.pop_front();
     if (stays) continue;
@@ -41,23 +43,37 @@ void OfficeSender::pack(Lock& lock, Time now) {
 
 bool OfficeSender::pack_run(Lock& lock, ColumnState& column) {
   if (outbox.room() == 0) return false;
+  // One pass commits a whole parcel, so a column that has little room to spare gets one run in each.
+  if (column.spare_lines != 0 && column.undecided != 0 &&
+      std::ranges::count(runs_.end() - uncut_runs_, runs_.end(), &column, &UndecidedRun::column) != 0)
+    return false;
+  const std::uint64_t most_lines = column.spare_lines != 0 ? column.spare_lines : column.least_capacity;
   constexpr std::size_t kBytesOfAProbe = 1024;
   const std::size_t most = is_probing(column) ? std::max(kBytesOfAProbe, column.first()->bytes()) : SIZE_MAX;
-  JobRun& jobs = runs_.emplace_back(UndecidedRun{&column, {}}).jobs;
-  jobs = rows_.take(lock, column, Job::Place::offered, std::min(outbox.room(), most),
-                    [&](const Job& job) { return carries(job); });
+  // A run is committed whole, so it must fit in its column even if retention has to drop every other row.
+  std::uint64_t lines = 0;
+  const auto takes = [&](const Job& job) {
+    const bool first = std::exchange(lines, lines + job.lines) == 0;
+    return (first || lines <= most_lines) && carries(job);
+  };
+  JobRun& jobs = runs_.emplace_back(UndecidedRun{&column, {}, column.undecided == 0}).jobs;
+  jobs = rows_.take(lock, column, Job::Place::offered, std::min(outbox.room(), most), takes);
   if (jobs.empty()) return runs_.pop_back(), false;
   ++uncut_runs_;
   const auto marks_clean = [](const Job& job) { return job.clears_notice(/*dirty=*/true); };
   if (std::any_of(jobs.begin(), jobs.end(), [](const Job& job) { return job.fence.has_guards(); }))
     runs_.back().sending = fenced.sending();  // [run-keeps-guards]
+  if (runs_.back().sending) {
+    for (const Job& job : jobs) fenced.note_packed(job.fence);
+  }
   outbox.begin_run({.index = column.index,
                     .generation = column.generation,
                     .origin = column.origin,
                     .fresh = column.undecided++ == 0,
                     .marks_clean = std::any_of(jobs.begin(), jobs.end(), marks_clean),
                     .fenced = runs_.back().sending != nullptr,
-                    .stamped = bool(jobs.front().step)});
+                    .stamped = bool(jobs.front().step),
+                    .joined = jobs.size() > 1});
   for (const Job& job : jobs) outbox.add_rows({job.rows.data(), job.rows.size()});
   jobs_ahead_.add(jobs);
   return true;
@@ -106,6 +122,8 @@ RunAnswer OfficeSender::answer_for(UndecidedRun& run, const RunVerdict& verdict,
     run.jobs.place({outbox.map().salt(), column.index, column.generation, verdict.epoch}, verdict.position,
                    verdict.dirty);
     column.last_tail = {.tail = verdict.position};
+    column.queued_for = {};
+    column.patient_turns = pacing::kPatientTurns;
     return {.outcome = Outcome::committed, .by_steward = true};
   }
   column.bounced = true;
@@ -118,6 +136,10 @@ RunAnswer OfficeSender::answer_for(UndecidedRun& run, const RunVerdict& verdict,
   for (Job& job : run.jobs) job.seal(Job::Fate::left_out);  // [bounce-is-no]
   Tries& tries = column.tries;
   tries.bounced_since = std::min(tries.bounced_since, now);
+  if (run.fresh) ++tries.bounces;
+  if (verdict.epoch > column.served_in) tries.passed_at_office = true;
+  if (verdict.position != 0) column.spare_lines = verdict.position;
+  if (verdict.kind == RunVerdict::take_lock) tries.sent_to_lock = true;
   if (verdict.kind != RunVerdict::send_again) tries.off_office = true;
   if (verdict.kind == RunVerdict::full || verdict.kind == RunVerdict::deleted) tries.must_wait = true;
   return RunAnswer::not_committed();

@@ -61,6 +61,7 @@ class OfficeSender {
   struct UndecidedRun {
     ColumnState* column;
     JobRun jobs;
+    bool fresh = false;
     Leftovers::Sending sending{};  // If it is fenced.
   };
 

@@ -1,5 +1,7 @@
 #include "submit/paths/own_commit.hpp"
 
+#include "column/gaps.hpp"
+#include "column/head_plan.hpp"
 #include "column/row_gatherer.hpp"
 #include "column/token.hpp"
 
@@ -37,6 +39,22 @@ void require_next_of_source(ColumnState& column, const Owner& owner, const Sourc
 }
 
 }  // namespace
+
+std::uint64_t lines_of_a_commit(Holding& holding) {
+  Owner owner(holding);
+  if (owner.ring.entry.dataset || owner.kept_lines() == kNoLimit) return kMaxPosition;
+  const std::uint64_t capacity = owner.ring.capacity();
+  const std::uint64_t lap = std::min(capacity, owner.kept_lines());
+  const std::uint64_t spare = lines_beyond_limit(capacity, lap);
+  const std::uint64_t known_free = capacity - std::min(capacity, owner.tail() - owner.memory.known_head);
+  return spare == 0 ? lap : std::min(lap, std::max(spare, known_free));
+}
+
+std::uint64_t lines_in(const JobRun& run) {
+  std::uint64_t lines = 0;
+  for (const Job& job : run) lines += job.lines;
+  return lines;
+}
 
 void require_lines(const ColumnState& column, Owner& owner, Position at, std::uint64_t lines) {
   if (owner.ring.entry.dataset) return column.packer.require_room(owner, at, lines);
@@ -83,6 +101,27 @@ Position store_run(ColumnState& column, Holding& holding, Position at, const Job
   }
   rows.store();
   return at;
+}
+
+bool leave_out(const Lock& /*lock*/, const JobRun& run) {
+  bool has_token = false;
+  for (Job& job : run)
+    has_token |= job.fate.exchange(Job::Fate::left_out) == Job::Fate::stored && job.abandoned;
+  return has_token;
+}
+
+Grant cut_short(Grant grant) {
+  grant.cargo.value |= Cargo::kCutShort;
+  return grant;
+}
+
+// The refusal is the news, so an error here is dropped.
+void free_pages_of_refused(Owner& owner, const JobRun& run) {
+  std::ignore = attempt_in_memory([&] {
+    const std::uint64_t unused = owner.ring.capacity() - lines_used(owner.ring, owner.bounds());
+    owner.note_draft(owner.tail() + std::min(lines_in(run), unused));
+    owner.give_up_draft();
+  });
 }
 
 // On memory a plain release might yield or back off. A visit does less of that, once the receipts are out.

@@ -21,10 +21,12 @@ constexpr double kGrowthOfTheShare = 0.75;
 // So a link that was quiet has a row sent and polled for with no wait.
 constexpr int kSharesSaved = 3;
 
-// One stall counts for little.
-void average(Duration& usual, Duration sample) {
-  usual += (std::min(sample, 2 * usual + kShortest) - usual) / 8;
+// One stall counts for little. A long tick brings few samples, so a far lower one counts for much.
+void average(Duration& usual, Duration sample, Duration most) {
+  usual += (std::min(sample, most) - usual) / (sample < usual * 2 / 3 ? 2 : 8);
 }
+
+void average(Duration& usual, Duration sample) { average(usual, sample, 2 * usual + kShortest); }
 
 }  // namespace
 
@@ -49,7 +51,7 @@ void Tick::note_verdict(Time sent, Time asked, Time heard) {
 
 void Tick::note_answer(Duration round_trip) {
   quickest_answer_ = std::min(quickest_answer_, round_trip);
-  usual_delay_ += (std::min(round_trip - quickest_answer_, 2 * share()) - usual_delay_) / 8;
+  average(usual_delay_, round_trip - quickest_answer_, 2 * share());
 }
 
 Duration Tick::share() const {

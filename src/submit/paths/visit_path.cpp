@@ -1,5 +1,7 @@
 #include "submit/paths/visit_path.hpp"
 
+#include "column/extent_copy.hpp"
+
 namespace fablock::detail {
 namespace {
 
@@ -7,6 +9,11 @@ namespace {
 bool is_hot(const ColumnState& column) {
   const Job& first = *column.first();
   return column.traffic.time_for(first.lines / first.row_count) < pacing::kHotEvery;
+}
+
+// Such a peer serves nobody, since its columns would stall for the whole of its lease if it stopped.
+bool has_long_lease(const Member& member, const SubmitContext& context) {
+  return member.lease > context.layout.geometry().dead_after;
 }
 
 }  // namespace
@@ -17,14 +24,26 @@ void VisitPath::take_column(Lock& lock, ColumnState& column, Way way, Time now) 
   if (way == Way::callers_visit) return rows_.wake_caller(lock, column);
   if (way == Way::first_visit) return queue_first_visit(lock, column);
   if (way == Way::brief_visit) return mailboxes_.exchange_of(column).visit_at(lock, column, tries.due);
+  ++context_.visits;
   context_.start_task(
-      lock, [this, &column] { visit(column, nullptr, kNever); },
-      [this, &column](Lock& lock, const Error& error) { rows_.hand_back_failed(lock, column, error); });
+      lock, [this, &column] { visit_as_task(column); },
+      [this, &column](Lock& lock, const Error& error) { give_up_task(lock, column, error); });
+}
+
+void VisitPath::visit_as_task(ColumnState& column) {
+  visit(column, nullptr, kNever);
+  --context_.visits;
+}
+
+void VisitPath::give_up_task(Lock& lock, ColumnState& column, const Error& error) {
+  --context_.visits;
+  rows_.hand_back_failed(lock, column, error);
 }
 
 void VisitPath::queue_first_visit(Lock& lock, ColumnState& column) {
   FirstVisits& visits = first_visits_[context_.stripe_of(column.entry())];
   visits.columns.push_back(&column);
+  ++context_.visits;
   if (visits.tasks == pacing::most_first_visits(context_.layout.geometry().stripes)) return;
   ++visits.tasks;
   // With several columns to visit it may well meet others. Once it has found the mailboxes, it looks for
@@ -36,11 +55,11 @@ void VisitPath::queue_first_visit(Lock& lock, ColumnState& column) {
         const std::shared_ptr<Tenure> tenure = context_.life(Time::min()).value();
         exchange.find_mailboxes(*tenure->member);
       });
-    while (ColumnState* next = visits.next_or_retire(Lock(context_.mutex))) visit(*next, nullptr, kNever);
+    while (ColumnState* next = visits.next_or_retire(Lock(context_.mutex))) visit_as_task(*next);
   };
   context_.start_task(lock, work, [this, &visits](Lock& lock, const Error& error) {
     if (--visits.tasks != 0) return;
-    for (ColumnState* next : std::exchange(visits.columns, {})) rows_.hand_back_failed(lock, *next, error);
+    for (ColumnState* next : std::exchange(visits.columns, {})) give_up_task(lock, *next, error);
   });
 }
 
@@ -66,9 +85,11 @@ void VisitPath::visit(ColumnState& column, Job* leader, Time deadline) {
 
   bool committed = false;
   std::optional<Convoy> convoy;
+  std::shared_ptr<Tenure> borrowed;
   const Result<> visited = attempt_in_memory([&] {
-    std::optional<Call> call = plan_visit(column, member, asked_after, leader, deadline);
+    std::optional<Call> call = plan_visit(column, member, asked_after, leader, deadline, borrowed);
     if (!call) return;
+    if (borrowed) return visit_in(borrowed, column, member, *call, leader, deadline);
     const auto finds_steward = [&] {
       return mailboxes_.offices.finds_steward(member, column, context_.platform.now());
     };
@@ -78,6 +99,7 @@ void VisitPath::visit(ColumnState& column, Job* leader, Time deadline) {
     const std::shared_ptr<Holding> holding = column.open->bind(tenure, until);
     const Visit visit = holding->visit(*call);
     const SeenThrough seen_through = holding->see_through(until);
+    if (context_.over_network) note_wait(column, member, visit);
     if (!visit.grant) return turned_away(column, member, *call, visit);
 
     if (leader != nullptr && !context_.over_network) convoy = holding->hold().convoy();
@@ -86,6 +108,7 @@ void VisitPath::visit(ColumnState& column, Job* leader, Time deadline) {
     const Result<bool> serves = attempt_in_memory([&] {
       // A repair may need the catalogue's lock, for which a brief visit does not wait.
       Owner(*holding).prepare_for_rows(brief ? Time{} : until);
+      mend_for_steward(column, *holding);
       room.emplace(column, *holding);
       // A caller that is out of time would leave before the exchange had come to its row.
       return worth_serving(column, *holding, visit) &&
@@ -93,22 +116,54 @@ void VisitPath::visit(ColumnState& column, Job* leader, Time deadline) {
     });
     if (!serves) holding->give_back(until);
     committed = !*serves;
-    if (committed) return commit_and_leave(column, *holding, *room, leader, until);
+    if (committed) return commit_and_leave(column, member, *holding, *room, leader, until);
     Lock lock(context_.mutex);
     ++context_.counts.grants;
     column.tries = {};
+    column.served_in = holding->hold().grant().epoch;
     mailboxes_.exchange_of(column).serve(lock, {&column, tenure, holding});
   });
   if (visited.is(Errc::unavailable) && leader == nullptr)
     context_.platform.sleep_until(context_.platform.now() + pacing::kRetryLife);
-  if (!visited) visit_failed(column, leader, tenure.get(), asked_after, visited.error());
+  if (!visited)
+    visit_failed(column, leader, (borrowed ? borrowed : tenure).get(), asked_after, visited.error());
   if (!committed || tenure->guards->any_held()) return;
   convoy ? back_off(member, index, *convoy, deadline) : rest(member, context_.platform.now());
 }
 
+// The rows are bound to a guard of that life, so its revocation must stop their commit. It serves nobody.
+void VisitPath::visit_in(const std::shared_ptr<Tenure>& borrowed, ColumnState& column, Member& own, Call call,
+                         const Job* leader, Time deadline) {
+  const Interruption closed = context_.until_closed();  // The close cannot end another peer's life.
+  const Time until = deadline == Time::min() ? kFarOff : std::min(deadline, kFarOff);
+  call.deadline = std::min(call.deadline, kFarOff);
+  const std::optional<Visit> refused = context_.peer.during(*borrowed, [&]() -> std::optional<Visit> {
+    const std::shared_ptr<Holding> holding =
+        Access::open(in_life(Access::domain(column.open), borrowed))->bind(borrowed, until);
+    const Visit visit = holding->visit(call);
+    if (!visit.grant) return visit;
+    const SeenThrough seen_through = holding->see_through(until);
+    const Result<CommitRoom> room = attempt_in_memory([&] {
+      Owner(*holding).prepare_for_rows(deadline == Time::min() ? Time{} : until);
+      return CommitRoom(column, *holding);
+    });
+    if (!room) holding->give_back(until);
+    commit_and_leave(column, own, *holding, room.value(), leader, until);
+    return std::nullopt;
+  });
+  if (!refused) return;
+  const Result<> noted = attempt([&] { turned_away(column, own, call, *refused); });
+  if (!noted.is(Errc::revoked)) return noted.value();
+  own.over = true;
+  const Time now = context_.platform.now();
+  Lock lock(context_.mutex);
+  rows_.hand_back(lock, column, now);
+}
+
 // Empty if the column has been passed on instead.
 std::optional<Call> VisitPath::plan_visit(ColumnState& column, const Member& member,
-                                          std::uint64_t asked_after, const Job* leader, Time deadline) {
+                                          std::uint64_t asked_after, const Job* leader, Time deadline,
+                                          std::shared_ptr<Tenure>& borrowed) {
   const Time now = context_.platform.now();
   Lock lock(context_.mutex);
   rows_.refuse_outlived(lock, column, life_id(member), asked_after, now);
@@ -125,11 +180,9 @@ std::optional<Call> VisitPath::plan_visit(ColumnState& column, const Member& mem
     rows_.hand_back(lock, column, now);
     return std::nullopt;
   }
+  borrowed = first->fence.borrow_life();
   Tries& tries = column.tries;
-  // Where cores are crowded, the queue's members lose theirs and it crawls. See journal/convoys.md.
-  const bool queues = leader != nullptr && !member.yield_policy.crowded();
-  const bool brief = deadline == Time::min() ||
-                     (leader != nullptr && !queues && !needs_patience(column.situation(context_, now)));
+  const bool brief = deadline == Time::min();
   const std::uint32_t earlier = tries.count++;
   if (earlier == 0 || context_.over_network) tries.look_for = pacing::look_for(member.pool.costs());
   if (earlier == 0) tries.first = tries.still_since = now;
@@ -143,7 +196,8 @@ std::optional<Call> VisitPath::plan_visit(ColumnState& column, const Member& mem
   }
   if (tries.must_wait || !first->may_offer || !first->fence.may_be_sent())
     return Call{Manner::wait, deadline, context_.stop_flag()};
-  if (queues || first->fence.has_guards() || tries.need_a_place(now))
+  // Only a place in the queue bounds the grants that pass a blocking append.
+  if (leader != nullptr || first->fence.has_guards() || tries.need_a_place(now))
     return Call{Manner::queue, deadline, context_.stop_flag()};
   return Call{Manner::look, std::min(deadline, tries.still_since + tries.look_for), context_.stop_flag()};
 }
@@ -178,10 +232,16 @@ void VisitPath::turned_away(ColumnState& column, Member& member, const Call& cal
   }
   if (target && column.first() != nullptr) column.target = target;
   const bool offers = column.target && mailboxes_.may_offer(column, *column.first());
+  if (serving) {
+    column.served_in = record->epoch;
+    column.patient_turns = pacing::kPatientTurns;
+  }
   if (serving && !offers) tries.must_wait = true;
   // One that keeps leaving the queue for holds that do not serve it stays there in the end.
   if (offers && call.manner == Manner::queue) {
     tries = {.withdrawals = tries.withdrawals + 1, .must_wait = tries.withdrawals != 0};
+    // An append has given up its place for this hold, and a steward could only bounce it.
+    tries.off_office = column.has_append();
   }
   if (record && record->delegated()) turn_to_office(lock, column, now);
   // It stood behind another thread, or its lock knows nothing of offers.
@@ -189,10 +249,33 @@ void VisitPath::turned_away(ColumnState& column, Member& member, const Call& cal
   rows_.hand_back(lock, column, now);
 }
 
+// A queue that is emptying gives short waits, which must not bring all its members back at once.
+void VisitPath::note_wait(ColumnState& column, const Member& member, const Visit& visit) {
+  const Time now = context_.platform.now();
+  const Lock lock(context_.mutex);
+  column.queued_for = visit.contended ? std::max(now - visit.since, column.queued_for * 3 / 4) : Duration{};
+  // The turn in which this is learnt was not a patient one.
+  const bool long_lease = has_long_lease(member, context_);
+  if (std::exchange(column.has_long_lease, long_lease) != long_lease) return;
+  if (visit.grant && column.patient_turns != 0) --column.patient_turns;
+}
+
+// A steward takes no column that lacks the copy of its extent. But most that it sends to the lock are only
+// locked often, so this looks seldom.
+void VisitPath::mend_for_steward(ColumnState& column, Holding& holding) {
+  if (Lock lock(context_.mutex); column.tries.sent_to_lock && lock.now() >= column.next_look_at_extent) {
+    column.next_look_at_extent = lock.now() + pacing::kCloseAfter;
+  } else {
+    return;
+  }
+  mend_extent_copy(holding);
+}
+
 // The office has the column. Rows that it has refused twice, or cannot carry, ask it to let go.
 void VisitPath::turn_to_office(Lock& lock, ColumnState& column, Time now) {
   Tries& tries = column.tries;
   if (tries.off_office && !tries.went_back) tries = {.went_back = true};
+  tries.saw_office = true;
   OfficePath& offices = mailboxes_.offices;
   if (!offices.use_for(lock, column, now) || column.first() == nullptr ||
       !offices.accepts(column, *column.first()))
@@ -221,21 +304,22 @@ bool VisitPath::worth_serving(ColumnState& column, Holding& holding, const Visit
     if (column.tries.must_wait && mailboxes_.offices.is_in_use(lock, column)) return false;
   }
   if (!hold.can_serve() || hold.wanted_locally()) return false;
-  // Its columns would stall for the whole of its lease if it stopped.
-  if (member.lease > context_.layout.geometry().dead_after) return false;
+  if (has_long_lease(member, context_)) return false;
   if (mailboxes_.offers_are_paused(now)) return false;
   const bool crowded = member.yield_policy.crowded();
   {
     Lock lock(context_.mutex);
     if (column.first() == nullptr || !MailboxServer::takes(*column.first(), holding)) return false;
+    // Appends on crowded cores would leave the queue to offer, and miss the hold. See journal/convoys.md.
+    if (crowded && column.first()->blocking && !context_.over_network) return false;
     Exchange& exchange = mailboxes_.exchange_of(column);
     if (exchange.is_resident(lock)) return false;
     // Those who were overtaken with it would soon stand in the lock's queue, and lose their cores there.
     const bool overtaken = crowded && column.tries.grants_missed + visit.passed != 0;
-    // An append on a core with room queues at once, which says nothing of the demand unless it has waited as
+    // An append queues at once, which says nothing of the demand unless it has waited as
     // long as others look. If it served sooner, the others would leave the queue to offer, be refused, queue
     // again, and serve in their turn for ever.
-    const bool looks_first = crowded || !column.first()->blocking;
+    const bool looks_first = !column.first()->blocking;
     const bool queued = (looks_first && (column.tries.need_a_place(now) || column.tries.must_wait)) ||
                         (visit.contended && now - visit.since >= column.tries.look_for);
     if (!context_.over_network && !queued && !overtaken &&
@@ -245,41 +329,77 @@ bool VisitPath::worth_serving(ColumnState& column, Holding& holding, const Visit
   return mailboxes_.exchange_of(column).find_mailboxes(member);
 }
 
-void VisitPath::commit_and_leave(ColumnState& column, Holding& holding, CommitRoom room, const Job* leader,
-                                 Time deadline) {
+// It waits here for an unlock that holds the first job back, since another visit would find the same.
+JobRun VisitPath::take_run(ColumnState& column, const Member& own, const Tenure& holder, CommitRoom& room,
+                           const Job* leader, Time deadline) {
+  Platform& platform = context_.platform;
+  const LifeGuards* const lender = holder.member.get() != &own ? holder.guards.get() : nullptr;
+  for (bool may_wait = true;; may_wait = !platform.expired(deadline) && !context_.stopping()) {
+    {
+      Lock lock(context_.mutex);
+      Leftovers::Sending sending = holder.guards->begin_commit();
+      if (!may_wait || column.first() == nullptr || !column.first()->fence.awaits_unlock()) {
+        ++context_.counts.grants;
+        JobRun run = rows_.take(lock, column, Job::Place::written, pacing::kBatchBytes, [&](const Job& job) {
+          return (!job.lent || &job == leader) && job.fence.may_land_in(life_id(own)) &&
+                 !job.fence.awaits_unlock() && job.fence.lender() == lender && room.takes(job);
+        });
+        run.keep_guards(std::move(sending));
+        return run;
+      }
+    }
+    platform.sleep_until(platform.now() + kBetweenLooksAtAnUnlock);
+  }
+}
+
+void VisitPath::commit_and_leave(ColumnState& column, const Member& own, Holding& holding, CommitRoom room,
+                                 const Job* leader, Time deadline) {
   Owner owner(holding);
-  const LifeId life = life_id(*holding.tenure().member);
-  JobRun run = [&] {
-    Lock lock(context_.mutex);
-    ++context_.counts.grants;
-    return rows_.take(lock, column, Job::Place::written, pacing::kBatchBytes, [&](const Job& job) {
-      return (!job.lent || &job == leader) && job.fence.may_land_in(life) && room.takes(job);
-    });
-  }();
+  JobRun run = take_run(column, own, holding.tenure(), room, leader, deadline);
   std::optional<Token> token;
+  Position end = 0;
   const Result<> committed = attempt_in_memory([&] {
-    const Position end = store_run(column, holding, owner.tail(), run);
+    // Past this, the commit is still on its way, and the rows are in doubt.
+    const auto last_moment = [&] {
+      return context_.over_network && deadline != kNever
+                 ? std::max(deadline, context_.platform.now() + pacing::kCommitAfterDeadline)
+                 : kNever;
+    };
+    Time until = last_moment();  // A silence that the store of a large row waits out counts too.
+    end = store_run(column, holding, owner.tail(), run);
     owner.ring.publish(owner.tail(), end);
     const bool cleans = std::any_of(run.begin(), run.end(), [&](const Job& job) {
       return !job.receipt.error && job.clears_notice(owner.grant().dirty);
     });
     token = owner.token();
-    column.last_tail.tail = end;
-    // Past this, the release is still on its way, and the rows are in doubt.
-    const Overtime bounded(context_.platform, holding.fabric(),
-                           context_.over_network && deadline != kNever
-                               ? std::max(deadline, context_.platform.now() + pacing::kCommitAfterDeadline)
-                               : kNever);
+    const auto commit_before_release = [&] {
+      const Overtime bounded(context_.platform, holding.fabric(), until);
+      holding.hold().commit(owner.cargo_with(end));
+    };
+    // The release follows whatever becomes of these. The next commit or the timekeeper makes up for the drop.
+    const Position first = owner.tail();
+    if (end != first && run.front().bulk && column.packer.has_drop_to_make(holding) &&
+        attempt_in_memory(commit_before_release)) {
+      if (attempt_in_memory([&] { column.packer.drop_surplus(holding); })) until = last_moment();
+    } else if (end != first && owner.may_pass_limit(end) && attempt_in_memory(commit_before_release)) {
+      if (owner.drop_surplus(first)) until = last_moment();
+    }
+    const Overtime bounded(context_.platform, holding.fabric(), until);
     release_column(context_, holding,
                    {owner.grant().epoch, owner.grant().dirty && !cleans, owner.cargo_with(end)});
   });
-  if (!committed && !token) std::ignore = attempt([&] { holding.give_back(kNever); });
+  if (!committed && !token) {
+    const bool needs_cut = leave_out(Lock(context_.mutex), run);
+    if (committed.is(Errc::no_space)) free_pages_of_refused(owner, run);
+    const Grant outcome = needs_cut ? cut_short(owner.grant()) : owner.grant();
+    std::ignore = attempt([&] { holding.take_hold().release_by(outcome, kNever); });
+  }
   if (committed.is(Errc::revoked)) holding.tenure().member->over = true;
   const Time now = context_.platform.now();
   Lock lock(context_.mutex);
   RunAnswer answer = committed ? RunAnswer::committed() : failed_commit(token, committed.error());
   answer.cause_lasts = committed.is(Errc::no_space);
-  if (committed) column.last_tail.time = now;
+  if (committed) column.last_tail = {now, end};
   rows_.answer(lock, column, std::move(run), answer);
   rows_.hand_back(lock, column, now);
 }

@@ -33,16 +33,24 @@ class VisitPath final : public Path {
   };
 
   void queue_first_visit(Lock& lock, ColumnState& column);
+  void visit_as_task(ColumnState& column);
+  void give_up_task(Lock& lock, ColumnState& column, const Error& error);
   // One try at the lock. A `leader` is the job of a caller that waits. A visit with Time::min() is a brief
   // one. It asks for the present life after the job whose serial is `asked_after`.
   void visit(ColumnState& column, Job* leader, Time deadline);
   std::optional<Call> plan_visit(ColumnState& column, const Member& member, std::uint64_t asked_after,
-                                 const Job* leader, Time deadline);
+                                 const Job* leader, Time deadline, std::shared_ptr<Tenure>& borrowed);
+  void visit_in(const std::shared_ptr<Tenure>& borrowed, ColumnState& column, Member& own, Call call,
+                const Job* leader, Time deadline);
   void turned_away(ColumnState& column, Member& member, const Call& call, const Visit& visit);
+  void note_wait(ColumnState& column, const Member& member, const Visit& visit);
+  void mend_for_steward(ColumnState& column, Holding& holding);
   void turn_to_office(Lock& lock, ColumnState& column, Time now);
   bool worth_serving(ColumnState& column, Holding& holding, const Visit& visit);
-  void commit_and_leave(ColumnState& column, Holding& holding, CommitRoom room, const Job* leader,
-                        Time deadline);
+  JobRun take_run(ColumnState& column, const Member& own, const Tenure& holder, CommitRoom& room,
+                  const Job* leader, Time deadline);
+  void commit_and_leave(ColumnState& column, const Member& own, Holding& holding, CommitRoom room,
+                        const Job* leader, Time deadline);
   void rest(Member& member, Time now);
   void visit_failed(ColumnState& column, const Job* leader, Tenure* tenure, std::uint64_t asked_after,
                     const Error& error);

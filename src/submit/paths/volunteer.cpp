@@ -6,6 +6,7 @@
 namespace fablock::detail {
 
 void Volunteer::find_steward(Lock& lock, const std::shared_ptr<Tenure>& tenure, Time now) {
+  asking_ = true;
   asked_at_ = now;
   if (task_ || now < resting_until_ || context_.stopping()) return;
   const auto body = [this, tenure, stop = task_.emplace().get_token()] {
@@ -31,7 +32,7 @@ void Volunteer::resign(Lock& lock) {
 bool Volunteer::is_asked() {
   const Time now = context_.platform.now();
   const Lock lock(context_.mutex);
-  return now - asked_at_ < pacing::kWatchOfficeFor && now >= resting_until_;
+  return (asking_ || now - asked_at_ < pacing::kWatchOfficeFor) && now >= resting_until_;
 }
 
 // Whatever fails, the next look shows who has the office.

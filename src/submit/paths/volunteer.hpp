@@ -14,8 +14,10 @@ class Volunteer {
  public:
   Volunteer(SubmitContext& context, const OfficeMap& map) : context_(context), map_(map) {}
 
-  // Call it again and again while the office does not answer.
+  // Call it again and again while the office does not answer. The watch goes on until stop_asking(), however
+  // far apart the calls are, since a new watch would begin its waits for a nominee or a steward afresh.
   void find_steward(Lock& lock, const std::shared_ptr<Tenure>& tenure, Time now);
+  void stop_asking(const Lock& /*lock*/) { asking_ = false; }
   bool has_seen_steward_since(const Lock& /*lock*/, Time time) const {
     return steward_ != nullptr || seen_served_ >= time;
   }
@@ -36,6 +38,7 @@ class Volunteer {
   SubmitContext& context_;
   const OfficeMap map_;
   std::optional<std::stop_source> task_;  // While it has one.
+  bool asking_ = false;
   Time asked_at_{};
   Time resting_until_ = Time::min();  // While another sender is taking the office.
   Time seen_served_ = Time::min();

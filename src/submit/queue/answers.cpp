@@ -1,8 +1,14 @@
 // What the queue does with a path's answers. It settles the runs that are in doubt before their column goes
 // on.
+#include "column/sent.hpp"
 #include "submit/queue/queue.hpp"
 
 namespace fablock::detail {
+namespace {
+
+constexpr std::chrono::seconds kLongestTurnToSettle{1};
+
+}  // namespace
 
 void RowQueue::answer(Lock& lock, ColumnState& column, JobRun run, const RunAnswer& answer) {
   Jobs& jobs = run.jobs_;
@@ -15,6 +21,10 @@ void RowQueue::answer(Lock& lock, ColumnState& column, JobRun run, const RunAnsw
     }
     return backlog.commit(lock, jobs);
   }
+  if (answer.token && answer.cause && answer.cause->code() != Errc::revoked && run.sending_) {
+    for (const Job& job : run) job.fence.note_in_doubt(column.index, answer.token->epoch);
+  }
+  run.sending_.reset();
   if (answer.cause) {
     const Error& cause = *answer.cause;
     const bool in_doubt = answer.outcome == Outcome::unknown;
@@ -63,20 +73,35 @@ void RowQueue::hand_back_failed(Lock& lock, ColumnState& column, const Error& er
   move_on(lock, own(column), {});
 }
 
+// Thousands of columns that settle at once only slow each other down. But one that waits for its holder must
+// not keep the others waiting, so they go on without a turn once their line has stopped moving.
+std::optional<Passage> RowQueue::turn_to_settle(const ColumnQueue& column) {
+  Platform& platform = context_.platform;
+  SettlingLine& line = settling_[column.index % settling_.size()];
+  for (std::uint32_t seen = line.turns;; seen = line.turns) {
+    if (line.gate.enter(platform, platform.now() + kLongestTurnToSettle, context_.stop_flag())) break;
+    if (seen == line.turns) return std::nullopt;
+  }
+  ++line.turns;
+  return Passage(line.gate, platform);
+}
+
 void RowQueue::settle_returned(ColumnQueue& column) {
+  const std::optional<Passage> turn = turn_to_settle(column);
   for (ReturnedRun& returned : column.returned) {
     if (!returned.doubt) continue;
     context_.platform.mark("submit.settles", column.entry().index);
     const Token token = *returned.doubt;
-    const auto position = context_.through_lives(
+    const auto located = context_.through_lives(
         [&](const auto&) { return context_.locate(Access::domain(column.open), token); });
     Lock lock(context_.mutex);
     returned.doubt.reset();
     JobRun& run = returned.run;
-    if (!position) {
-      backlog.doubt(lock, run.jobs_, position.error());
-    } else if (*position) {
-      if (run.front().place == Job::Place::offered) run.place(token, **position, run.front().receipt.dirty);
+    if (!located) {
+      backlog.doubt(lock, run.jobs_, located.error());
+    } else if (const std::optional<Located>& found = *located) {
+      if (run.front().place == Job::Place::offered)
+        run.place(found->row, found->row.position, sent_in(token) ? found->dirty : run.front().receipt.dirty);
       backlog.commit(lock, run.jobs_);
     } else if (returned.refusal) {
       backlog.refuse(lock, run.jobs_, *returned.refusal);

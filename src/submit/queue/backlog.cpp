@@ -15,17 +15,6 @@ std::uint64_t change(std::atomic<std::uint64_t>& count, std::int64_t by) {
 // A caller that waits brings its own bound.
 std::size_t charge_for(const Job& job) { return job.blocking ? 0 : job.bytes() + kChargeForEachJob; }
 
-// The last job of the column that the caller must follow. Only those behind a joint job are left out, and
-// those are all still waiting.
-std::optional<std::uint64_t> last_to_follow(const ColumnQueue& column, std::uint64_t caller) {
-  std::optional<std::uint64_t> last;
-  for (const auto& job : column.waiting) {
-    if (!last && job->joint()) last = job->serial - 1;
-    if (last && job->caller == caller) last = job->serial;
-  }
-  return last;
-}
-
 std::uint64_t rows_for_dataset(const Job& job) {
   std::uint64_t rows = job.bulk ? job.bulk->rows : 0;
   if (!job.bulk) job.for_each_row([&](Bytes frame) { rows += load_as<RowCount>(frame.data()); });
@@ -186,12 +175,6 @@ void Backlog::report(Job& job) {
 void Backlog::begin(const Lock& /*lock*/, Flush& flush) {
   flush.last_serial = serial_;
   flush.remaining = flush.column != nullptr ? flush.column->pending.load() : pending_;
-  if (flush.column != nullptr && flush.overtaker != 0) {
-    flush.last_serial = last_to_follow(*flush.column, flush.overtaker).value_or(serial_);
-    flush.remaining -= std::ranges::count_if(flush.column->waiting, [&](const auto& job) {
-      return !job->blocking && job->serial > flush.last_serial;
-    });
-  }
   flushes_.push_back(&flush);
 }
 

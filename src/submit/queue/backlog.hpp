@@ -39,8 +39,6 @@ class Backlog {
   // The submissions that were queued when it began.
   struct Flush {
     const ColumnQueue* column = nullptr;  // If only one's count.
-    // If that caller is not to wait for another's joint job there, or for what stands behind one.
-    std::uint64_t overtaker = 0;
     std::uint64_t last_serial = 0;
     std::uint64_t remaining = 0;
   };

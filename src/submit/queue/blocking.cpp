@@ -7,32 +7,31 @@
 
 namespace fablock::detail {
 
-std::optional<Receipt> RowQueue::append(NewJob& made, Time deadline) {
+Receipt RowQueue::append(NewJob& made, Time deadline) {
   const std::shared_ptr<Job>& job = made.job;
   Fence& fence = job->fence;
   const std::shared_ptr<Tenure> tenure =
       fence.is_tied() ? tenure_within(fence, context_.peer) : context_.peer.tenure(deadline);
   job->blocking = true;
   job->deadline = deadline;
-  const std::uint64_t caller =
-      context_.peer.process_guards()->any_open() ? Caller::current(context_.platform)->serial : 0;
   fence.require_life(life_id(*tenure->member));
   fence.keep_to(life_id(*tenure->member));
   const Time now = context_.platform.now();
   if (deadline != kNever &&
       deadline - now < pacing::kAccessesForAnOffer * tenure->member->pool.costs().access)
     job->may_offer = false;
+  bool may_wait_for_a_guard = false;
   {
     Lock lock(context_.mutex);
-    if (caller != 0 && std::ranges::any_of(job->part.column->waiting, &Job::joint) &&
-        works_under_a_guard(context_.peer, fence, caller))
-      return std::nullopt;
+    may_wait_for_a_guard = context_.peer.process_guards()->any_open() &&
+                           std::ranges::any_of(job->part.column->waiting, &Job::joint);
     enqueue(lock, made, now);
   }
+  if (may_wait_for_a_guard) keep_behind_joint_jobs(job, deadline);
   if (!lead_or_wait(*job, *tenure->member, deadline)) {
     if (std::optional<Receipt> left = give_up(*job, *tenure->member)) {
       LeftOffer::note(context_.peer, job, *left);
-      return left;
+      return *std::move(left);
     }
   }
   paths_.leave_work_to_tasks();
@@ -40,6 +39,19 @@ std::optional<Receipt> RowQueue::append(NewJob& made, Time deadline) {
   if (job->receipt.error && (!fence.needs_confirming() || tenure->member->over))
     context_.peer.report(*tenure, *job->receipt.error);
   return std::move(job->receipt);
+}
+
+void RowQueue::keep_behind_joint_jobs(const std::shared_ptr<Job>& job, Time deadline) {
+  const Result<> waited = attempt([&] {
+    outwait_joint_jobs(*job->part.column, job->serial, job->fence, deadline, [&](Time until) {
+      return wait_until(until, job.get(), [&](Lock&) { return job->state != Job::kWaiting; });
+    });
+  });
+  if (waited) return;
+  Lock lock(context_.mutex);
+  if (job->state == Job::kWaiting)
+    backlog.refuse_if(lock, *job->part.column, waited.error(),
+                      [&](const Job& other) { return &other == job.get(); });
 }
 
 // Even a call with no time makes one try.
@@ -130,7 +142,8 @@ std::optional<Receipt> RowQueue::withdraw(Job& job, const std::string& trouble, 
                    .error = timeout("the holder of domain '", column.entry().name,
                                     "' has not answered, and may still commit the row"),
                    .token = job.offer_token,
-                   .epoch = hold_in(job.offer_token).epoch};
+                   .epoch = hold_in(job.offer_token).epoch,
+                   .dirty = offer_in(job.offer_token) && column.target && column.target->dirty};
   }
   const bool leads = job.state == Job::kLeading;
   backlog.refuse_if(lock, column, timeout("domain '", column.entry().name, "' is held by another owner"),

@@ -36,6 +36,7 @@ void RowQueue::enqueue(Lock& lock, NewJob& made, Time now) {
   backlog.add(lock, made);
   made.job->for_each_part([&](const Job::Part& part) {
     ColumnQueue& column = *part.column;
+    if (made.job->blocking) column.last_append = last_serial();
     if (column.stage == Stage::idle) return move_on(lock, column, now);
     if (column.path != nullptr) column.path->more_jobs(lock, column);
   });

@@ -40,17 +40,16 @@ class RowQueue final : public RowSource {
   bool has_room(Job& job);
   void wait_for_room(const std::shared_ptr<Job>& job, Deadline deadline);
 
-  // blocking.cpp. The first is empty, and has done nothing, if its caller has a guard and the job would stand
-  // behind a joint one, which may need that guard. The second takes a submission back for a caller that has
+  // blocking.cpp. The second takes a submission back for a caller that has
   // been stopped, as an append's deadline does.
-  std::optional<Receipt> append(NewJob& made, Time deadline);
+  Receipt append(NewJob& made, Time deadline);
   std::optional<Receipt> abandon(Job& job, bool at_any_cost);
 
   // waits.cpp. These outlive the peer. The last gives the number of those submissions that are left at the
   // deadline.
   bool wait(Job& job, Time deadline);
   std::size_t take_receipts(ReceiptQueue& queue, std::vector<TaggedReceipt>& into, Time deadline);
-  std::uint64_t wait_for(Backlog::Flush flush, Time deadline);
+  std::uint64_t wait_for(Backlog::Flush flush, Time deadline, const Fence* of_append = nullptr);
   // Gives the time until which the rows that are queued are waited for, by all the calls that close.
   Time begin_closing();
 
@@ -99,12 +98,19 @@ class RowQueue final : public RowSource {
   // Whether callers keep waiting for less time than a sleep is worth.
   bool is_hurried(Time deadline);
 
+  // self_waits.cpp. For an append that stands behind the column's jobs up to that serial. If one of them is
+  // joint, it may need a guard that is kept until the append returns. So this gives `wait` a while to say
+  // that the append's turn has come, and then fails with Errc::busy. It returns at the deadline.
+  void outwait_joint_jobs(const ColumnQueue& column, std::uint64_t serial, const Fence& fence, Time deadline,
+                          const std::function<bool(Time)>& wait);
+
   // admission.cpp
   bool take_place(NewJob& made, Time now, Time deadline);
   void stop_waiting_for_room(const std::shared_ptr<Job>& job);
 
   // blocking.cpp. The first is false at the deadline, and the second empty if the job has ended after all.
   bool lead_or_wait(Job& job, Member& member, Time deadline);
+  void keep_behind_joint_jobs(const std::shared_ptr<Job>& job, Time deadline);
   void await_steward(const Job& job);
   std::optional<Receipt> give_up(Job& job, Member& member);
   // Takes a job out at its deadline. Empty if this peer is committing it, unless it is to end in doubt
@@ -112,6 +118,7 @@ class RowQueue final : public RowSource {
   std::optional<Receipt> withdraw(Job& job, const std::string& trouble, bool at_any_cost);
 
   // answers.cpp
+  std::optional<Passage> turn_to_settle(const ColumnQueue& column);
   void settle_returned(ColumnQueue& column);
   void give_up_returned(Lock& lock, ColumnQueue& column, const Error& error);
 
@@ -125,6 +132,11 @@ class RowQueue final : public RowSource {
   Dispatcher& paths_;
   Burst burst_;
   std::atomic<std::uint32_t> short_waits_{0};  // In a row.
+  struct SettlingLine {
+    Gate gate;
+    std::atomic<std::uint32_t> turns{0};
+  };
+  std::array<SettlingLine, 31> settling_;
   // The mutex guards these.
   std::size_t busy_columns_ = 0;
   Time close_by_ = kNever;

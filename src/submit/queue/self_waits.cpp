@@ -1,8 +1,15 @@
 // A row needs its columns' locks, and those of every row for several columns that is ahead of it, or of
 // such a row in its turn. A caller that has pinned one of them would wait for itself.
 #include "submit/queue/queue.hpp"
+#include "submit/tied.hpp"
 
 namespace fablock::detail {
+namespace {
+
+// A row that has waited this long may be waiting for a peer that waits for the caller's guard.
+constexpr std::chrono::seconds kPatienceUnderAGuard{3};
+
+}  // namespace
 
 void RowQueue::require_no_wait_for_self(const Lock& /*lock*/, const ColumnQueue& column, Waiter waiter,
                                         JobTest awaited) const {
@@ -35,6 +42,27 @@ void RowQueue::require_no_wait_for_self(const Job& job, Waiter waiter) {
     require_not_pinned(context_.peer, part.column->entry(), waiter);
     require_no_wait_for_self(lock, *part.column, waiter, [&](const Job& other) { return &other == &job; });
   });
+}
+
+void RowQueue::outwait_joint_jobs(const ColumnQueue& column, std::uint64_t serial, const Fence& fence,
+                                  Time deadline, const std::function<bool(Time)>& wait) {
+  Platform& platform = context_.platform;
+  const std::uint64_t caller = Caller::current(platform)->serial;
+  const auto is_in_the_way = [&](const Job& job) { return job.joint() && job.serial <= serial; };
+  for (bool waited = false; works_under_a_guard(context_.peer, fence, caller); waited = true) {
+    {
+      const Lock lock(context_.mutex);
+      if (std::ranges::none_of(column.waiting, [&](const auto& job) { return is_in_the_way(*job); })) return;
+      require_no_wait_for_self(lock, column, Waiter::thread,
+                               [&](const Job& job) { return !job.blocking && job.caller == caller; });
+      if (waited ||
+          !attempt([&] { require_no_wait_for_self(lock, column, Waiter::thread, is_in_the_way); })) {
+        fail(Errc::busy, "this peer has a guard open, and an earlier submit_all() for the column '",
+             column.entry().name, "' may be waiting for it: unlock it and try again, or submit");
+      }
+    }
+    if (wait(std::min(deadline, platform.now() + kPatienceUnderAGuard)) || platform.expired(deadline)) return;
+  }
 }
 
 // Rows for other columns may drain, and so make room under the peer's limit.

@@ -32,7 +32,7 @@ std::size_t RowQueue::take_receipts(ReceiptQueue& queue, std::vector<TaggedRecei
   return into.size() - before;
 }
 
-std::uint64_t RowQueue::wait_for(Backlog::Flush flush, Time deadline) {
+std::uint64_t RowQueue::wait_for(Backlog::Flush flush, Time deadline, const Fence* of_append) {
   backlog.begin(Lock(context_.mutex), flush);
   struct End {
     RowQueue& queue;
@@ -41,7 +41,11 @@ std::uint64_t RowQueue::wait_for(Backlog::Flush flush, Time deadline) {
   };
   const End end{*this, flush};
   std::uint64_t remaining = 0;
-  wait_until(deadline, nullptr, [&](Lock&) { return (remaining = flush.remaining) == 0; });
+  const auto wait = [&](Time until) {
+    return wait_until(until, nullptr, [&](Lock&) { return (remaining = flush.remaining) == 0; });
+  };
+  if (of_append != nullptr) outwait_joint_jobs(*flush.column, flush.last_serial, *of_append, deadline, wait);
+  wait(deadline);
   return remaining;
 }
 

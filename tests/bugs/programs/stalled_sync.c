@@ -1,5 +1,5 @@
 // A sync of the main thread says so, and never returns, if its number is in STALL_AT_SYNC or it has at least
-// STALL_FROM_BYTES.
+// STALL_FROM_BYTES. With STALL_ANY_THREAD, so does another thread's sync of a range.
 #define _GNU_SOURCE
 #include <limits.h>
 #include <stdio.h>
@@ -11,7 +11,7 @@ static void stall_if_told(long bytes) {
   static long calls;
   const char* const number = getenv("STALL_AT_SYNC");
   const char* const least = getenv("STALL_FROM_BYTES");
-  if (gettid() != getpid()) return;
+  if (gettid() != getpid() && (getenv("STALL_ANY_THREAD") == NULL || bytes == LONG_MAX)) return;
   if ((number != NULL && ++calls == strtol(number, NULL, 10)) ||
       (least != NULL && bytes >= strtol(least, NULL, 10))) {
     dprintf(STDOUT_FILENO, "[\"stalled\", null, 0, 0]\n");

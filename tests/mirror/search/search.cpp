@@ -54,7 +54,9 @@ class Search {
       const Number absent = victim();
       stop_or_kill(absent);
       const auto either = [&] { return mirror::others(absent)[world_.below(2)]; };
-      for (std::uint64_t turns = 1 + world_.below(3); turns > 0; --turns) restart_beside_one(either());
+      for (std::uint64_t turns = 1 + world_.below(3); turns > 0; --turns) {
+        if (!restart_beside_one(either())) break;
+      }
       // It comes back in a storm, in which nothing waits for a pledge.
       down_until_[absent] = world_.now() + world_.up_to(3s);
       held_down_ = absent;
@@ -70,7 +72,8 @@ class Search {
  private:
   void stop_or_kill(Number number) { world_.percent(50) ? stripe_.stop(number) : stripe_.kill(number); }
 
-  void restart_beside_one(Number number) {
+  // False if that mirror has lost its disk, and so needs the absent one.
+  bool restart_beside_one(Number number) {
     storm(world_.up_to(1s), false);
     calm("with one away");
     const auto vouches = [&](Number other) {
@@ -84,8 +87,22 @@ class Search {
     stop_or_kill(number);
     bring_back(number, /*may_damage=*/false);
     storm(world_.up_to(500ms), false);
+    if (spoilt_ == number && waits_after_a_loss(number)) {
+      count("waited after a loss");
+      return false;
+    }
     calm("after a restart beside one");
     for (Number each = 0; each < kMirrors; ++each) copies_[each].push_back(stripe_.host(each).disk);
+    return true;
+  }
+
+  bool waits_after_a_loss(Number number) {
+    end_faults();
+    world_.run_for(5s);
+    const mirror::Report report = stripe_.host(number).report();
+    // An old disk may be from the middle of a refill. It then has no log, though it knows of no loss.
+    const bool has_no_log = report.last.index == 0;
+    return (report.lost != 0 || has_no_log) && report.standing == mirror::Standing::starting;
   }
 
   Number any() { return static_cast<Number>(world_.below(kMirrors)); }
@@ -218,7 +235,7 @@ class Search {
     stripe_.start(number);
   }
 
-  void calm(const std::string& phase) {
+  void end_faults() {
     stripe_.note("calm");
     world_.heal();
     world_.latency = world_.disk_time = 500us;
@@ -228,6 +245,10 @@ class Search {
       stripe_.host(number).process->pause(0s);
       stripe_.host(number).process->stall_disk(0s);
     }
+  }
+
+  void calm(const std::string& phase) {
+    end_faults();
     stripe_.await_progress(phase);
     check_refusals();
   }

@@ -160,13 +160,14 @@ void Stripe::put_backup(Number number, std::uint64_t restore) {
   format_with_pages(host(number), state, /*entries=*/0);
 }
 
-void Stripe::put_lone_file(Number number, const std::vector<std::uint64_t>& terms) {
+void Stripe::put_lone_file(Number number, const std::vector<std::uint64_t>& terms, std::size_t idle_terms) {
   State state = blank_state(kLabel);
   Index last = kFirstPosition.index;
   for (const std::uint64_t name : terms) {
     state.lineage.open(++last, name);
     state.last_write = {++last, name};
   }
+  for (; idle_terms > 0; --idle_terms) state.lineage.open(++last, ~idle_terms);
   format_with_pages(host(number), state, last - kFirstPosition.index);
 }
 
@@ -205,10 +206,10 @@ void Stripe::replace(Number number) {
   start(number);
 }
 
-void Stripe::restart_replaced(Number number) {
-  std::swap(hosts_[number], replaced_.back());
+void Stripe::start_with_old_url(Number number, Number moved) {
+  std::swap(hosts_[moved], replaced_.back());
   start(number);
-  std::swap(hosts_[number], replaced_.back());
+  std::swap(hosts_[moved], replaced_.back());
 }
 
 void Stripe::await_progress(const std::string& phase) {

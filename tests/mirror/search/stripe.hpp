@@ -59,7 +59,7 @@ class Stripe {
   // A backup that has been restored by its path, under that restore number.
   void put_backup(Number number, std::uint64_t restore);
   // A lone server's file, which was written to in terms of those names.
-  void put_lone_file(Number number, const std::vector<std::uint64_t>& terms);
+  void put_lone_file(Number number, const std::vector<std::uint64_t>& terms, std::size_t idle_terms = 0);
   // Starts and stops a lone server on that mirror's disk so often, with no client.
   void start_idly(Number number, int times);
   void damage_disk(Number number);
@@ -67,7 +67,9 @@ class Stripe {
   void replace(Number number);
   Host& last_replaced() { return *replaced_.back(); }
   // Starts the one that was last replaced again, as its machine's boot would.
-  void restart_replaced(Number number);
+  void restart_replaced(Number number) { start_with_old_url(number, number); }
+  // Starts a mirror with the addresses from before the last replacement, which was that of `moved`.
+  void start_with_old_url(Number number, Number moved);
 
   // Runs until every mirror that is up is whole and has applied a new write, and every client has an answer.
   void await_progress(const std::string& phase);

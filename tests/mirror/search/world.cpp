@@ -80,7 +80,7 @@ ConnectionId Process::connect(const std::string& address, Handler& handler) {
       .owner = weak_from_this(), .machine = machine_, .id = ++world_.connections_, .handler = &handler});
   sockets_[ours->id] = ours;
   const std::shared_ptr<Process> server = world_.listeners_[address].lock();
-  if (server && server->alive_) {
+  if (server && server->alive_ && server->machine_ != world_.refuses_calls) {
     const auto theirs = std::make_shared<Socket>(Socket{.owner = server,
                                                         .machine = server->machine_,
                                                         .id = ++world_.connections_,

@@ -40,7 +40,8 @@ class World {
 
   Duration latency = std::chrono::microseconds(500);
   Duration disk_time = std::chrono::milliseconds(1);
-  std::uint64_t late_per_mille = 0;  // Of messages, which then hold up those behind them.
+  std::uint64_t late_per_mille = 0;      // Of messages, which then hold up those behind them.
+  std::optional<Machine> refuses_calls;  // It can still call others.
   std::function<void(Machine from, Bytes& message)> edit_message;
 
  private:

@@ -4,6 +4,7 @@ import re
 import signal
 import subprocess
 from dataclasses import dataclass
+from functools import cache
 from pathlib import Path
 
 SEARCHER = "fablock-search"
@@ -27,6 +28,7 @@ class Judge:
     arguments: str  # Of a search, or a filter of tests.
     # Several times what it takes. Only a run that has stopped virtual time, or will not end, gets there.
     cpu_seconds: int = 60
+    environment: tuple[str, ...] = ()
 
     def __str__(self) -> str:
         return f"{self.program} {self.arguments}"
@@ -60,13 +62,26 @@ class Judge:
         limits = f"--cpu={self.cpu_seconds}:{self.cpu_seconds + 1}", f"--data={MEMORY_BYTES}", "--core=0"
         done = subprocess.run(
             # A deadlock uses no processor time.
-            ["timeout", str(10 * self.cpu_seconds), "prlimit", *limits, binary, *arguments],
+            ["timeout", str(10 * self.cpu_seconds), "prlimit", *limits, "env", *self.environment, binary,
+             *arguments],
             stdout=subprocess.PIPE,
             stderr=subprocess.STDOUT,
             text=True,
             errors="replace",
         )
         return done.returncode, done.stdout
+
+
+@cache
+def cases_in(binary: Path) -> set[str]:
+    """The names of a GoogleTest program's tests."""
+    names = set()
+    for line in subprocess.check_output([binary, "--gtest_list_tests"], text=True).splitlines():
+        if not line.startswith(" "):
+            suite = line.split()[0]
+        else:
+            names.add(suite + line.split()[0])
+    return names
 
 
 OFFERS = Judge(SEARCHER, "swarm --runs 100 --mix offers", 90)

@@ -30,6 +30,8 @@ DECISION_FILES = (
     "src/membership/splitter.cpp",
     "src/lock/splitter.cpp",
     "src/lock/handover_lock.cpp",
+    "src/lock/handover_release.cpp",
+    "src/lock/handover_stalls.cpp",
     "src/lock/repair.cpp",
     "src/reclaim/baton.cpp",
     "src/reclaim/clearance.cpp",

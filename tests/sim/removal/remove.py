@@ -9,6 +9,7 @@ import shlex
 import subprocess
 import sys
 import tempfile
+import threading
 import tomllib
 from collections import Counter
 from collections.abc import Sequence
@@ -24,6 +25,8 @@ ROOT = HERE.parents[2]
 INCLUDE = re.compile(r'^#include "(.+)"', re.MULTILINE)
 # What caught each removal last. Trying that first makes a pass many times faster.
 CATCHES = HERE / "catches.json"
+REMEMBERING = threading.Lock()
+LISTS = HERE / "removals.toml"
 # Caught by a search, a script, a rule of access or a test of cost; argued for in removals.toml; or neither.
 VERDICTS = ("search", "script", "rule", "cost", "argued", "SURVIVED")
 
@@ -32,11 +35,29 @@ def read_catchers() -> dict[str, str]:
     return json.loads(CATCHES.read_text())
 
 
+def read_reasons() -> dict[str, str]:
+    argued = tomllib.loads(LISTS.read_text())["argued"]
+    return {name: group["reason"] for group in argued for name in group["names"]}
+
+
 def read_lists() -> tuple[list[Removal], dict[str, str]]:
     """Every removal, and the argument for each that has one."""
-    lists = tomllib.loads((HERE / "removals.toml").read_text())
-    reasons = {name: group["reason"] for group in lists["argued"] for name in group["names"]}
-    return [*find_removals(ROOT), *(rewrite(ROOT, **entry) for entry in lists["rewrite"])], reasons
+    rewrites = tomllib.loads(LISTS.read_text())["rewrite"]
+    return [*find_removals(ROOT), *(rewrite(ROOT, **entry) for entry in rewrites)], read_reasons()
+
+
+def unnoticed(removals: Sequence[Removal]) -> list[Removal]:
+    """Those that have no catcher and no argument."""
+    settled = read_catchers() | read_reasons()
+    return [removal for removal in removals if removal.name not in settled]
+
+
+def remember(found: dict[str, str], names: set[str] | None = None) -> None:
+    """An empty catcher forgets the last one. With `names`, every other removal is forgotten too."""
+    with REMEMBERING:
+        catchers = read_catchers() | found  # Another pass may have ended meanwhile.
+        known = {name: judge for name, judge in catchers.items() if judge and (not names or name in names)}
+        CATCHES.write_text(json.dumps(known, indent=0, sort_keys=True) + "\n")
 
 
 @cache
@@ -165,19 +186,13 @@ class Pass:
             sys.exit(f"this shows nothing, since the library fails with nothing removed: {catch.finding}")
         return verdicts
 
-    def remember(self, names: set[str]) -> None:
-        catchers = read_catchers() | self.found  # Another pass may have ended meanwhile.
-        known = {name: judge for name, judge in catchers.items() if name in names and judge}
-        CATCHES.write_text(json.dumps(known, indent=0, sort_keys=True) + "\n")
-
 
 def main() -> int:
     arguments = parse_arguments()
     everything, reasons = read_lists()
     removals = [removal for removal in everything if re.search(arguments.pattern, removal.name)]
     if arguments.unnoticed:
-        settled = read_catchers() | reasons
-        removals = [removal for removal in removals if removal.name not in settled]
+        removals = unnoticed(removals)
     if arguments.recheck:
         caught = read_catchers()
         removals = [removal for removal in removals if removal.name in caught]
@@ -190,7 +205,7 @@ def main() -> int:
     this_pass = Pass(arguments, reasons)
     verdicts = this_pass.run(removals)
     if arguments.remember:
-        this_pass.remember({removal.name for removal in everything})
+        remember(this_pass.found, {removal.name for removal in everything})
     print(", ".join(f"{verdicts[verdict]} {verdict}" for verdict in VERDICTS))
     return int(verdicts["SURVIVED"] > 0)
 

@@ -8,12 +8,14 @@
 
 namespace fablock::detail {
 
+inline Error out_of_memory() { return {Errc::system, "out of memory", /*transient=*/true}; }
+
 template <class Body>
 auto attempt_in_memory(Body&& body) -> Result<std::invoke_result_t<Body>> {
   try {
     return attempt(body);
   } catch (const std::bad_alloc&) {
-    return Error(Errc::system, "out of memory", /*transient=*/true);
+    return out_of_memory();
   }
 }
 

@@ -1,0 +1,20 @@
+// The peers of a command that has been killed, or whose machine is cut off, may have left rows with a steward
+// or another holder. See membership/lineage.hpp.
+#pragma once
+
+#include "membership/lineage.hpp"
+#include "membership/seats.hpp"
+
+namespace fablock::cli {
+
+// For a process that has ended a command, before it gives up the lock. It revokes the peers of commands that
+// have exited beside the `keeper`, or were in a PID namespace that has ended, so that the next owner need not
+// wait for their leases. It gives whether it revoked any. It reports no failure, which costs only that wait.
+bool revoke_exited_peers(detail::Pool& pool, detail::Fabric& fabric, const detail::Layout& layout,
+                         detail::Seat keeper, std::optional<std::uint64_t> ended_kernel = {});
+
+// For the next owner. It waits until no row of an earlier command under that lock can land. It gives false if
+// the deadline passes first, or the wait is stopped.
+bool await_rows_of_last_job(detail::Member& member, detail::DomainIndex domain, detail::Time deadline);
+
+}  // namespace fablock::cli

@@ -1,0 +1,27 @@
+// A file that has been deleted or replaced has peers until they notice, and the next region at its path knows
+// nothing of their locks. This shows them to each other.
+//
+// It is a lock in the machine's memory, since the whole folder may have gone. So it reaches the processes of
+// one user in one mount namespace. Where it cannot be had, it shows nobody.
+#pragma once
+
+#include "fabric/fabric.hpp"
+#include "platform/descriptor.hpp"
+
+namespace fablock::detail {
+
+class PathLock {
+ public:
+  // It does nothing unless the pool is a file that is opened by path.
+  explicit PathLock(const Pool& pool);
+
+  // Whether somebody holds one for another file at the same path.
+  bool has_rival() const;
+
+ private:
+  Descriptor locks_;
+  std::int64_t first_byte_ = 0;  // Of the path's.
+  std::int64_t own_byte_ = 0;
+};
+
+}  // namespace fablock::detail

@@ -1,0 +1,188 @@
+// The owner's side of the lock: its commits, and its choice of an heir. handover_lock.cpp has the protocol.
+#include "lock/handover_lock.hpp"
+#include "platform/fail.hpp"
+
+namespace fablock::detail {
+
+// ---- Holding ----
+
+void HandoverLock::commit(Cargo cargo) {
+  post_commit(cargo);
+  view_.complete();
+}
+
+void HandoverLock::post_commit(Cargo cargo) {
+  post_new_tail(cargo);
+  post_own_record(record_.holder_epoch(), cargo);
+}
+
+// Damage can make a dead holder's last write of the record look unfinished, and the write before it then
+// stands. So a new tail is written twice before anybody is told of it. A word server checks its pages
+// instead.
+void HandoverLock::post_new_tail(Cargo cargo) {
+  const bool moved = ((cargo.value ^ record_.cargo.value) & low_bits(Cargo::kTailBits)) != 0;
+  if (moved && !view_.tuning().network()) post_own_record(record_.holder_epoch(), cargo);
+}
+
+void HandoverLock::post_own_record(Epoch epoch, Cargo cargo) {
+  unrecorded_.store(0, std::memory_order_relaxed);
+  record_.epoch = epoch;
+  record_.owned = true;
+  record_.biased = hold_.serving;
+  record_.seat = view_.me();
+  record_.request = view_.mine().request;
+  record_.cargo = cargo;
+  view_.write_record(record_);
+}
+
+// It moves the cursor as a release would, but stops short of a waiter (I5).
+bool HandoverLock::wanted() {
+  const Bell bell = view_.load_bell();
+  if (const std::optional<Heir> ringer = view_.live_ringer(bell)) {
+    view_.request_slot(ringer->seat);
+    view_.fence();
+    if (waiter_in(ringer->seat)) return true;
+  }
+  const bool rests = cursor_rests();
+  if (rests && !bell.rung()) return false;
+  splitter_.doubt_door();
+  attempt_.turns_end = 0;
+  const std::optional<Heir> waiter = take_turns(/*new_round=*/rests);
+  if (!waiter) return false;
+  record_.cursor = waiter->seat;
+  view_.write_bell({record_.holder_epoch(), *waiter});
+  return true;
+}
+
+// ---- Getting out ----
+
+void HandoverLock::release(const Grant& outcome) {
+  // A dash has read the bell, unless a favourite's slot came after.
+  const bool dashed = view_.mine().entry == Entry::dashing && !record_.owned && !record_.favours();
+  if (!hold_.released) unlock(outcome, dashed && !held_for(view_.tuning().prompt_hold()));  // [prompt]
+  view_.complete();
+}
+
+void HandoverLock::unlock(const Grant& outcome, bool has_bell) {
+  post_new_tail(outcome.cargo);
+  // [outcome]
+  Record next{.epoch = outcome.epoch, .seat = view_.me(), .dirty = outcome.dirty, .cargo = outcome.cargo};
+  const Seat cursor = record_.cursor;
+  std::optional<Heir> heir;
+  const Result<> chosen = attempt([&] {
+    heir = choose_heir(has_bell);
+    if (heir) view_.grant(next, *heir);
+  });
+  if (chosen.is(Errc::timeout)) {
+    // The next try starts where this one did, but the bell may have been cleared (I5).
+    record_.cursor = cursor;
+    view_.write_bell(Bell::knock(record_.holder_epoch()));
+  }
+  chosen.value();
+  next.cursor = record_.cursor;  // [cursor-moves]
+  if (heir) {
+    next.epoch += 1;  // [next-epoch]
+  } else {
+    // The door goes first: once the record is free, this life has no right to open it (I1).
+    if (!splitter_.left_door_ready(outcome.epoch)) view_.write_door(Sign::open_door(next));  // [door-first]
+    next.biased = splitter_.won_epoch(last_epoch_) && view_.tuning().favours(streak_);
+  }
+  record_ = next;
+  hold_.released = true;
+  unrecorded_.store(0, std::memory_order_relaxed);
+  revoked_before_rings_ = member_.roster.lives_revoked();
+  view_.write_record(next);
+
+  // Only now, since the slot is what keeps repairers out (I2). A claim is for an epoch that is now past.
+  view_.change_slot([](Slot& slot) {
+    if (slot.waiting() || slot.entry == Entry::dashing) slot.entry = Entry::none;  // [dash-ends]
+    slot.queue = Queue::none;
+  });
+  view_.remember_heir(heir);
+}
+
+// The cursor gives the bound, and the bell gives speed.
+std::optional<Heir> HandoverLock::choose_heir(bool has_bell) {
+  const Tuning tuning = view_.tuning();
+  // [turns-ahead]
+  if (record_.owned && record_.cursor == view_.me() + 1 && !held_for(tuning.prompt_hold())) {
+    if (const auto waiter = move_cursor(attempt_.turns_end)) return waiter;
+  }
+
+  const bool rests = cursor_rests();
+  std::optional<Bell> bell;
+  if (!rests || !has_bell) view_.request_bell();
+  if (rests) {
+    view_.fence();
+    bell = view_.load_bell();
+    if (!bell->rung()) return std::nullopt;
+  }
+  if (const auto waiter = take_turns(/*new_round=*/rests)) return waiter;
+
+  if (!bell) bell = tuning.reads_ahead() ? view_.load_bell() : view_.read_bell();
+  if (bell->rung_lately(record_.holder_epoch()) || held_for(tuning.long_hold())) splitter_.doubt_door();
+  return answer(*bell);
+}
+
+// The cursor rests at 0 until the bell has rung. Then it makes one whole round, at least a seat a release
+// (I5).
+bool HandoverLock::cursor_rests() {
+  if (record_.cursor != 0 && !view_.turn_from(record_.cursor)) record_.cursor = 0;
+  return record_.cursor == 0;
+}
+
+// Reads the slots at the cursor. Over a network the clearing of the bell travels with these reads, and may be
+// late enough to erase the ring of a peer that has joined since the roster was consulted (I5).
+std::optional<Heir> HandoverLock::take_turns(bool new_round) {
+  if (new_round) view_.write_bell(Bell());
+  const std::uint32_t ticket = member_.roster.changed.ticket();
+  const Seat end = view_.request_turns(record_.cursor, view_.tuning().cursor_stride());
+  view_.fence();
+  if (!new_round) return move_cursor(end);
+  view_.complete();
+  if (!member_.keep_roster_recent()) return take_turns(false);
+  return member_.roster.changed.ticket() != ticket ? take_turns(false) : move_cursor(end);  // [joiners]
+}
+
+// Takes the cursor to just past the first waiter, or else to `end`. The slots must have been requested.
+std::optional<Heir> HandoverLock::move_cursor(Seat end) {
+  Seat& cursor = record_.cursor;
+  while (cursor < end) {
+    const Seat turn = view_.turn_from(cursor).value_or(end);
+    cursor = std::min(turn + 1, end);  // [one-turn]
+    if (const auto waiter = turn < end ? waiter_in(turn) : std::nullopt) return waiter;
+  }
+  return std::nullopt;
+}
+
+// A grant to a ringer that has gone is safe, but costs a repair. So a ring in doubt is checked against its
+// slot. A ring names no life: after a death it may be from a seat's last one, and nobody would follow up the
+// grant.
+std::optional<Heir> HandoverLock::answer(const Bell& bell) {
+  const Epoch epoch = record_.holder_epoch();
+  const std::optional<Heir> ringer = bell.rung_lately(epoch) ? view_.live_ringer(bell) : std::nullopt;
+  // Submitters leave the queue of a holder that serves.
+  const bool trusted = bell.rung_for(epoch) && !hold_.serving && !held_for(view_.tuning().long_hold()) &&
+                       member_.roster.lives_revoked() == revoked_before_rings_;
+  if (!ringer || trusted) return ringer;
+  view_.request_slot(ringer->seat);
+  view_.fence();
+  return waiter_in(ringer->seat);
+}
+
+// The slot must have been requested. A damaged one is its own seat's trouble, and must not stop a release.
+std::optional<Heir> HandoverLock::waiter_in(Seat seat) {
+  const Result<Slot> slot = attempt([&] { return view_.load_slot(seat); });
+  if (slot.is(Errc::corrupt) || !slot->waiting()) return std::nullopt;
+  const auto dead = attempt([&] {
+    return held_for(view_.tuning().long_hold()) ? member_.ask_revoked(seat, slot->life)
+                                                : member_.roster.known_revoked(seat, slot->life);
+  });
+  if (dead && *dead) {
+    view_.mark("unlock.skipped_dead_waiter");
+    return std::nullopt;
+  }
+  return Heir{seat, slot->request, slot->life};
+}
+
+}  // namespace fablock::detail

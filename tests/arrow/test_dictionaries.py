@@ -1,0 +1,24 @@
+"""A batch that is small only because its values are in a dictionary."""
+
+import resource
+
+import fablock
+import pyarrow as pa
+import pytest
+from fablock import errors
+
+
+def peak_mib():
+    return resource.getrusage(resource.RUSAGE_SELF).ru_maxrss >> 10
+
+
+@pytest.mark.xfail(reason="a known issue", strict=False, raises=AssertionError)
+def test_oversized_categorical_is_expanded_first(tmp_path):
+    fablock.format(tmp_path / "region", peers=2, domains=4, size=2**26, dead_after=600, profile="free")
+    texts = pa.DictionaryArray.from_arrays(pa.repeat(0, 400), pa.array(["x" * 2**20]))
+    with fablock.Table(tmp_path / "region") as table:
+        events = table.dataset("events", {"text": "string"}, 16 << 20)
+        before = peak_mib()
+        with pytest.raises(errors.InvalidArgument):
+            events.append(pa.table({"text": texts}))
+    assert peak_mib() - before < 100

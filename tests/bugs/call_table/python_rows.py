@@ -1,0 +1,175 @@
+"""The calls of fablock and fablock.aio. Words after a name tell several rows of one call apart."""
+from call_table.row import Row
+
+SOURCE, TYPED_SOURCE = "source = events.source('feed')", "source = orders.source('feed')"
+COLUMN_READER = "reader = fablock.ColumnReader(REGION, 'events')"
+DATASET_READER = "reader = fablock.DatasetReader(REGION, 'orders')"
+DOMAIN_READER = "reader = fablock.DomainReader(REGION, 'plain')"
+OTHER_TABLE = "other = fablock.Table(REGION)"
+# If the call is meant to wait, the follower has had its only row. Otherwise a failure must not lose that.
+FOLLOWING = dict(given="follower = table.follow({'events': 0}); news = WAITS and follower.read()",
+                 then="WAITS or news or follower.read()")
+STEPS = "lambda moment: moment.read([(0, len(ROW))])"
+
+PYTHON = {
+    "format": Row("fablock.format(OTHER, peers=2, domains=4, size=16 << 20)", "region",
+                  given="open(OTHER, 'w').close()"),
+    "Table": Row("other = fablock.Table(REGION, join_timeout=T or 3600)", given="other = None",
+                 errors="Unavailable"),
+    "Table.close": Row("other.close()", given=OTHER_TABLE),
+    "Table.__exit__": Row("with other: pass", given=OTHER_TABLE),
+    "Table.lock": Row("taken = [table.lock('plain', T)]"),
+    "Table.try_lock": Row("taken = [table.try_lock('plain')]", timed=False, errors="Busy"),
+    "Table.lock_all": Row("taken = table.lock_all(['plain', 'values'], T)",
+                          given="with table.lock_all(['plain', 'values']): pass"),
+    "Table.domain": Row("table.domain('new', SIZE, T)", "new"),
+    "Table.domains": Row("table.domains(['new', 'plain'], SIZE, T)", "new", may_land=True),
+    "Table.column": Row("table.column('new', SIZE, T)", "new"),
+    "Table.dataset": Row("table.dataset('new', {'id': 'int64'}, SIZE, T)", "new"),
+    "Table.dataset that exists": Row("table.dataset('orders', timeout=T)"),
+    "Table.find": Row("table.find('spare', T)"),
+    "Table.list": Row("table.list(T)"),
+    "Table.remove": Row("table.remove('spare', T)", "spare"),
+    "Table.remove_all": Row("table.remove_all(['spare', 'absent'], T)", "spare"),
+    "Table.back_up": Row("table.back_up(BACKUP, T)", "backup"),
+    "Table.settle": Row("assert table.settle(token, T)",
+                        given="token = table.column('spare').append(b'row').token"),
+    "Table.flush": Row("sent = events.submit(ROW, T); table.flush(T)", "events"),
+    "Table.follow": Row("follower = table.follow({'events': 0, 'orders': 0}, T)"),
+
+    "Domain.lock": Row("taken = [plain.lock(T)]"),
+    "Domain.try_lock": Row("taken = [plain.try_lock()]", errors="Busy"),
+    "Domain.grow": Row("plain.grow(2 * SIZE, T)", "size"),
+    "Domain.peek": Row("plain.peek([(0, len(ROW))], T)"),
+    "Moment.read": Row(f"plain.peek({STEPS}, T)"),
+    "DomainReader": Row(DOMAIN_READER, timed=False),
+    "DomainReader.peek": Row("reader.peek([(0, len(ROW))], T)", given=DOMAIN_READER),
+    "DomainReader.peek in steps": Row(f"reader.peek({STEPS}, T)", given=DOMAIN_READER),
+
+    "Guard.read": Row("guard.read(0, len(ROW))", holds="plain"),
+    "Guard.write": Row("guard.write(0, ROW)", "plain", holds="plain", may_land=True),
+    "Guard.write_all": Row("guard.write_all([(0, ROW[:5000]), (9000, b'x')])", "plain", holds="plain"),
+    "Guard.append": Row("guard.append(ROW)", "events", holds="events", timed=False),
+    "Guard.rows": Row("guard.rows()", holds="events", timed=False),
+    "Guard.truncate": Row("guard.truncate()", "events", holds="events", timed=False),
+    "Guard.grow": Row("guard.grow(2 * SIZE, T)", "size", holds="plain"),
+    "Guard.check": Row("guard.check()", holds="plain"),
+    "Guard.on_loss": Row("guard.on_loss(lambda error: None)", holds="plain"),
+    "Guard.loss_fileno": Row("guard.loss_fileno()", holds="plain"),
+    "Guard.unlock": Row("guard.unlock()", holds="plain"),
+    "Guard.__exit__": Row("with guard: pass", holds="plain"),
+    "Guards.__exit__": Row("with fablock.Guards([guard]): pass", holds="plain"),
+    "Transaction.commit": Row("fablock.Transaction().append(guard, ROW).commit()", "events", holds="events"),
+
+    "Column.append": Row("events.append(ROW, T)", "events"),
+    "Column.under": Row("events.under(guard).append(ROW, T)", "events", holds="plain"),
+    "Column.submit": Row("sent = events.submit(ROW, T)", "events"),
+    "Column.submit_many": Row("sent = events.submit_many([ROW, ROW], T)", "events"),
+    "Column.read": Row("assert len(events.read(timeout=T)) == 1"),
+    "Column.bounds": Row("events.bounds(T)"),
+    "Column.position_at": Row("events.position_at(1, T)"),
+    "Column.truncate": Row("events.truncate(timeout=T)", "events"),
+    "append_all": Row("fablock.append_all(both, [ROW, ROW], T)", "events values"),
+    "submit_all": Row("sent = fablock.submit_all(both, [ROW, ROW], T)", "events values"),
+    "bounds_all": Row("fablock.bounds_all(both, T)"),
+    "read_all": Row("fablock.read_all(both, T)"),
+    "truncate_all": Row("fablock.truncate_all(both, timeout=T)", "events values"),
+    "ColumnReader": Row(COLUMN_READER, timed=False),
+    "ColumnReader.bounds": Row("reader.bounds()", given=COLUMN_READER, timed=False),
+    "ColumnReader.position_at": Row("reader.position_at(1)", given=COLUMN_READER, timed=False),
+    "ColumnReader.read": Row("assert len(reader.read()) == 1", given=COLUMN_READER, timed=False),
+    "Submission.wait": Row("sent = events.submit(ROW, T); sent.wait(T)", "events"),
+    "Receipts.take": Row("sent = events.submit(ROW, T, receipts=queue); got = queue.take(T)", "events",
+                         given="queue, got = table.receipts(), []",
+                         then="not sent or got or queue.take(None)"),
+    "Receipts.take when ready": Row("got = queue.take(T)", then="got or queue.take()",
+                                    given="queue, got = table.receipts(), []\n"
+                                          "table.column('spare').submit(b'row', receipts=queue).wait()"),
+
+    "Dataset.append": Row("orders.append((ROW,), T)", "orders"),
+    "Dataset.append of a stream": Row("orders.append(orders.snapshot(timeout=T), T)", "orders"),
+    "Dataset.under": Row("orders.under(guard).append((ROW,), T)", "orders", holds="plain"),
+    "Dataset.submit": Row("sent = orders.submit((ROW,), T)", "orders"),
+    "Dataset.submit_many": Row("sent = orders.submit_many([(ROW,), (ROW,)], T)", "orders"),
+    "Dataset.add_column": Row("orders.add_column('note', 'string', T)", "schema"),
+    "Dataset.drop_before": Row("orders.drop_before(1, T)", "orders"),
+    "Dataset.snapshot with a hold": Row("held = orders.snapshot(timeout=T, hold=3600)", given="held = None"),
+    "Snapshot.release": Row("held.release()", given="held = orders.snapshot(hold=3600)"),
+    "Snapshot.__exit__": Row("with held: pass", given="held = orders.snapshot(hold=3600)"),
+    "DatasetReader": Row(DATASET_READER, timed=False),
+
+    "Source.append": Row("source.append(ROW, 2, T)", "events sources", given=SOURCE),
+    "Source.submit": Row("sent = source.submit(ROW, 2, T)", "events sources", given=SOURCE),
+    "Source.submit_many": Row("sent = source.submit_many([ROW, ROW], 2, T)", "events sources", given=SOURCE),
+    "DatasetSource.append": Row("source.append((ROW,), 2, T)", "orders sources", given=TYPED_SOURCE),
+    "DatasetSource.submit": Row("sent = source.submit((ROW,), 2, T)", "orders sources", given=TYPED_SOURCE),
+
+    "follow": Row("follower = fablock.follow(REGION, {'events': 0}, T)"),
+    "Follower.read": Row("news = follower.read(T)", **FOLLOWING),
+    "Follower.add": Row("follower.add({'orders': 0}, T)", **FOLLOWING),
+    "Follower.remove": Row("follower.remove('events')", given=FOLLOWING["given"]),
+}
+for kind, handle in ("Column", "events"), ("Dataset", "orders"):
+    PYTHON |= {
+        f"{kind}.keep": Row(f"{handle}.keep(bytes=SIZE // 2, timeout=T)", "limits"),
+        f"{kind}.retention": Row(f"{handle}.retention(T)"),
+        f"{kind}.source": Row(f"{handle}.source('new', T)", "sources"),
+        f"{kind}.sources": Row(f"assert {handle}.sources(T) == dict(feed=1)"),
+        f"{kind}.remove_source": Row(f"{handle}.remove_source('feed', T)", "sources"),
+    }
+for kind, opening in ("Dataset", "reader = orders"), ("DatasetReader", DATASET_READER):
+    PYTHON |= {
+        f"{kind}.schema": Row("reader.schema", given=opening),
+        f"{kind}.__arrow_c_schema__": Row("reader.__arrow_c_schema__()", given=opening),
+        f"{kind}.bounds": Row("assert reader.bounds(T) == (0, 1)", given=opening),
+        f"{kind}.snapshot": Row("assert len(reader.snapshot(timeout=T)) == 1", given=opening),
+        f"{kind}.row_at": Row("reader.row_at(1, T)", given=opening),
+        f"{kind}.wait": Row("reader.wait(1 if WAITS else 0, T); assert not WAITS", given=opening),
+    }
+
+# These use only what the process has already.
+PYTHON_NEVER_WAITS = {
+    "AppendCounts": "rows offered served grants",
+    "Column": "__init__ domain independent",
+    "Dataset": "domain independent",
+    "DatasetSource": "name domain offset",
+    "Domain": "name size write_limit",
+    "Follower": "fileno",
+    "Guard": "__enter__ epoch dirty held mark_clean mark_dirty",
+    "Guards": "__enter__",
+    "Identity": "seat life",
+    "Peeked": "epoch dirty",
+    "Receipt": "position epoch token dirty",
+    "Receipts": "fileno",
+    "Rows": "__getitem__ __iter__ __len__ next skipped view positions epochs",
+    "Snapshot": "__enter__ __len__ __arrow_c_schema__ __arrow_c_stream__ schema start stop",
+    "Source": "name domain offset",
+    "Stop": "__init__ __enter__ __exit__ request requested",
+    "Submission": "done",
+    "Table": "__enter__ flush_mark forget_losses receipts append_counts identity",
+    "Transaction": "__init__ write append truncate under",
+}
+
+ASYNCIO = {
+    "lock": Row("async with aio.lock(plain): pass"),
+    "lock_all": Row("async with aio.lock_all([plain, values.domain]): pass"),
+    "submit": Row("sent = await aio.submit(events, ROW)", "events"),
+    "submit to a dataset": Row("sent = await aio.submit(orders, (ROW,))", "orders"),
+    "append": Row("await aio.append(events, ROW)", "events"),
+    "append to a dataset": Row("await aio.append(orders, (ROW,))", "orders"),
+    "append to a source": Row("await aio.append(source, ROW, offset=2)", "events sources", given=SOURCE),
+    "receipt": Row("sent = events.submit(ROW); await aio.receipt(sent)", "events"),
+    "Submission.__await__": Row("sent = events.submit(ROW); await sent", "events"),
+    "flush": Row("sent = events.submit(ROW); await aio.flush(table)", "events"),
+    "wait": Row("await aio.wait(orders, 1 if WAITS else 0); assert not WAITS"),
+    "wait with no seat": Row("await aio.wait(reader, 1 if WAITS else 0)", given=DATASET_READER),
+    "add_column": Row("await aio.add_column(orders, 'note', 'string')", "schema"),
+    "drop_before": Row("await aio.drop_before(orders, 1)", "orders"),
+    "source": Row("await aio.source(events, 'new')", "sources"),
+    "sources": Row("assert await aio.sources(events) == dict(feed=1)"),
+    "remove_source": Row("await aio.remove_source(orders, 'feed')", "sources"),
+    "keep": Row("await aio.keep(events, bytes=SIZE // 2)", "limits"),
+    "snapshot": Row("assert len(await aio.snapshot(reader)) == 1", given=DATASET_READER),
+    "snapshot with a hold": Row("held = await aio.snapshot(orders, hold=3600)"),
+    "read": Row("news = await aio.read(follower)", **FOLLOWING),
+}

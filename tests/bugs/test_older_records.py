@@ -1,0 +1,200 @@
+"""Damage that hides a column's newest rows."""
+import fablock
+import pytest
+
+from files import find_all, overwrite, peek
+from known import known_bug, promised
+from peers import Peer
+from records import LINE, TABLE, record_of
+
+PAGE = 4096
+
+
+def rows_of(region):
+    return list(map(bytes, fablock.ColumnReader(region, "events").read()))
+
+
+@pytest.mark.parametrize("unlocks", [False, True])
+@pytest.mark.parametrize("word", [0, 4])
+@pytest.mark.parametrize("size", [1, 8], ids=["tag", "word"])
+def test_damaged_tag_drops_confirmed_row(scene, size, word, unlocks):
+    region = scene.region(domains=4, size="16M")
+    holder = Peer(scene, region).holding("events")
+    tag = record_of(region, holder) + LINE - 8 * word - size
+    holder.run("guard.unlock(); guard = table.column('events')" if unlocks else "pass")
+    before = peek(region, tag, size)
+    holder.run("guard.append(b'confirmed')")
+    holder.process.end()
+    overwrite(region, tag, before)
+    status, said = scene.attempt("append", region, "events", stdin="next")
+    assert status in (0, 65), said
+    promised(status == 65 or b"confirmed" in rows_of(region), "the row was overwritten")
+
+
+def region_whose_page_went_back(scene, later_holds):
+    """Gives it, the rows that were confirmed, and the last epoch."""
+    region = scene.region(domains=256, size="64M")
+    writer = Peer(scene, region).holding("events")
+    page = record_of(region, writer) // PAGE * PAGE
+    writer.run("guard.unlock()")
+    old = peek(region, page, PAGE)
+    highest = writer.run(f"max(table.column('events').append(b'late').epoch for _ in range({later_holds}))")
+    writer.run("table.close()")
+    overwrite(region, page, old)
+    return region, [b"row"] * 2 + [b"late"] * later_holds, highest
+
+
+@pytest.mark.parametrize("later_holds", [1, 5])
+def test_page_that_went_back_repeats_epochs(scene, later_holds):
+    region, confirmed, highest = region_whose_page_went_back(scene, later_holds)
+    for _ in range(2 * later_holds):  # Each try could spend one of the lost epochs.
+        status, said = scene.attempt("append", region, "events", stdin="next")
+        promised(status == 65, f"an append gave {status}: {said}")
+    scene.restore_with_loss(region)
+    assert rows_of(region) == confirmed and scene.grant(region, "events")[0] > highest
+
+
+def test_check_passes_page_that_went_back(scene):
+    region, _, _ = region_whose_page_went_back(scene, 5)
+    status, said = scene.attempt("check", region)
+    promised(status == 1 and "older than its rows" in said, said)
+    assert "5 rows" in scene.attempt("restore", region)[1]
+    scene.restore_with_loss(region)
+    scene.fablock("check", region)
+
+
+def test_backup_hides_old_record_from_append(scene):
+    region, confirmed, _ = region_whose_page_went_back(scene, 1)
+    scene.fablock("backup", region, scene.folder / "backup")
+    status, said = scene.attempt("append", region, "events", stdin="next")
+    promised(status == 65, f"an append gave {status}: {said}")
+    scene.restore_with_loss(region)
+    assert rows_of(region) == confirmed
+
+
+@pytest.mark.parametrize("later_holds, options", [
+    (1, []), (5, []), (5, ["--no-locks"]), pytest.param(1, ["--no-locks"], marks=known_bug())])
+def test_backup_drops_rows_past_old_record(scene, later_holds, options):
+    region, _, _ = region_whose_page_went_back(scene, later_holds)
+    scene.fablock("backup", *options, region, backup := scene.folder / "backup")
+    status, said = scene.attempt("restore", backup)
+    promised(status == 65 and "events" in said, said)
+    assert len(find_all(backup, b"late")) >= later_holds
+
+
+@pytest.mark.parametrize("later_holds", [1, 5])
+def test_page_that_went_back_repeats_a_locks_epoch(scene, later_holds):
+    region, _, highest = region_whose_page_went_back(scene, later_holds)
+    peer = Peer(scene, region)
+    outcome = peer.attempt("table.lock('events').epoch")
+    assert outcome in ("done", "Corrupt")
+    promised(outcome == "Corrupt" or peer.value > highest, f"epoch {peer.value} after {highest}")
+
+
+def test_first_row_after_restore_is_skipped_as_damage(scene):
+    region = scene.region()
+    scene.fablock("append", "--lines", region, "events", stdin="first\n" + "x" * 200 + "the end\n")
+    [end] = find_all(region, b"the end")
+    overwrite(region, end // LINE * LINE, bytes(LINE))
+    scene.restore_with_loss(region)
+    scene.fablock("append", "--lines", region, "events", stdin="second\nthird\n")
+    status, said = scene.attempt("cat", "--skip-damaged", region, "events")
+    assert status == 65 and "first\n" in said and "third\n" in said, said
+    promised("second\n" in said, said)
+    assert said.count("skipped") == 1, said
+
+
+@known_bug
+def test_page_that_went_back_repeats_epochs_of_a_domain_with_no_rows(scene):
+    scene.grant(region := scene.region(domains=256, size="64M"), "job")
+    old = peek(region, TABLE, 1 << 20)
+    highest = scene.grant(region, "job")[0]
+    overwrite(region, TABLE, old)
+    promised(scene.grant(region, "job")[0] > highest, "an epoch was granted again")
+
+
+def test_settle_confirms_append_that_restore_took_out(scene):
+    region = scene.region(domains=4, size="64M")
+    writer = Peer(scene, region)
+    writer.run("dataset = table.dataset('events', {'text': 'string'}); dataset.append(('old',))")
+    token = writer.run("dataset.append(('MIDDLE'.center(20_000),)).token")
+    writer.process.end()
+    [middle] = find_all(region, b"MIDDLE")
+    overwrite(region, middle // PAGE * PAGE, bytes(PAGE))
+    scene.restore_with_loss(region)
+    assert "MIDDLE" not in scene.fablock("cat", region, "events")
+    asker = Peer(scene, region)
+    outcome = asker.attempt(f"table.settle({token!r})")
+    promised(outcome == "Truncated" or (outcome == "done" and not asker.value), f"{outcome}: {asker.value}")
+
+
+@known_bug
+def test_offset_stored_ahead_of_a_drop_stays_too_high(scene):
+    region = scene.region(domains=4, size="64M")
+    writer = Peer(scene, region, inside=("env", f"LD_PRELOAD={scene.program('killed_at_sync')}"))
+    writer.run("column = table.column('events'); log = column.source('log')")
+    writer.run("for offset in 1, 2: log.append(b'sourced', offset)")
+    assert writer.attempt("os.environ['KILL_AT_MSYNC'] = '1'; column.truncate()") in ("dead", "hung")
+    writer.process.end()
+    assert rows_of(region) == [b"sourced"] * 2
+    for row in find_all(region, b"sourced"):
+        overwrite(region, row, b"damaged")
+    scene.restore_with_loss(region)
+    promised(Peer(scene, region).run("table.column('events').sources()") == {"log": 0}, "no row was dropped")
+
+
+def test_power_loss_brings_back_dead_writers_row(scene):
+    region = scene.region(domains=4, size="16M")
+    writer = Peer(scene, region).holding("events")
+    record = record_of(region, writer)
+    uncommitted = peek(region, record, LINE)
+    writer.run("guard.append(b'never committed')")
+    writer.process.end()
+    overwrite(region, record, uncommitted)  # As if it had died just before its commit.
+    page = find_all(region, b"never committed")[0] // PAGE * PAGE
+    on_disk = peek(region, page, PAGE)
+    scene.fablock("append", region, "events", stdin="next")
+    overwrite(region, page, on_disk)
+    status, said = scene.attempt("restore", region)
+    promised(status == 65 and "never committed" in said, said)
+    scene.restore_with_loss(region)
+    assert scene.attempt("cat", "--skip-damaged", region, "events")[1].count("never committed") == 0
+
+
+def test_restore_drops_log_rows_and_keeps_their_offsets(scene):
+    def append(row):
+        writer = Peer(scene, region)
+        writer.run(f"dataset = table.dataset('events', dict(text='string')); {row}; table.close()")
+        writer.process.end()
+
+    region = scene.region(domains=4, size="64M")
+    append("dataset.source('log').append(('before the gap',), 1)")
+    scene.fablock("restore", region)
+    append("dataset.source('log').append(('after the gap',), 2)")
+    page = find_all(region, b"after the gap")[0] // PAGE * PAGE
+    log = peek(region, page, PAGE)
+    append("dataset.append(('large row'.center(1 << 20),))")
+    for block in find_all(region, b"after the gap") + find_all(region, b"large row"):
+        overwrite(region, block - 3 * LINE, bytes(4 * LINE))
+    overwrite(region, page, log)
+    scene.restore_with_loss(region)
+    rows = scene.fablock("cat", region, "events")
+    assert "before the gap" in rows and "large row" not in rows
+    assert Peer(scene, region).run("table.dataset('events').sources()") == {"log": 2}
+    promised(rows.count("after the gap") == 1, rows)
+
+
+@known_bug
+def test_power_loss_brings_back_abandoned_draft(scene):
+    """Python has no drafts. So an append makes the frame, and all of that append is then undone."""
+    scene.fablock("append", region := scene.region(domains=256, size="64M"), "events", stdin="first")
+    page = find_all(region, b"first")[0] // PAGE * PAGE
+    table, rows = peek(region, TABLE, 1 << 20), peek(region, page, PAGE)
+    scene.fablock("append", region, "events", stdin="draft")
+    on_disk = peek(region, page, PAGE)
+    overwrite(region, TABLE, table), overwrite(region, page, rows)
+    scene.fablock("append", region, "events", stdin="next")
+    assert rows_of(region) == [b"first", b"next"]
+    overwrite(region, page, on_disk)
+    status, said = scene.attempt("restore", region)
+    promised(status == 65, said)

@@ -1,0 +1,51 @@
+"""A command does not start while one runs under an earlier file of the region's name."""
+import os
+import shutil
+
+import pytest
+
+from known import known_bug, promised, promised_outcome
+from peers import Peer
+
+SMALL = dict(name="live/region", peers=4, domains=8, size="16M")
+
+
+@pytest.mark.parametrize("way", ["file deleted", "folder deleted", "backup moved in"])
+def test_recreated_file_runs_two_commands(scene, way):
+    """Each command holds a lock of the kernel's, which the second gets only if the first has ended."""
+    folder, busy, backup = scene.folder / "live", scene.folder / "busy", scene.folder / "backup"
+    folder.mkdir()
+    region = scene.region(**SMALL)
+    for _ in range(3):
+        scene.fablock("backup", region, backup)
+        scene.fablock("restore", backup)
+        old = scene.spawn("run", region, "job", "--",
+                          "flock", "--no-fork", busy, "sh", "-c", "echo running; exec sleep 600")
+        old.expect("running")
+        if way == "backup moved in":
+            backup.rename(region)
+        else:
+            backup.unlink()
+            shutil.rmtree(folder) if way == "folder deleted" else os.unlink(region)
+            folder.mkdir(exist_ok=True)
+            scene.region(**SMALL)
+        status, said = scene.attempt("run", region, "job", "--", "flock", "-n", "-E", 42, busy, "true")
+        promised(status != 42, "the two commands overlapped")
+        assert status == 0 and old.finish()[0] == 75, said
+
+
+@known_bug(steady=False)
+def test_appends_confirmed_into_deleted_file(scene):
+    (scene.folder / "live").mkdir()
+    peer = Peer(scene, region := scene.region(**SMALL))
+    peer.run("events = table.column('events'); events.append(b'before')")
+    outcome = peer.attempt(f"os.unlink({region!r}); events.append(b'after')")
+    promised_outcome(outcome, "Revoked", "UnknownOutcome", bug="done")
+
+
+def test_a_deleted_files_guards_are_lost_once_the_name_is_formatted_again(scene):
+    (scene.folder / "live").mkdir()
+    peer = Peer(scene, region := scene.region(**SMALL)).holding("job")
+    os.unlink(region)
+    scene.region(**SMALL)
+    promised(peer.attempt("guard.write(0, b'late'); guard.check()") != "done", "the old guard still works")

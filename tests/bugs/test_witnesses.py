@@ -1,0 +1,204 @@
+"""A disk that went back is noticed by whatever on its machine remembers more, under any name and user."""
+import os
+import shutil
+import signal
+
+import pytest
+
+from files import copy
+from known import known_bug, needs_root, promised
+from machines import Machine, empty_the_memory, twins_of
+from peers import Peer
+from scene import within
+from servers import Server, url_of
+from volumes import fill, needs_volumes, small_disk
+
+SMALL = dict(peers=4, domains=8, size="16M")
+FIRST, SECOND, GROUP = 61211, 61212, 61213
+
+
+def append(scene, region, row="row", **how):
+    scene.fablock("append", region, "events", stdin=row, **how)
+
+
+def expect_refused(outcome):
+    status, said = outcome
+    promised(status != 0, "the older state was used")
+    assert "fablock restore" in said, said
+
+
+def use(scene, path, served, **how):
+    """Tries to append a row, and gives the status and the output."""
+    if not served:
+        return scene.attempt("append", path, "events", stdin="row", **how)
+    server = Server(scene, path, "--no-steward").start(**how)
+    newcomer = os.environ | {"XDG_STATE_HOME": str(scene.folder / f"client{server.port}")}
+    outcome = scene.attempt("append", server.url, "events", stdin="row", env=newcomer)
+    server.process.end(signal.SIGTERM)
+    return outcome
+
+
+either_way = pytest.mark.parametrize("served", [False, True], ids=["by path", "served"])
+
+
+@either_way
+@pytest.mark.parametrize("aside", ["live/nightly", "nightly"])
+def test_old_copy_restored_aside_hides_lost_rows(scene, served, aside):
+    (scene.folder / "live").mkdir()
+    region = scene.region(name="live/region", **SMALL)
+    old, whole = scene.folder / aside, scene.folder / "whole"
+    for target in old, whole:
+        assert use(scene, region, served) == (0, "")
+        copy(region, target)
+    status, said = scene.attempt("restore", old)
+    promised(status == 65 and "remembers later state" in said, said)
+    scene.fablock("restore", whole)
+    scene.fablock("restore", "--accept-loss", old)
+    assert use(scene, region, served) == (0, "")
+
+
+@either_way
+@pytest.mark.parametrize("renamed", ["file", "folder"])
+def test_renamed_old_copy_passes_for_the_latest(scene, served, renamed):
+    disk = Machine(scene, "live")
+    region = scene.region(name="live/first", **SMALL)
+    assert use(scene, region, served) == (0, "")
+    os.rename(region, region := disk.folder / "region")
+    assert use(scene, region, served) == (0, "")
+    disk.snapshot()
+    assert use(scene, region, served) == (0, "")
+    disk.go_back()
+    if renamed == "file":
+        region = region.rename(disk.folder / "production")
+    else:
+        region = disk.folder.rename(scene.folder / "production") / "region"
+    append(scene, scene.region(name="unrelated", **SMALL))  # It clears marks away.
+    expect_refused(use(scene, region, served))
+
+
+@either_way
+@pytest.mark.parametrize("state_folder", ["on the disk", "none"])
+def test_disk_snapshot_passes_with_no_state_folder(scene, served, state_folder):
+    disk = Machine(scene)
+    if state_folder == "none":
+        disk.own["env"] |= {"XDG_STATE_HOME": "", "HOME": ""}
+    region = scene.region(name="machine/region", **SMALL)
+    for step in disk.snapshot, disk.take_disk_back:
+        assert use(scene, region, served, **disk.own) == (0, "")
+        step()
+    expect_refused(use(scene, region, served, **disk.own))
+
+
+@needs_root
+@pytest.mark.parametrize("restarted", [False, pytest.param(True, marks=known_bug())])
+def test_disk_snapshot_passes_for_another_user(scene, restarted):
+    def append_as(user):
+        return scene.start(scene.shared_build() / "bin/fablock", "append", region, "events", user=user,
+                           group=user, extra_groups=[GROUP]).finish(stdin=b"row")
+
+    disk = Machine(scene)
+    region = scene.region(name="machine/region", **SMALL)
+    for file in disk.folder.iterdir():
+        os.chown(file, 0, GROUP)
+        file.chmod(0o660)
+    assert append_as(FIRST) == append_as(SECOND) == (0, "")
+    disk.snapshot()
+    assert append_as(FIRST) == (0, "")
+    disk.take_disk_back()
+    for user in (FIRST, SECOND) * restarted:
+        empty_the_memory(region, user)
+    expect_refused(append_as(SECOND))
+    scene.restore_with_loss(region)
+    assert append_as(SECOND) == append_as(FIRST) == (0, "")
+
+
+@needs_root
+def test_the_twin_of_a_user_who_may_only_read_accuses_nobody(scene):
+    reader = 70000 + os.getpid()
+    disk = Machine(scene)
+    os.chmod(region := scene.region(name="machine/region", **SMALL), 0o644)
+    append(scene, region, **disk.own)
+    disk.snapshot()
+    append(scene, region, **disk.own)
+    os.mkdir(folder := f"/dev/shm/fablock-files-{reader}")
+    scene.callback(shutil.rmtree, folder)
+    for file in folder, *(shutil.copy(twin, folder) for twin in twins_of(region)):
+        os.chown(file, reader, reader)
+    disk.go_back()
+    append(scene, region, **disk.own)
+
+
+@needs_volumes
+@either_way
+def test_status_vouches_for_unwritten_second_mark(scene, monkeypatch, served):
+    def second_mark():
+        append(scene, name)
+        return scene.status(name)["disks"][0]["second_mark"]
+
+    ballast = fill(state := small_disk(scene, "1M"))
+    monkeypatch.setenv("XDG_STATE_HOME", str(state))
+    disk = Machine(scene)
+    server = Server(scene, region := scene.region(name="machine/region", **SMALL))
+    disk.snapshot()
+    name = server.start().url if served else region
+    promised(second_mark() == "not_kept", "it vouches for a mark that was not written")
+    ballast.unlink()
+    promised(within(10, lambda: second_mark() == "apart"), "the mark is not made once there is room")
+    if served:
+        server.process.end()
+    disk.go_back()
+    expect_refused(use(scene, region, served=False))
+
+
+@known_bug(steady=False)
+def test_restarted_container_misses_disks_rollback(scene):
+    """The state folder hears of a visit twice a second, which now and then falls between the two rows."""
+    disk = Machine(scene)
+    peer = Peer(scene, region := scene.region(name="machine/region", **SMALL))
+    peer.run("table.column('events').append(b'kept')")
+    peer.process.pause()
+    disk.snapshot()
+    peer.process.resume()
+    peer.run("table.column('events').append(b'lost')")
+    peer.process.end()
+    disk.go_back()
+    expect_refused(use(scene, region, served=False))
+
+
+@pytest.mark.parametrize("moved", [0, 1])
+def test_stale_stripe_restored_by_path_drops_rows(scene, moved):
+    region = scene.region("--stripes", 2, peers=4, domains=4, size="32M")
+    servers = [Server(scene, region, "--stripe", stripe).start() for stripe in range(2)]
+    writer = Peer(scene, url := url_of(*servers))
+    commit = "fablock.append_all([table.column('a'), table.column('b')], [b'row', b'row'])"
+    writer.run(commit)
+    servers[moved].process.end(signal.SIGTERM)
+    servers[moved].path = scene.folder / "elsewhere"
+    copy(region, servers[moved].path)
+    servers[moved].start("--moved")
+    writer.run(commit)
+    servers[1 - moved].process.end()
+    writer.process.end()
+    status, said = scene.attempt("restore", "--accept-loss", region)
+    promised(status != 0 and f"stripe {moved} is not served" in said, said)
+    servers[1 - moved].start()
+    scene.fablock("restore", url)
+    assert [scene.fablock("cat", url, name) for name in "ab"] == ["rowrow"] * 2
+
+
+@pytest.mark.parametrize("sync", [*range(1, 12), None])
+def test_killed_restores_note_repeats_epochs(scene, monkeypatch, sync):
+    for folder in "live", "backups":
+        (scene.folder / folder).mkdir()
+    append(scene, region := scene.region(name="live/region", **SMALL))
+    monday, tuesday = scene.folder / "backups/monday", scene.folder / "backups/tuesday"
+    for backup in monday, tuesday:
+        scene.fablock("backup", region, backup)
+    monkeypatch.setenv("XDG_STATE_HOME", str(scene.folder / "administrator"))
+    doomed = {"LD_PRELOAD": str(scene.program("killed_at_sync")), "KILL_AT_SYNC": str(sync)} if sync else {}
+    assert scene.attempt("restore", "--above", 1, monday, env=os.environ | doomed)[0] in (0, -signal.SIGKILL)
+    monday.with_suffix(".fablock-mark").unlink(missing_ok=True)
+    scene.fablock("restore", "--accept-loss", "--above", 1, monday)
+    monday.rename(region)
+    status, said = scene.attempt("restore", tuesday)
+    promised(status != 0 and "--above" in said, "the note among the backups counts")

@@ -1,0 +1,110 @@
+// Each allocation of every public call fails in turn. The region is a real one, since the simulator's own
+// allocations cannot be told from the library's.
+#include <cstdlib>
+#include <new>
+
+#include "tests/calls/table.hpp"
+#include "tests/support/child.hpp"
+
+namespace {
+
+// The calling thread's allocation of this number fails, counting from 1.
+thread_local constinit std::int64_t failing_allocation = 0;
+
+}  // namespace
+
+[[gnu::noinline]] void* operator new(std::size_t bytes) {
+  void* const block = --failing_allocation == 0 ? nullptr : std::malloc(bytes);
+  if (block == nullptr) throw std::bad_alloc();
+  return block;
+}
+
+[[gnu::noinline]] void operator delete(void* block) noexcept { std::free(block); }
+[[gnu::noinline]] void operator delete(void* block, std::size_t /*bytes*/) noexcept { std::free(block); }
+
+namespace fablock::test {
+namespace {
+
+using enum Breaches::Promise;
+
+// These only turn a hang into a failure.
+constexpr std::chrono::seconds kLongestLock{30};
+constexpr unsigned kSecondsOfATrial = 120;
+
+// What a trial found. Each has a process of its own, which may be aborted.
+struct Found {
+  bool met_shortage;
+  bool kept_lock;
+  bool changed;
+  Outcome outcome;
+  std::array<char, 256> said;
+};
+
+Said call(const PublicCall& row, Handles& my) try {
+  return row.call(my, Deadline::never());
+} catch (const std::bad_alloc&) {
+  return Result<>(Error(Errc::system, "bad_alloc"));
+} catch (const Error& error) {
+  return Result<>(error);
+}
+
+void fail_allocation(const PublicCall& row, std::int64_t number, const std::string& path, Found& found) {
+  Table::format(path,
+                {.peers = 4, .domains = 12, .size = 8 << 20, .dead_after = 10min, .profile = Profile::free})
+      .value();
+  const Table rival = Table::open(path, {.independent = true}).value();
+  furnish(rival);
+  Handles my(Table::open(path).value(), DomainReader::open(path, "plain").value(), path);
+  row.prepare(my);
+  const std::string before = contents(rival);
+
+  failing_allocation = number;
+  const Said said = call(row, my);
+  found.met_shortage = std::exchange(failing_allocation, 0) <= 0;
+  found.outcome = said.outcome;
+  said.text().copy(found.said.data(), found.said.size() - 1);
+  my.guards.clear();
+
+  for (const char* name : {"events", "audit", "plain", "set"}) {
+    const Result<Domain> domain = rival.find(name);
+    found.kept_lock = found.kept_lock || (domain && domain->lock(kLongestLock).is(Errc::timeout));
+  }
+  found.kept_lock = found.kept_lock || !rival.domain("near-9", kPage, kLongestLock);
+  found.changed = !found.kept_lock && contents(rival) != before;
+  _exit(0);
+}
+
+using EveryCallByPath = testing::TestWithParam<PublicCall>;
+
+// A call with thousands of allocations has ever fewer of them tried.
+TEST_P(EveryCallByPath, NoMemory) {
+  const PublicCall& row = GetParam();
+  Breaches breaches;
+  for (std::int64_t number = 1;; number += 1 + number / 32) {
+    const TemporaryFolder folder("/dev/shm");
+    const Shared<Found> found;
+    Child trial([&] {
+      alarm(kSecondsOfATrial);
+      setenv("TMPDIR", folder.path().c_str(), 1);  // NOLINT(concurrency-mt-unsafe)
+      fail_allocation(row, number, folder.file("region"), *found);
+      return 0;
+    });
+    const int status = trial.wait();
+    const std::string when = detail::text("with no memory for allocation ", number);
+    breaches.expect(kStaysAlive, status == 0, detail::text(when, ", its process ended with ", status));
+    if (status != 0 && number < 100'000 && status != Child::kThrew) continue;
+    const Said said(Receipt{.outcome = found->outcome, .error = Error(Errc::system, found->said.data())});
+    breaches.expect(kKeepsNoLock, !found->kept_lock, when + ", it kept a lock and said " + said.text());
+    if (found->kept_lock) break;
+    breaches.expect_truth(row, said, found->changed, when);
+    if (found->met_shortage) continue;
+    EXPECT_EQ(said.outcome, Outcome::committed) << said.text();
+    break;
+  }
+  breaches.judge(row);
+}
+
+INSTANTIATE_TEST_SUITE_P(Calls, EveryCallByPath, testing::ValuesIn(public_calls()), test_name);
+
+}  // namespace
+}  // namespace fablock::test

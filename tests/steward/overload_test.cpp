@@ -1,0 +1,114 @@
+// A sender with rows for thousands of columns must not go to the lock of each when its steward is slow.
+#include "submit/submitter.hpp"
+#include "tests/steward/steward_scene.hpp"
+
+namespace fablock::test {
+namespace {
+
+struct WideSender {
+  static constexpr std::uint32_t kColumns = 1000;
+
+  WideSender() {
+    scene.start_steward();
+    detail::Submitter::of(detail::Access::peer(sender.table)).offices.use_for_every_row();
+    while (names.size() < kColumns) names.push_back(std::to_string(names.size()));
+    domains = sender.table.domains(names, kPage).value();
+    send_to_all("first");
+    flush(sender.table).value();
+    scene.world.on_mark([this](sim::Process&, std::string_view branch, std::uint64_t column) {
+      if (branch == "submit.asked_for_life") visited.insert(column);
+    });
+  }
+
+  void send_to_all(std::string_view row) const {
+    for (const Domain& domain : domains) Column(domain).submit(bytes(row)).value();
+  }
+
+  std::set<std::uint64_t> visited;
+  StewardScene scene{{.servers = {{}}},
+                     {.peers = 4, .domains = kColumns, .size = 1 << 30, .dead_after = 20s}};
+  sim::Process& process = scene.world.start_process();
+  const Peer sender{process, process.open().value()};
+  std::vector<std::string> names;
+  std::vector<Domain> domains;
+};
+
+// Each visit to a held column keeps a task, with its stack.
+TEST(OverloadedSender, FewOfManyHeldColumnsGetATask) {
+  WideSender wide;
+  std::vector<Guard> guards = lock_all(wide.scene.owner.table.domains(wide.names, kPage).value()).value();
+  wide.send_to_all("second");
+  wide.scene.world.run_for(2s);
+  EXPECT_THAT(wide.visited.size(), testing::AllOf(testing::Gt(0U), testing::Lt(WideSender::kColumns / 4)));
+  guards.clear();
+  flush(wide.sender.table).value();
+  for (const Domain& domain : wide.domains)
+    EXPECT_THAT(rows_unlocked(Column(domain)), testing::ElementsAre("first", "second"));
+}
+
+// A new steward bounces the runs that were sent behind others. It then stalls, so that the verdicts of one
+// column come far apart, as they do under overload.
+TEST(OverloadedSender, ANewStewardSendsNoColumnToItsLock) {
+  constexpr int kRows = 60;
+  WideSender wide;
+  sim::World& world = wide.scene.world;
+  TestSteward& next = wide.scene.add_steward();
+  auto stall = world.start_process().async([&] {
+    while (!next.serves() || next.counts().bounces == 0) world.run_for(10us);
+    next.process.pause();
+  });
+  for (int row = 0; row < kRows; ++row) {
+    wide.send_to_all("row");
+    world.run_for(100us);
+    if (row == 10) wide.scene.crash(wide.scene.stewards.front());
+  }
+  stall.get();
+  flush(wide.sender.table).value();
+  EXPECT_EQ(append_counts(wide.sender.table).rows, (1 + kRows) * WideSender::kColumns);
+  EXPECT_EQ(wide.visited.size(), 0U);
+}
+
+// A sender with a megabyte in its ring, whose server's disk has stalled.
+struct BackloggedSender : WideSender {
+  static constexpr std::size_t kRowBytes = 1000;
+
+  BackloggedSender() {
+    scene.world.servers().server(0).stall_disk_for(3s);
+    send_to_all(std::string(kRowBytes, 'x'));
+    scene.world.run_for(30ms);
+  }
+
+  void expect_every_row() const {
+    flush(sender.table).value();
+    EXPECT_EQ(append_counts(sender.table).rows, 2 * kColumns);
+  }
+};
+
+// Links also connect again to a server that is only slow.
+TEST(OverloadedSender, ANewConnectionToTheSameServerRepeatsNoRing) {
+  BackloggedSender wide;
+  sim::Wires& wires = wide.scene.world.servers().wires();
+  const std::uint64_t before = wires.bytes_from(wide.process.number());
+  for (int reset = 0; reset < 10; ++reset) {
+    wires.reset(wide.process.number());
+    wide.scene.world.run_for(20ms);
+  }
+  EXPECT_LT(wires.bytes_from(wide.process.number()) - before,
+            WideSender::kColumns * BackloggedSender::kRowBytes);
+  wide.expect_every_row();
+}
+
+TEST(OverloadedSender, ResendsDoNotPileUpBehindASilentServer) {
+  int resends = 0;
+  BackloggedSender wide;
+  wide.scene.world.on_mark([&](sim::Process&, std::string_view branch, std::uint64_t) {
+    if (branch == "office_link.resends") ++resends;
+  });
+  wide.scene.world.servers().server(0).pause_for(3s);
+  wide.scene.world.run_for(2900ms);
+  EXPECT_EQ(resends, 1);
+  wide.expect_every_row();
+}
+
+}  // namespace
+}  // namespace fablock::test
