@@ -76,6 +76,8 @@ comes first. Making the links that were already attached ask again was considere
 
 ## What is still missed
 
+[Witnesses of a disk](witnesses.md) has since dealt with another address, and with the 256 terms.
+
 - Whatever is served before a client that saw more returns.
 - A client whose `/dev/shm` and state folder both went back or were lost, as on the server's own machine or in a fresh container.
 - After a kill that also takes `/dev/shm`, the last two seconds. After a power loss on the client, what its kernel had not written back.

@@ -141,3 +141,18 @@ machine with a load of 100 to 200, in three runs of a second each.
 | Always queues | 64-75 | 21-26 | 10-13 | 7 | 4 |
 
 From 8 peers on, every run that queued had over 20,000 calls time out after 2 s, and no run that watched had any. A bound on passes that turns waits of milliseconds into timeouts serves nobody, so the append still watches.
+
+## The queue was not the trouble
+
+`lock` always queues, and does not collapse. So we looked for what else an append does. These are thousands of rows a second, of 100 offered, from 32 peers on four cores of a machine with a load of 140, in two runs of a second each.
+
+| A blocking append on a crowded core | Rows | Timeouts |
+|---|---|---|
+| Watches, as before | 76, 78 | None |
+| Watches for at most 4 ms, and then queues | 20, 18 | 36,000 and 42,000 |
+| Always queues | 24, 20 | 24,000 and 36,000 |
+| **Always queues, and never serves** | **93, 48** | None |
+| The same, and never leaves the queue to offer | 45, 60 | None |
+| The same, and offers its core after every row | 56, 58 | None |
+
+Every earlier trial had kept the rule that an overtaken append serves. That rule suits callers that watch. Callers that queue all leave for a holder that serves, and we take it that few get a core in time to be served. The append now always queues.

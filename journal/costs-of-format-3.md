@@ -4,7 +4,7 @@ Every "mirrored `submit`" here synced to tmpfs, since that was the benchmark's d
 
 ## At the end
 
-[The manual](../docs/performance.md#format-3) has the ranges, with their method. These are the runs, in order. `lock`, the highest rate and the first three of `append` are of a3e95add, and the rest of d4e0a38c.
+[The figures](performance-of-formats-2-and-3.md#format-3) have the ranges, with their method. These are the runs, in order. `lock`, the highest rate and the first three of `append` are of a3e95add, and the rest of d4e0a38c.
 
 | Load | 75ab827 | Now |
 |---|---|---|

@@ -36,6 +36,34 @@ So the old row may land after the revocation, but never behind the successor's. 
 
 The refusal has the code `revoked`, and B's own life is sound. So it must never reach `Peer::report()`, which would end that life and every lock with it.
 
+### Borrowing a life
+
+That check still let a row land after a successor's first read, [if the process was paused just after it](bugs/second-tables-row-lands-after-takeover.md). These options were weighed by reading, and only the last was built.
+
+| Option | Verdict |
+|---|---|
+| Hand the job to A's queue | B's order, flushes, receipts and sources would all have to follow it |
+| Have A's reclaim wait for B, or revoke B too | It covers every change. But it needs a new line in the region, which older peers would ignore, and either the reclaim takes B's lease or B's independent work loses its locks |
+| Give A the longer lease | Safety would rest on a clock, and an operator's revocation ignores it |
+| Hold the lock as B, and write through A's fabric | B's revocation would then not stop the write |
+| **Take the lock in A's life, from B's queue** | Chosen. Nothing stored changes. It cannot help a change that is bound to two lives |
+
+A copy of a region has the same id, and a borrowed life would write to the wrong one. So a life is lent only to a peer with the same file, or the same servers' terms. A life that is still lent when its table
+closes leaves as if it had died, so that the borrowed lock is reclaimed.
+
+## An unlock that fails
+
+A successful unlock frees the rows that are on their way, and a failed one dooms them. Over a network the release leaves before anybody knows which it will be, and
+[a row landed behind the next leader's](bugs/row-outlives-failed-unlock.md). Again only the last option was built.
+
+| Option | Verdict |
+|---|---|
+| End the life when an unlock fails | The release may land before the revocation does |
+| Wait for the rows only if their stripe is late, or after a probe has failed | The stall can begin just afterwards |
+| Count a guard as unlocked once its release has been sent | That only narrows the promise |
+| Wait for every bound row | A queued row may need the guard's own domain |
+| **Wait for those on their way, and hold back the rest until the outcome** | Chosen. Whoever commits rows registers that first, and then looks for an unlock. The unlock does the same in the other order, so one sees the other |
+
 ## Counting guards
 
 A queued row is freed once every guard that was open at its call has been unlocked. Otherwise one short lock anywhere in the process would take exactly-once delivery from every row that overlapped it.
@@ -53,7 +81,7 @@ where 0.3 took a mutex of the caller's.
 ## Tasks that outlive their block
 
 Once a dead guard is dropped the process is free, but an asyncio task that was started under it may still be running. 0.3 refused such a task, so one context variable keeps that. It lists the blocks that a task was started in, and the task stays bound to their lost guards
-unless the process holds those domains again. A plain thread has no context, and needs `under`.
+unless the process holds those domains again. A plain thread has no context, and has [a rule of its own](strays.md).
 
 One old fix went with the patch of `create_task`. [A connection whose reading was resumed inside a lost block](bugs/connection-fenced-for-good-by-flow-control.md) copies that block's context, and its later requests are refused again unless they are independent.
 Without the patch, a task that such a callback starts looks exactly like one that the lost leader's worker starts.

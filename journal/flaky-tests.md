@@ -30,3 +30,13 @@ says at the unlock, and it worked that out by itself. Now it counts a failed wri
 
 `Direct.OverwritingShutsOutTheOldPeersOfEveryHost` failed once under the thread sanitizer in a whole run, and in 5 of 160 runs with sixteen at once on four cores. It required the other host's answer to be there as the format returned.
 But a format of a file waits only a second for that, and goes on without it, so the test judged a real time. It now waits for the answer, and 240 such runs pass. It no longer shows that the format waits at all.
+
+## The audit, after stage 2
+
+CI refused stage 2's work for one run of the audit. It kept only the last 30 lines, and those did not name the promise. The audit now repeats its failures at the end.
+
+| What failed | How often | Cause | Whose fault | Outcome |
+|---|---|---|---|---|
+| The drill `lost_stripe_is_restored`, or `another_region_is_refused` | 7 of 24, at loads of 50 to 200 | A join does not wait for a slow stripe, and judges that stripe at its first use. The drill wanted the join itself refused | The drill | Both now want a lock on that stripe refused, once as before and once after a join that was sure to miss the stripe |
+| `no-false-no` | 3 of 24 | A refused rejoin ended rows as `revoked` | The product | [Fixed](bugs/refused-rejoin-ends-submission-as-revoked.md). It is the likeliest cause of that refusal |
+| The drill `greedy_clients_are_shut_out` | 1 of 38 | By reading, the server's own steward had one of its two connections | The drill | That server has no steward |

@@ -73,3 +73,8 @@ The last cycle can run through two peers that both keep the lock order, so neith
 mixes `submit_all` and `append`, when the wait is nearly always microseconds. The clock decides only who gives up, and the append has then done nothing.
 
 A flush or an `aio.append` under a guard that is not pinned can still close such a cycle, as a `lock` out of order can. Give it a timeout.
+
+## Two of these choices were undone
+
+An append no longer [passes another thread's row](bugs/bound-append-passes-earlier-submission.md), and a thread's having heard of a loss no longer
+[ends its reports](bugs/pool-threads-flush-confirms-lost-row.md) while the sender has not.

@@ -38,7 +38,7 @@ And an old program that only reads is no longer seen, as it never was through a 
 
 Two wrong guesses: the words first lay in the label's page, which the mapping makes unreadable to stay sparse under `mlockall`. And a revoker that outlived its region made the lock's file again in a folder that was being deleted.
 
-What remains is listed in [the fabric's limits](../docs/fabric.md#limits). Each is a refusal, and none a loss. A restore beside a reader takes 2 s longer, since it first waits for whoever is only passing.
+What remains is listed in [the page on the fabric](../docs/fabric.md#locks-that-readers-take). Each is a refusal, and none a loss. A restore beside a reader takes 2 s longer, since it first waits for whoever is only passing.
 
 ## `check` and a join
 

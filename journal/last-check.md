@@ -1,6 +1,6 @@
 # The last check
 
-Two models that were new to the code checked each promise, in 22 minutes on a machine at a load of 17 to 80. [The manual](../docs/audit.md#every-promise-on-format-3) has the result for each. One took the lock, rows, transactions, datasets and
+Two models that were new to the code checked each promise, in 22 minutes on a machine at a load of 17 to 80. [Another entry](audit-results.md#every-promise-on-format-3) has the result for each. One took the lock, rows, transactions, datasets and
 the catalogue, and the other the disks, the command, security and upgrades.
 
 **It was not quite of the final code.** They began on a9ec6840. Two changes to the product came after that: [a mark on asyncio's wait for room](bugs/race-of-submitters-hangs-holder.md), which another tester tried, and

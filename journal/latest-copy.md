@@ -83,7 +83,7 @@ Take a run A that stops cleanly in state S, where S is everything that the next 
 Take a run B that passes through S, goes on to confirm a write, and is then put back to S. The next start reads the same in both. It must serve after A, or no restart would work. So it serves after B, without the write.
 Only a witness that did not go back can tell, and no rule can make one exist. A clock is none: A may have been stopped for as long as B ran.
 
-What lies short of that, and is still not noticed:
+What lay short of that, and was not noticed until [Witnesses of a disk](witnesses.md) took most of it up:
 
 - No state folder, or one on the region's disk, or a snapshot that another user is the first to open. Each is the case above with fewer witnesses.
 - By path, the second mark has visits and not writes. If its twin in memory is gone, as with a container, a snapshot or a disk that drops out hides the writes since the last visit: at most a second's.

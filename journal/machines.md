@@ -83,7 +83,7 @@ Only the first row has three runs.
 | The same, uniform | 399,000/s | 40 / 88 | 23 / 51 | p99 60 | **Missed** |
 | 12 stripes, 15 s, 0.6 / 0.8 / 1.2 M/s | All of it | p99 123 / 159 / 208 | p99 76 at 0.6, 153 at 0.7 | 1.2 M/s, p99 100 | **Missed** |
 | `append` from 32 threads a peer, 80,000/s offered | 70,000/s | A backlog | | 80,000/s | **Missed** |
-| A leader's machine is destroyed (11 servers) | 398,000/s | Longest wait 586 | | 1 s, and no life ends | Met. [The audit](../docs/audit.md#results) saw 1,080 after another fault |
+| A leader's machine is destroyed (11 servers) | 398,000/s | Longest wait 586 | | 1 s, and no life ends | Met. [The audit](audit-results.md) saw 1,080 after another fault |
 | 4 kills, 4 pauses and a leader's machine destroyed; 3 stripes on 9 servers, 60 s | 396,000/s | 47 / 292; longest 5.8 s | | Right answers, and the rate | Met: 23.9 M rows. But **sweeps took 0.4 s, and up to 2.1** |
 | 32 peers are killed at once, and a leader's machine is destroyed 7 s later; 60 s | 379,000/s | 38 / 921; longest 12 s | | Right answers | 22.8 M rows were right. **Sweeps took up to 7.7 s** |
 | Delete and create 4,096 domains (one stripe) | 2.4-2.8 s | | | 5 s | Met |

@@ -1,164 +1,176 @@
 # The plan
 
-This round has four stages. **Stage 3 has been built, with many misses, and stage 4 comes next.**
+This round only fixes bugs, in four stages. **Stages 1 to 3 are done, apart from what is listed below, and stage 4 comes next.** CI refused the first two for [one run of the audit](flaky-tests.md#the-audit-after-stage-2), so all three were handed in together. [The plan of format 4](plan-of-format-4.md) has the round before.
 
 | Stage | What | State |
 |---|---|---|
-| 1 | Right answers, the seams, the benchmark, the office's model, and the lock's collapses | Done, apart from what is listed below |
-| 2 | Stewards: the office and its journal, volatile lines, and a steward beside each leader. On memory: no allocation for each row, stewards, and one fence for a batch on `direct`. No healthy peer revoked, and reclaim that costs what the dead held. Following columns | Done, apart from what is listed below |
-| 3 | Stewards: bytes and packets, and a run on separate machines. The large load and reads on memory. Failover. Sources, retention and added columns. Shared holds and spare seats | The pipeline works. Most targets of speed are missed, and shared holds and spare seats are not begun |
-| 4 | Whatever target is still missed, the manual, a larger region, and the independent check | Next |
+| 1 | A suite that passes every time. The losses, and the wrong answers and holes in security that need only plain use or an ordinary fault. An expected failure for each open bug | Done, with leftovers |
+| 2 | The other wrong answers and holes. Hangs and crashes, and overload that ends. The three tables of tests: Ways, Calls and Sizes | Done, with leftovers |
+| 3 | Late reclaims and calls. The gaps in the searches and the audit, and long searches. The manual | Done, with many leftovers |
+| 4 | What is left, the minor bugs, and the last check | Next |
 
-## What stage 1 built
+The round began by [setting aside the work that CI had refused](not-landed/README.md). Commit b1eb5b1f has it, and reverting 43cdf27f takes it up again.
 
-| Work | Entry |
+## What was decided
+
+| Decision | Entry |
 |---|---|
-| The process is the owner of its guards | [fences.md](fences.md) |
-| `run` takes only the kernel's word | [proving-that-a-job-ended.md](proving-that-a-job-ended.md) |
-| A restore that would lose anything stops | [accepting-losses.md](accepting-losses.md), [founding-and-losses.md](founding-and-losses.md) |
-| Two defences against rollbacks | [clock-floor.md](clock-floor.md), [clients-remember.md](clients-remember.md) |
-| Format 4, and the room that later stages have in it | [format-4.md](format-4.md) |
-| The seams | [submit-seam.md](submit-seam.md), [batches.md](batches.md), [server-seams.md](server-seams.md) |
-| The tests | [test-loop.md](test-loop.md), [removals.md](removals.md), [changed-tests.md](changed-tests.md) |
-| The benchmark, and the baseline, which is commit 6319fda3 | [faster-harness.md](faster-harness.md), [baseline.md](baseline.md) |
-| The office on the real lock | [office-model.md](office-model.md) |
-| The lock beside busy programs and under steal | [short-queues.md](short-queues.md) |
-| The testers' finds | [checks-of-format-4.md](checks-of-format-4.md) |
-
-## What stage 2 built
-
-| Work | Entry |
-|---|---|
-| Passes and the journal, and what becomes of a row | [stewards.md](stewards.md), [fates.md](fates.md) |
-| Senders | [tick.md](tick.md), [when-to-use-stewards.md](when-to-use-stewards.md), [row-queue.md](row-queue.md) |
-| Servers, and the stewards beside them | [volatile-lines.md](volatile-lines.md), [steward-processes.md](steward-processes.md) |
-| Reclaim that costs what the dead held | [footprints.md](footprints.md) |
-| Batches on `direct`, and tests of its flushes | [direct-batches.md](direct-batches.md) |
-| Following | [following.md](following.md) |
-
-CI refused stage 1 for [a seat that nobody won](bugs/seat-that-nobody-won-stays-shut.md), so both stages go in together.
-
-## What stage 3 built
-
-| Work | Entry |
-|---|---|
-| Senders' packets, and the steward's start | [tick.md](tick.md), [row-queue.md](row-queue.md), [relay.md](relay.md) |
-| Servers' bytes and threads | [logged-bytes.md](logged-bytes.md), [carries.md](carries.md), [socket-threads.md](socket-threads.md) |
-| The runs on 44 machines, and crowds | [stewards-on-machines.md](stewards-on-machines.md) |
-| Memory | [stewards-on-memory.md](stewards-on-memory.md), [reading.md](reading.md), [many-domains.md](many-domains.md) |
-| Failures | [failover.md](failover.md), [pledges.md](pledges.md), [large-data.md](large-data.md) |
-| The pipeline | [sources.md](sources.md), [retention.md](retention.md), [annex.md](annex.md), [added-columns.md](added-columns.md) |
+| One plan moves a column's head, for guards and stewards | [planning-drops.md](planning-drops.md) |
+| A source's offset has one rule in a restore | [offsets-after-a-restore.md](offsets-after-a-restore.md) |
+| Evidence of a disk that went back is kept by the region's id | [witnesses.md](witnesses.md), [refused-writes.md](refused-writes.md) |
+| Threads that outlive a lost guard are refused | [strays.md](strays.md) |
+| `run` has a third process, and no PID namespace by default | [outliving-the-keeper.md](outliving-the-keeper.md) |
+| The tests and promises that changed, by an independent reader | [changed-tests-after-format-4.md](changed-tests-after-format-4.md) |
+| Format 5, the round's one new format | [format-5.md](format-5.md) |
+| A call gives its locks back before it waits for another stripe or a disk | [waiting-with-no-lock.md](waiting-with-no-lock.md) |
+| A busy column returns to its steward | [leaving-the-office.md](leaving-the-office.md) |
+| The timekeeper's job goes to a fitter peer | [fitter-timekeepers.md](fitter-timekeepers.md) |
+| Mirrors put up with a leader that is only busy | [overload.md](overload.md) |
+| The tables of tests | [Ways](table-of-ways.md), [Calls](table-of-calls.md) and [Sizes](table-of-sizes.md) |
+| The tests and promises that stage 2 changed, by an independent reader | [changed-tests-for-format-5.md](changed-tests-for-format-5.md) |
+| What stage 3 changed in the tests and the manual, by an independent reader | [changed-tests-in-stage-3.md](changed-tests-in-stage-3.md) |
+| What no reclaim can avoid | [bounds-of-a-reclaim.md](bounds-of-a-reclaim.md) |
+| The gaps in the checks, and the long searches | [gaps-in-the-checks.md](gaps-in-the-checks.md) |
+| The manual's contradictions and caveats | [the-manual-after-format-4.md](the-manual-after-format-4.md) |
 
 ## Left over, in order
 
-1. **The large load is not held anywhere, and overload feeds itself.** Through servers a leader that falls behind loses its lead, and all peers then connect and send again. On one machine no run with 65,536 columns at 1 M/s and default settings has finished in its time. 1,024 peers fill stripe 0 with heartbeats.
-2. **2 M/s on one disk** has a median of 38 to 51 ms and a p99 of seconds. A shorter run of an earlier build, with a warm-up of 3 s, had a p99 of 67 ms. The disk is the suspect: on another machine one sync took 3.3 s, and 823,000 rows a second were committed. Shared frames are not built. On 7 cores 1.2 M/s is nearly held.
-3. **On 44 machines only one row is met.** The headline's p99 is 35 to 88 ms, which is about NATS's and not half of it. Failovers take two to five times as long as in the simulator, and nobody has traced why.
-4. **On memory the senders are the limit,** at 6 M/s. A job takes about 600 bytes, and rows in rings are the next design. A peer under a backlog takes 84 MB, which loses that floor; the release took 45 to 65.
-5. **Shared holds and spare seats** are not begun, nor is a larger region.
-6. A follower misses its 1 ms on memory and its 2% of a core. [following.md](following.md) has the next step. Sources cost 10.4% on the shim, and retention once raised the p99 on memory to 2.5 ms. Neither has a command, retention is not in the audit, and `pip` installs no command.
-7. `lock` misses 400,000 a second beside busy programs, and `lock` and `append` miss 20 ms under steal. Reading rows is at about half of its targets.
-8. Reclaim misses 250 ms when the dead held about 8,000 domains on one server. A user who may only read can still hold off the restore of a file of format 3. Through mirrors, `lock()` has waited 278 ms for a backup, and a restore through a URL has not been timed at 5 GB.
-9. Rows for several columns, a dataset's `append` with a deadline, and truncations take the column from its steward. In the simulator, locks and truncations of busy columns have p99s of 76 and 151 ms.
-10. Many removals have no recorded catcher, and the relay has no model, fault search or removals. A `Fabric` wrapper that omits `own_stream()` silently makes volatile writes plain. `handover_lock.cpp` and `word_fabric.cpp` are over 500 lines. With no compiler cache, CI probably takes over its 30 minutes.
+The README's known issues are the whole list. These come first:
 
-## The main job after stage 3
+1. **Losses and wrong answers with a fix left to try.** [hot-domain-repeats-epochs-after-rollback](bugs/hot-domain-repeats-epochs-after-rollback.md) has a proof that no whole fix exists, but its partial fix is not built. Nor is anything built for [restore-halves-row-past-truncated-column](bugs/restore-halves-row-past-truncated-column.md), [failed-small-allocation-breaks-calls](bugs/failed-small-allocation-breaks-calls.md) or [an operator's kill through a copied seat](bugs/reader-has-another-regions-job-killed.md). [The index](bugs/README.md#the-round-after-format-4) marks the partial fixes.
+2. **Overload.** [Four causes are fixed](bugs/overload-fills-senders-memory.md), but on starved cores leaders still fall and healthy peers are revoked. Its case has never been run whole: it needs all 32 cores quiet, so run it before anything else starts. [A mirror is at its gigabyte](bugs/mirror-outgrows-its-gigabyte.md), and the silence in `mirrors-moves` is untraced.
+3. **Late cases that still fail:** [dead-holder-waits-for-stripe](bugs/dead-holder-waits-for-stripe.md) and [unrelated-guard-keeps-rows-from-steward](bugs/unrelated-guard-keeps-rows-from-steward.md) each have a design that is not built. `guarded-rows-reclaim-late-on-stripes`, `lost-replies-stall-stripe` and `one-lock-leaves-column-in-a-queue` need quiet cores.
+4. **The checks.** Commits 0d060d99 and 5a3c5280 have a new mix for the search and stricter tables. They are in the history, and not in the tree. [Their entry](gaps-in-the-checks.md) also lists the long searches' violations that nobody has traced, and the gaps that are untouched.
+5. **Bugs that fixes brought,** and that were kept because the old bug was worse: [guards-append-spreads-outage-to-healthy-stripe](bugs/guards-append-spreads-outage-to-healthy-stripe.md), [paused-writer-keeps-column-for-leaders-lease](bugs/paused-writer-keeps-column-for-leaders-lease.md), and the rest of [drop-syncs-whole-dataset-under-lock](bugs/drop-syncs-whole-dataset-under-lock.md) and of [crashed-job-in-namespace-blocks-next-run](bugs/crashed-job-in-namespace-blocks-next-run.md).
+6. **The README's rows that say "None yet",** and the caveats that [the manual's entry](the-manual-after-format-4.md) marks as unlisted.
+7. **The soak** of the whole suite beside a busy disk. Only the audit has been soaked.
 
-Stage 2's code and commit b671d8e4 in turn, with seeds 1 to 3 and a warm-up of 1 s, on a 32-core virtual machine that ran nothing else. Its host was short of cores in the first three runs. Times are in ms, and no run had a violation.
+## Leads that nobody has run
 
-| Load | Before | After |
+- A record on stripes once found 189 dropped rows not erased, with seed 73319 at a load of 125.
+- After some losses of power, `sources()` showed nothing for a source that still opened at its old offset.
+- A `source()` that a full disk refuses can still make the source. An oversized row once closed its source.
+- By reading, `OpenSource::expect` races with `end()` after an `unknown` append.
+- After an emulated loss of power, `settle` confirms a column's row that the restore left damaged. That emulation also reports lost rows of datasets, but it knows nothing of a drop's syncs.
+- By reading, an ordinary packing by path syncs nothing, so the log's next lap can reach the disk before the block does.
+- By reading, `grow` and `remove` keep their domain while a change of the catalogue is unsettled, and `check` then skips the catalogue.
+- By reading, a thread that holds a domain through one `Table` waits for itself through a second.
+- By reading, a leader's own thread is no longer fenced once `on_loss` has dropped its guard.
+- Closing a table takes 2 s while a second table's bound append waits. `cluster` exits with 0 when a peer crashes.
+- `aio.lock` slows sharply with tens of thousands of waiters on one domain.
+- A dataset's row numbers jump with no restore when its log passes a multiple of 2^39. Very small datasets sometimes keep far less than their limit of bytes.
+- By reading, a steward drops the first rows of a committed submission that is larger than the limit, where a guard keeps it whole.
+- "Go back to a backup" in the manual of mirrors once failed for root, because the servers ran as another user.
+- By reading, a waiter that is cut off from its domain's stripe, and holds a lock on another, keeps a grant until a peer has stayed for its lease.
+
+## Testers
+
+Each was a model that had written none of the code. The first three tested 82d99659. In stages 1 and 2 nearly all stopped by themselves before their time was up. From stage 2 on, each also lost up to 30 of those minutes to interruptions.
+
+| Stage | Part | Minutes | Loss | Wrong | Security | Stuck | Late | Minor | What held |
+|---|---|---|---|---|---|---|---|---|---|
+| 1 | The core, with a record: loss of power, damage and moved mirrors | 40 | 2 | 3 | 1 | 1 | | 2 | 1.34 M requests under 827 faults, and 2,159 faults of mirrors. The checker rejected 64 of 64 forgeries. The judge of restores missed one of 34, untraced |
+| 1 | C and C++: sources, following, holds and fences | 21 | 3 | 2 | | 1 | 1 | | Seven runs under kills, pauses and a full disk |
+| 1 | `run`, `cluster`, `steward`, the relay and other users | 37 | 1 | 2 | | 2 | | 4 | 2,851 jobs under faults, and 576,000 relayed rows |
+| 1 | The fixes of retention, datasets, pledges and receipts | 18 | 1 | 1 | | 1 | 1 | | About 120 random histories, 90 restarts of mirrors, and the pipeline's record on five seeds |
+| 1 | The fixes of disks, restores and readers | 21 | 2 | | | 1 | | 1 | 386 restores, and 442 kills and pauses with no false report of an old record |
+| 1 | The fixes of fences, flushes and trunks | 13 | | 3 | | 6 | 1 | | Five stress runs, and four mixes of old and new programs |
+| 1 | The fixes of `run` | 20 | | 3 | | 2 | | | 17 ordinary jobs behaved as in the release |
+| 2 | The core, with a record: stewards, tokens and leaders through mirrors | 49 | 1 | 4 | | | | 1 | 1.76 M requests under 1,825 faults, and 34 copies to mirrors that were far behind. Each of 21 rules rejected a forgery |
+| 2 | Python, Arrow, added columns and retention | 43 | 2 | 1 | | | 3 | 1 | 60 M rows under 335 faults. The wrong answer is Polars's own |
+| 2 | Restores, old disks and upgrades | 43 | 2 | 3 | | 2 | | | About 90 upgrades from four formats, 500 restores and 12 rolling upgrades |
+| 2 | The fixes of fences and `run` | 14 | | 5 | | 3 | | 1 | 237 stalls of 16 kinds of change, and 196 faults of `run` |
+| 2 | The fixes of stewards and outages | 11 | | | | 1 | | | 258,000 recorded requests under 326 faults |
+| 2 | The fixes of retention, datasets and cursors | 20 | 1 | 1 | | 1 | 1 | | 3,462 reads across restores, and 17 M rows under faults |
+| 2 | The fixes of servers and restores | 22 | | | | 1 | 2 | | 457,000 recorded rows under 316 faults, with two upgrades from format 4 |
+| 3 | The core, with a record: by path, on `direct` and in crowds | 64 | 1 | | | 2 | 1 | | 76 M rows under 3,900 faults, and the pipeline's 1.19 M requests with strict times. Each of 21 checks rejected a forgery |
+| 3 | Every call of Python, asyncio and Arrow at the stated limits | 60 | | 2 | | 2 | | 2 | 14 M followed rows under 501 faults. C was only read |
+| 3 | Backups, `check` and moved mirrors | 59 | 2 | 2 | | 1 | 1 | 2 | About 700 restored backups, 2,600 trials of damage and 190 moves |
+| 3 | The fixes of drops, restores, transactions and `top` | 30 | 1 | 1 | | 2 | 1 | 2 | 775,000 submissions, 12,160 sparse batches and 299 restores |
+| 3 | The fixes of the lock | 24 | | | | 1 | | 2 | 6,400 changes under outages, and 355,000 peeks beside 3,724 faults |
+| 3 | The fixes of stewards | 26 | 1 | | | 1 | 2 | | 54 recorded mixes on four layouts |
+
+Most finds of the later testers were made by the fixes themselves. A rule for fences that guesses whom a thread works for had the most: ten finds in 13 minutes.
+No tester has run stage 1's fixes of dates, cold pages, readers' limits, `cluster` and `direct`. In stage 2 none ran the fixes of damaged tags, stalled backups, SIGBUS or shortages of memory, or the fixes of the later testers' own finds. In stage 3 none ran the fixes of the servers or of older records, or again those of the later testers' finds.
+
+The shared recorders ran at the start of stage 2, and not after its fixes. `pipeline` held on four layouts with seed 90417, and lost a client to a stray SIGHUP on the fifth. `ten-minutes` with seed 90418 held in 62 scenes of 67. One failure became a find, and three fit rules that the changelog has changed. In `lone-power` a server once said that its list of revocations was lost, which 1,500 more losses of power did not repeat.
+
+They ran again at the start of stage 3. `pipeline` held on every layout with strict times. `ten-minutes` failed one scene, `lone-wide`, whose checker does not know that threads which outlive a lost guard are refused.
+
+## Cases that needed a mended copy
+
+Near the end of stage 2, on 8edba44a, 128 of 131 cases of loss, wrong answers, security and hangs passed. `hot-domain-repeats-epochs-after-rollback` failed, and the first two below were inconclusive. Three cases that need the whole machine and one that needs a guest were left out, and so were the controls.
+
+Of the older cases, 294 passed on a crowded machine before that run was stopped, and five did not. `dataset-drops-keep-pages` ran out of time, most likely since each of its 6,000 drops now waits for the disk. `new-lifes-row-refused-as-revoked` meets the fence of another thread's guard, as the release's manual says. `append-passed-more-than-n-times` is a known issue on crowded cores. `busy-cores-reclaim-late` tripped over a thread that had ended, and `crowd-keeps-mirrors-leaderless` could not set its scene.
+
+| Case | Why | The mend |
 |---|---|---|
-| Headline through mirrors, 10 s: p50 | 24, 16, 12 | 28, 8.6, 9.1 |
-| Its p99 | 159, 44, 58 | 62, 18, 15 |
-| Its first second's p99; its longest sync; steal, % | 1,225, 591, 328; 21, 23, 65; 15, 11, 0.3 | 376, 175, 187; 23, 15, 14; 24, 0, 0.1 |
-| Its processor time for a row, µs | 50, 52, 57 | 39, 53, 55 |
-| `submit` on memory: p99; with a fault a second | 3.2, 0.25, 0.17; 0.68, 0.29, 0.27 | 0.28, 0.16, 0.17; 1.0, 0.19, 0.35 |
-| `lock` on memory: p99 | 776, 0.10, 0.10 | 0.40, 0.08, 0.11 |
-| `append` on memory: p99 | 1.3, 0.14, 0.14 | **477**, 0.14, 0.17 |
+| `rollback-and-many-restarts-pass-client` | Its machine keeps `/dev/shm`, so the server now refuses before the client can | Call `empty_memory()` after `go_back()` |
+| `expiry-after-restore-fails-caught-up-reader` | The last word of an annex's label now differs | Compare seven words, not eight |
+| `killed-keeper-overlaps-other-user`, `run-outlives-lock`, `run-outlives-lock-in-other-group`, `killed-run-with-no-cgroup-keeps-lock` | They now strike the reaper, and not the keeper | Take the child of the first child |
 
-| The new code alone, through mirrors | Committed, thousands a second | p50 | p99 | Longest sync | Steal, % |
-|---|---|---|---|---|---|
-| 1 M/s, 10 s | 996 | 16 | 29 | 11 | 0.7 |
-| 2 M/s, 10 s | 1,063 with timeouts, 1,462, 1,453 | 410, 38, 51 | 9,362, 3,423, 4,110 | 228, 161, 318 | 12, 0.1, 0 |
-| 1.2 M/s from 8 peers, all on 7 cores, 5 s | 969, 1,174, 1,175 | 694, 59, 51 | 1,279, 167, 155 | 14, 7, 9 | 0 |
-| 65,536 columns at 1 M/s, from 64 peers; from 256 | Not done in 60 s; in 90 s | | | | |
-
-Two models that had written none of it tested stage 3 on real processes. One recorded 88 million calls and 3,014 faults, and no kill, pause or cut lost, doubled or reordered a row. Between them they found, all in the new features:
-
-| Harm | Finds, all fixed |
-|---|---|
-| Loss | Older blocks were unreadable once added columns lengthened the header. A pandas index was stored as nulls. A refused transaction or batch made retention drop rows |
-| Wrong answer | A source passed over a hole after some failed calls. A restore reset a dataset's sources. An added field of a named tuple went to another column |
-| Dead end | Wide nulls filled a kept dataset for good. Expiry starved behind a lock's queue |
-
-The README has the minor finds that remain. One report, of a zeroed page that `check` passed, proved to be a whole older copy of that page, which is [a stated limit](../docs/region-format.md#damage). The fixes after their last runs have had no independent check.
-
-The older cases showed that a new column in `status` broke scripts, so versions got a line of their own. The older recorders were not run whole in this stage.
-
-## The main job after stage 2
-
-Stage 1's code and this in turn, with seeds 1 to 3 and a warm-up of 1 s, on a 32-core virtual machine that ran nothing else. Times are in ms.
-
-| Load | Before | After |
-|---|---|---|
-| Headline through mirrors, 10 s: p50 | 54, 55, 46 | 13, 11, 11 |
-| Its p99 | 151, 118, 281 | 22, 19, 66 |
-| Its first second's p99; its longest sync; steal, % | 549, 225, 180; 44, 96, 103; 1.7, 0.3, 0.1 | 389, 520, 340; 19, 19, 52; 4.2, 0.5, 0.4 |
-| Its processor time for a row, µs | 51, 48, 47 | 55, 58, 57 |
-| `submit` on memory: p99 | 0.56, 0.22, 0.16 | 0.20, 0.18, 0.15 |
-| Its first second's p99 | 1.3, 0.8, 0.5 | 3.7, 7.2, 3.5 |
-| `lock` on memory: p99 | 0.14, 0.12, 0.10 | 0.14, 0.10, **5.9** |
-| `lock` beside 32 busy programs, thousands a second; steal, % | 249, 125, 136; 4, 14, 13 | 143, 355, 112; 13, 0.2, 14 |
-| The simulator's `lock`: p99, µs | 10.0, 10.0, 9.9 | 10.4, 10.6, 10.3 |
-| Round trips for an idle append | 2 | 2 |
-
-The run of `lock` with 5.9 ms had no steal, and was not traced. Nor was the slower first second on memory. These are single runs of the new code alone, through mirrors, and none had a violation:
-
-| Load | Committed a second | p50, p99 | Steal, % |
-|---|---|---|---|
-| Headline, on a host that was short of cores: three runs | 393,000-399,000 | 74, 220; 39, 489; 38, 97 | 30, 27, 22 |
-| Headline with two followers, 4 s | 399,000 | 11, 19; until visible, a p99 of 24 | 0.1 |
-| Headline with a fault a second, 5 s | 393,000 | 11, 206 | 0.2 |
-| 1 M/s, 4 s | 994,000 | 21, 55 | 1 |
-| 2 M/s, 3 s | 117,000 | 4,700, 16,000 | 45 |
-| 1.2 M/s from 8 peers, all on 7 cores, 4 s | 872,000 | 1,000, 1,700 | 0.1 |
-
-Two models that had written none of it tested stage 2 on real processes, and made 15 finds. One recorded 3.6 million calls and 4,819 faults. They found rows that were doubled after a restore through a URL, two ways to reorder rows,
-and four ways to get stuck. All of those are fixed, and the README has the two minor ones that remain. A region that stage 1's code made, which was never released, needs a restore.
-
-The older recorders ran once, with seed 22, at a load average near 150. They showed no lost or doubled row, and fail on [the fences' rules](checks-of-format-4.md#the-older-recorders) as before. Reclaims through mirrors took up to 359 ms, and one standby was late.
-In `mirrors-moves` every mirror of both stripes seemed silent for over 20 s. Four more runs of it held, and the cause is not known.
+`machine-snapshot-loses-rows-silently` passes only because it too keeps `/dev/shm`. That bug is not fixed.
 
 ## What stage 1 cost
 
-Commit 6319fda3 and this stage's code in turn, three times, on a 32-core virtual machine that ran nothing else. Times are p99s in ms.
+Commits 82d99659 and f7ed43a9 in turn, three times, on a 32-core virtual machine that ran nothing else. Every load held its rate except the second, and no run had a violation. Times are p99s in ms.
 
-| Row | Before | After |
+| Load | Before | After |
 |---|---|---|
-| Accesses for an idle acquire, and again; round trips for an acquire and an append | 6, 2; 1, 2 | The same |
-| The simulator's headline, µs | 9.92 | 9.92 |
-| `submit`, idle | 0.14, 0.27, 0.22 | 11.5, 0.27, 0.14 |
-| With a fault a second | 24, 0.42, 0.20 | 0.33, 0.19, 0.19 |
-| Beside 32 busy programs | 78, 7.0, 7.2 | 7.4, 7.5, 7.1 |
-| Through mirrors; its longest sync | 240, 3,741, 94; 64, 593, 101 | 1,015, 382, 1,334; 372, 157, 376 |
+| `lock` | 0.20, 0.13, 1.72 | 0.14, 0.13, 0.15 |
+| `lock` beside 32 busy programs; thousands a second | 1,409, 1,116, 101; 311, 317, 397 | 109, 13, 286; 390, 399, 381 |
+| `append` | 0.34, 0.49, 0.15 | 0.17, 0.16, 0.23 |
+| `submit` | 0.17, 0.25, 0.14 | 0.17, 0.16, 0.26 |
+| `submit` with a fault a second | 0.49, 0.25, 0.21 | 0.24, 0.51, 0.38 |
+| `submit` at 4 M/s | 9.0, 7.8, 7.7 | 9.2, 9.8, **100** |
+| Through mirrors | 20.1, 16.8, 16.4 | 18.5, **25.0**, **26.5** |
+| Seconds for which the machine waited for its host's cores | 11, 5, 2 | 12, 20, 37 |
 
-The host stole time in the first round, when the runs with no lock had p99s of 9 to 13 ms too. Through mirrors the p99 follows the disk's longest sync, so these runs cannot tell the two apart. Stage 2 needs a quieter disk, or many more runs.
+The last two loads were worse in the two rounds in which the new code also waited far longer for its host, and level in the round in which both waited alike. So these runs cannot tell a loss from noise, and it has not been traced.
 
-## Older cases
+These loads have no sources or retention, where the fixes do cost. By path on a disk, retention of a source's rows fell from about 600,000 to 205,000 rows a second. Through a steward, a source's column with a limit of 8 to 64 KiB takes 2.4 to 7 times fewer rows, since it now keeps that limit. Both are single runs on a crowded machine.
+The changelog's upgrade steps are the cost in availability.
 
-Of 304 cases, the six new ones of losses and wrong answers and 261 of the 298 older ones pass.
+## What both stages cost
 
-| Cases that do not | Why | Replaced by |
+Commits 82d99659 and f2280041, in the same way. This time neither waited a second for its host. No run had a violation.
+
+| Load | Before | After |
 |---|---|---|
-| 26 that restore an old or damaged file, such as `restore-repeats-epochs`, `restore-splits-rows`, `recent-copy-repeats-epochs`, `idle-founder-serves-empty-stripe` and `backup-tears-transaction` | They now need `--accept-loss`, or in two cases `--above`. Nearly all were seen to pass with it | `tests/bugs/test_accepted_losses.py`, and the tests of the same names |
-| `aio-guard-fails-other-tasks`, `submit-unknown-after-server-pause`, `ledger-takes-logs-write-error` | They keep a dead guard open, which now fences the process. The second passes with independent columns, and the third's cause is by reading | `tests/leader/fence_test.cpp`, and the tests of the same names |
-| `run-outlives-lock-in-other-group` | With no cgroup the lock now waits for an operator | `test_run_outlives_lock_in_other_group` |
-| `old-verdict-passes-for-new` | It does not compile, since a verdict has changed | The test of the same name |
-| `append-passed-more-than-n-times` | It is a known issue on a crowded machine, where the release failed it too | |
-| `full-disk-ends-serving-leader`, and four that need an idle machine | They could not set their scenes. The first passed when it was run alone | |
+| `lock` | 0.17, 0.13, 0.24 | 0.14, 0.15, 0.13 |
+| `lock` beside 32 busy programs; thousands a second | 293, 230, 562; 397, 381, 398 | **1,292**, **1,183**, 294; **349**, **315**, 394 |
+| `append` | 0.22, 0.18, 0.21 | 0.20, 0.21, 0.17 |
+| `submit` | 0.17, 0.12, 0.17 | 0.18, 0.20, 0.17 |
+| `submit` with a fault a second | 0.56, 0.20, 0.28 | 0.44, 0.34, 0.30 |
+| `submit` at 4 M/s | 8.2, 9.3, 7.9 | 9.1, 9.2, **15.2** |
+| Through mirrors | 16.8, 15.7, 15.1 | 14.0, 17.2, 13.7 |
 
-After stage 2, six more do not pass. `new-lifes-row-refused-as-revoked` has threads that hold guards side by side, so by reading, its row was bound to another thread's dead guard. `second-revoke-misses-offered-row` finds no row held up in a paused peer's mailbox.
-`rm-leaves-killed-writers-bytes`, `lost-replies-stall-stripe`, `restores-use-up-seats` and `slow-scan-blocks-restore` could not set their scenes on a crowded machine.
+So stage 1's worse times through mirrors did not come back. The second load was worse in two runs of three. The release itself gave 311 and 317 thousand a second in stage 1, so that may be noise, but it has not been traced. The [second write of each tail](bugs/damaged-tag-drops-confirmed-row.md) is the first suspect.
 
-After stage 3, `killed-restore-loses-rows`, `torn-release-stays-corrupt` and `damaged-record-strands-offer` link the server's library without `-llz4`, and pass with it. `crowd-keeps-mirrors-leaderless` takes a steward's line of `status` for a mirror's.
-The cases that need the first release's build were not run.
+Outside these loads, a loop of appends and drops on a dataset by path [fell from 4,700 to 160 a second](bugs/drop-syncs-whole-dataset-under-lock.md), and threads with a guard each through a server [lost a quarter](bugs/guards-row-outlives-failed-unlock.md).
+
+## What all three stages cost
+
+Commits 82d99659 and a03380b1, which lacks the last few fixes. No run had a violation.
+
+| Load | Before | After |
+|---|---|---|
+| `lock` | 0.13, 0.13, 0.40 | 0.14, 0.50, **151** |
+| `lock` beside 32 busy programs; thousands a second | 417, 125, 793; 399, 399, 337 | **715**, **1,736**, **1,736**; **341**, **278**, **284** |
+| `append` | 0.16, 0.16, 20.5 | 0.19, 0.35, 15.5 |
+| `submit` | 0.15, 0.15, 0.29 | 0.17, 0.23, 1.03 |
+| `submit` with a fault a second | 0.29, 0.24, 1.13 | 0.32, 0.65, 0.38 |
+| `submit` at 4 M/s | 8.6, 12.8, 97.5 | **66.7**, 10.8, **343** |
+| Through mirrors | 27.9, 25.3, 21.4 | 14.5, 21.5, 31.2 |
+| Seconds for which the machine waited for its host's cores | 0.6, 40, 35 | 0.5, 16, 36 |
+
+Only the first pair was quiet. The second load has now been worse in five pairs of six, by up to 30%, so that is a real cost. Most of it came with 26c0216f, which writes each tail twice: over ten pairs, the median fell from 391 to 322 thousand a second against its parent. That fix stays, since it saves a confirmed row. The last run of `lock` also had 22 revocations. The 66.7 ms at 4 M/s came in the quiet pair, and is untraced.
+
+## How the work went
+
+Processor time for builds was the limit. A whole build takes 110 core-minutes, so six lanes that each changed a common header waited ten minutes for one. A full run of the tests beside them finished two tests in ten minutes, and was stopped.
+Next time, have the lanes build only what they run from the start, and stop them early enough for two quiet runs. One tester's copy of a sparse file filled the disk for three minutes.
+
+In stage 2 the lanes built with little optimisation, precompiled headers and one cache, which halved that time. Their fixes then broke each other five times, in ways that only a run of the whole suite showed. One of those lost a row. Run it as soon as the first fixes have met.
+
+In stage 3 the fixes were landed late, so their testers' finds came after the authors had stopped. Have each fix landed as soon as its own tests pass. The independent reader found two bugs that were called fixed only because their tests had changed, and a dozen promises that the shorter manual had lost.

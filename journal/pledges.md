@@ -16,10 +16,10 @@ None of the others was built. A review had proposed the pledge, and had checked 
 | A report from before a pledge looks like its release | Pledges and withdrawals are numbered, and the holder echoes the number |
 | The holder gives up its log for a copy, and the floor of a starting mirror falls to nothing | It drops its pledges with its log. The starting mirror keeps the position that was vouched for as the absent one's |
 | A mirror moves, only the holder knows, and then the holder's disk goes back | A move still needs both others |
-| The holder is replaced while it is cut off, and later vouches for a mirror that has lost its disk | A new process takes word of a pledge only on a connection that it made itself, to the address in its URL |
+| The holder is replaced while it is cut off, and later vouches for a mirror that has lost its disk | A new process takes word of a pledge only on a connection that it made itself, to the address in its URL, [or once the third has answered](bugs/stale-url-keeps-pledged-mirrors-down.md) |
 
-The last has no full cure. To an empty mirror, a holder that was replaced looks exactly like one that was not, so the operator's URL is the only evidence. A wrong answer needs all of these at once: one mirror away, a second replaced while it is cut off and
-still runs, and the third restarted with a bad disk and an address that leads to the old process. A lease would narrow that further, but would rest on a clock.
+That last rule was not enough. To an empty mirror, a holder that was replaced looks exactly like one that was not, and a unit that still has the old URL leads to it.
+[A tester lost rows that way](bugs/replaced-holder-vouches-for-empty-mirror.md). So a holder's word now counts only for a mirror whose file is sound, and which therefore knows of every replacement.
 
 ## When to pledge
 

@@ -95,6 +95,8 @@ Takeovers should be quicker where `/proc` is crowded, since no search reads an e
 
 ## What is left
 
+[A reaper for every job](outliving-the-keeper.md) has since narrowed the first two of these, and [`sudo` now needs an option](bugs/sudo-work-runs-beside-next-owner.md).
+
 - Work that leaves the cgroup, closes the descriptor, has its limit reset and loses its ancestors is invisible: `test_work_leaves_cgroup_and_closes_descriptor`.
 - With no peer on the job's host, other hosts cannot tell an orphan from a dead machine, from which they must take over: `test_other_host_takes_over_from_unseen_orphan`.
 

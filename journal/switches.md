@@ -14,6 +14,7 @@ deleted, and `bench/alternatives` keeps their patches. What is left trades safet
 | `skip_damage`, `cat --skip-damaged` | The rows after a damaged one | A reader would miss rows unawares | |
 | `OnDirty::mark_clean`, `append --mark-clean` | Later owners do not recover again. Not measured | The lock may guard more than the rows | [columns.md](columns.md) |
 | `run --mark-clean` | The same | A command can succeed without having recovered | |
+| `run --allow-sudo` | An ordinary user's command can use setuid and setgid programs | Such work cannot be frozen, so a dead machine's lock waits for an operator | [proving-that-a-job-ended.md](proving-that-a-job-ended.md) |
 | `run --pid-namespace` | The job dies with its keeper, with no peer and no cgroup | The command sees other process numbers, cannot signal other programs, and cannot use `sudo` | [proving-that-a-job-ended.md](proving-that-a-job-ended.md) |
 | `metrics --no-domains` | A fixed number of series. Not measured | An alert cannot name a domain | |
 | `fence_command` | A silent host's domains are reclaimed with no operator. Not measured | Only the site knows how to cut a host off | [direct.md](direct.md) has why a fence is needed |

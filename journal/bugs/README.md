@@ -1,6 +1,8 @@
 # Bugs
 
-The work on format 3 had four stages. [The plan](../plan.md) has the work since. [The last check](../last-check.md) ended it. CI refused stage 1 for [a fork under the address sanitizer](../forks-under-asan.md), and stage 3 for
+The newest bugs are [at the end](#the-round-after-format-4). The sections before that are of earlier rounds.
+
+The work on format 3 had four stages. [The plan](../plan-of-format-4.md) has the work since. [The last check](../last-check.md) ended it. CI refused stage 1 for [a fork under the address sanitizer](../forks-under-asan.md), and stage 3 for
 [a race in one test](../flaky-tests.md). Every tester up to the very last found a new bug, so more remain than are known.
 
 ## What is left
@@ -793,3 +795,373 @@ The first is only partly fixed.
 - [tls-policy-blames-secret](tls-policy-blames-secret.md)
 - [try-behind-a-strained-steward](try-behind-a-strained-steward.md)
 - [zeros-over-verdict-and-ruling](zeros-over-verdict-and-ruling.md)
+
+## The round after format 4
+
+[The plan](../plan.md) has its testers. Each file names its finder.
+
+### Open
+
+- [appends-confirmed-into-deleted-file](appends-confirmed-into-deleted-file.md)
+- [brief-locks-still-miss-dead-leader](brief-locks-still-miss-dead-leader.md)
+- [crowd-of-waiters-stalls-column](crowd-of-waiters-stalls-column.md)
+- [dead-guard-fences-restored-copy](dead-guard-fences-restored-copy.md)
+- [dead-holder-waits-for-stripe](dead-holder-waits-for-stripe.md)
+- [failed-small-allocation-breaks-calls](failed-small-allocation-breaks-calls.md)
+- [flipped-catalogue-lock-blocks-backups](flipped-catalogue-lock-blocks-backups.md)
+- [flipped-plain-byte-passes-check](flipped-plain-byte-passes-check.md)
+- [guards-append-spreads-outage-to-healthy-stripe](guards-append-spreads-outage-to-healthy-stripe.md)
+- [hot-domain-repeats-epochs-after-rollback](hot-domain-repeats-epochs-after-rollback.md)
+- [hundreds-of-peers-reclaim-late](hundreds-of-peers-reclaim-late.md)
+- [interrupted-restore-lists-replaced-files-losses](interrupted-restore-lists-replaced-files-losses.md)
+- [killed-migrator-loses-uncounted-revocations](killed-migrator-loses-uncounted-revocations.md)
+- [killed-tries-never-free-silent-holder](killed-tries-never-free-silent-holder.md)
+- [machine-snapshot-loses-rows-silently](machine-snapshot-loses-rows-silently.md)
+- [offset-stored-ahead-of-a-drop-stays-too-high](offset-stored-ahead-of-a-drop-stays-too-high.md)
+- [old-death-and-ruined-origin-block-backups](old-death-and-ruined-origin-block-backups.md)
+- [other-host-takes-over-from-stopped-keeper](other-host-takes-over-from-stopped-keeper.md)
+- [oversized-categorical-is-expanded-first](oversized-categorical-is-expanded-first.md)
+- [paused-writer-keeps-column-for-leaders-lease](paused-writer-keeps-column-for-leaders-lease.md)
+- [peek-calls-revoked-holders-domain-clean-after-a-rival](peek-calls-revoked-holders-domain-clean-after-a-rival.md)
+- [readers-lock-blocks-restore-of-an-earlier-format](readers-lock-blocks-restore-of-an-earlier-format.md)
+- [refused-dataset-leaves-its-name](refused-dataset-leaves-its-name.md)
+- [refused-live-restore-revokes-peers](refused-live-restore-revokes-peers.md)
+- [refused-unused-file-is-changed](refused-unused-file-is-changed.md)
+- [restarted-container-misses-disks-rollback](restarted-container-misses-disks-rollback.md)
+- [restore-halves-row-past-truncated-column](restore-halves-row-past-truncated-column.md)
+- [returning-unlock-refuses-rows](returning-unlock-refuses-rows.md)
+- [submit-all-deadlocks-lock-all](submit-all-deadlocks-lock-all.md)
+- [unrelated-guard-keeps-rows-from-steward](unrelated-guard-keeps-rows-from-steward.md)
+- [workers-next-lock-frees-leaders-thread](workers-next-lock-frees-leaders-thread.md)
+
+### Partly fixed
+
+- [added-column-changes-a-named-tuples-meaning](added-column-changes-a-named-tuples-meaning.md)
+- [added-columns-first-row-ignores-deadline](added-columns-first-row-ignores-deadline.md)
+- [append-after-death-reads-every-record](append-after-death-reads-every-record.md)
+- [append-passed-more-than-n-times](append-passed-more-than-n-times.md)
+- [append-resent-to-steward-loses-its-turn](append-resent-to-steward-loses-its-turn.md)
+- [backup-copies-plain-bytes-under-others-locks](backup-copies-plain-bytes-under-others-locks.md)
+- [backup-drops-rows-past-old-record](backup-drops-rows-past-old-record.md)
+- [brief-callers-never-reclaim-dead-leader](brief-callers-never-reclaim-dead-leader.md)
+- [change-across-stripes-keeps-locks-in-outage](change-across-stripes-keeps-locks-in-outage.md)
+- [change-in-outage-keeps-locks](change-in-outage-keeps-locks.md)
+- [cloned-machine-takes-paused-holder-for-dead](cloned-machine-takes-paused-holder-for-dead.md)
+- [crashed-job-in-namespace-blocks-next-run](crashed-job-in-namespace-blocks-next-run.md)
+- [damaged-revocation-keeps-dead-holders-lock](damaged-revocation-keeps-dead-holders-lock.md)
+- [dead-writers-row-drops-kept-rows](dead-writers-row-drops-kept-rows.md)
+- [drop-syncs-whole-dataset-under-lock](drop-syncs-whole-dataset-under-lock.md)
+- [exec-on-direct-keeps-lock](exec-on-direct-keeps-lock.md)
+- [full-disk-withholds-receipts-of-committed-rows](full-disk-withholds-receipts-of-committed-rows.md)
+- [half-written-disk-loses-rows-unnoticed](half-written-disk-loses-rows-unnoticed.md)
+- [killed-jobs-row-lands-under-next-run](killed-jobs-row-lands-under-next-run.md)
+- [killed-serving-holder-drops-kept-rows](killed-serving-holder-drops-kept-rows.md)
+- [killed-submitter-drops-kept-rows](killed-submitter-drops-kept-rows.md)
+- [later-faulthandler-dies-of-sigbus](later-faulthandler-dies-of-sigbus.md)
+- [lone-survivor-frees-200000-late](lone-survivor-frees-200000-late.md)
+- [lone-survivor-reclaims-late](lone-survivor-reclaims-late.md)
+- [mirror-outgrows-its-gigabyte](mirror-outgrows-its-gigabyte.md)
+- [overload-fills-senders-memory](overload-fills-senders-memory.md)
+- [page-that-went-back-repeats-epochs](page-that-went-back-repeats-epochs.md)
+- [paused-bystander-locks-expiring-column](paused-bystander-locks-expiring-column.md)
+- [paused-stand-in-stops-other-columns](paused-stand-in-stops-other-columns.md)
+- [paused-sweeper-reclaims-late](paused-sweeper-reclaims-late.md)
+- [power-loss-brings-back-dead-writers-row](power-loss-brings-back-dead-writers-row.md)
+- [power-loss-halves-row-for-two-columns](power-loss-halves-row-for-two-columns.md)
+- [read-all-aborts-on-memory-shortage](read-all-aborts-on-memory-shortage.md)
+- [reader-has-another-regions-job-killed](reader-has-another-regions-job-killed.md)
+- [ruined-name-blocks-every-backup](ruined-name-blocks-every-backup.md)
+- [second-tables-row-lands-after-takeover](second-tables-row-lands-after-takeover.md)
+- [senders-close-outwaits-silent-server](senders-close-outwaits-silent-server.md)
+- [server-refuses-service-in-its-group](server-refuses-service-in-its-group.md)
+- [stalling-leader-of-busy-stripe-keeps-lead](stalling-leader-of-busy-stripe-keeps-lead.md)
+- [status-takes-stray-mirror-for-region](status-takes-stray-mirror-for-region.md)
+- [thousands-held-reclaim-late-on-gigabit](thousands-held-reclaim-late-on-gigabit.md)
+- [unseen-disk-error-loses-confirmed-row](unseen-disk-error-loses-confirmed-row.md)
+- [with-many-locks-takes-quadratic-time](with-many-locks-takes-quadratic-time.md)
+- [zeroed-flag-of-running-peer-stops-office](zeroed-flag-of-running-peer-stops-office.md)
+- [zeroed-record-halves-transaction](zeroed-record-halves-transaction.md)
+
+### Neither open nor fixed
+
+- [append-under-guard-refused-behind-others-joint-row](append-under-guard-refused-behind-others-joint-row.md)
+- [flush-fails-for-good-after-ended-threads-loss](flush-fails-for-good-after-ended-threads-loss.md)
+- [keep-reports-limit-above-domains-size](keep-reports-limit-above-domains-size.md)
+- [polars-misreads-narrow-decimals](polars-misreads-narrow-decimals.md)
+- [refused-batch-packs-and-drops](refused-batch-packs-and-drops.md)
+- [snapshot-from-dropped-start-is-truncated](snapshot-from-dropped-start-is-truncated.md)
+- [timed-out-wait-for-append-lands-with-no-token](timed-out-wait-for-append-lands-with-no-token.md)
+
+### Fixed
+
+- [add-column-moves-handles-tuples](add-column-moves-handles-tuples.md)
+- [added-column-breaks-old-named-tuples](added-column-breaks-old-named-tuples.md)
+- [added-column-inflates-scans](added-column-inflates-scans.md)
+- [added-column-makes-retention-drop-all](added-column-makes-retention-drop-all.md)
+- [added-column-outgrows-csv-header](added-column-outgrows-csv-header.md)
+- [aio-drop-stalls-every-task](aio-drop-stalls-every-task.md)
+- [aio-holder-hangs-in-its-own-calls](aio-holder-hangs-in-its-own-calls.md)
+- [aio-row-behind-schema-look-is-read-late](aio-row-behind-schema-look-is-read-late.md)
+- [aio-schema-look-uses-up-stream](aio-schema-look-uses-up-stream.md)
+- [append-after-death-keeps-lock-for-minutes](append-after-death-keeps-lock-for-minutes.md)
+- [append-behind-submit-ends-unknown](append-behind-submit-ends-unknown.md)
+- [append-keeps-lock-through-outage](append-keeps-lock-through-outage.md)
+- [append-prints-epoch-zero](append-prints-epoch-zero.md)
+- [asyncio-holder-waits-for-itself](asyncio-holder-waits-for-itself.md)
+- [audits-thread-is-taken-for-a-stray](audits-thread-is-taken-for-a-stray.md)
+- [backup-hides-old-record-from-append](backup-hides-old-record-from-append.md)
+- [backup-keeps-locks-through-outage](backup-keeps-locks-through-outage.md)
+- [backup-misses-source-removed-after-its-moment](backup-misses-source-removed-after-its-moment.md)
+- [backup-to-stalled-disk-keeps-every-lock](backup-to-stalled-disk-keeps-every-lock.md)
+- [bare-locks-task-refused-for-good](bare-locks-task-refused-for-good.md)
+- [batch-begun-under-guard-lands-after-takeover](batch-begun-under-guard-lands-after-takeover.md)
+- [better-backup-passes-lost-cursor](better-backup-passes-lost-cursor.md)
+- [bindings-lose-results-without-memory](bindings-lose-results-without-memory.md)
+- [bound-append-passes-earlier-submission](bound-append-passes-earlier-submission.md)
+- [burst-into-small-kept-column-stalls-it](burst-into-small-kept-column-stalls-it.md)
+- [busy-limited-dataset-starves-distant-reader](busy-limited-dataset-starves-distant-reader.md)
+- [busy-server-aborts-without-descriptors](busy-server-aborts-without-descriptors.md)
+- [c-source-skips-refused-row](c-source-skips-refused-row.md)
+- [c-truncation-outlives-its-leader](c-truncation-outlives-its-leader.md)
+- [cancelled-snapshot-keeps-its-hold](cancelled-snapshot-keeps-its-hold.md)
+- [cat-fails-beside-one-truncation](cat-fails-beside-one-truncation.md)
+- [changing-workers-never-expire-rows](changing-workers-never-expire-rows.md)
+- [check-passes-page-that-went-back](check-passes-page-that-went-back.md)
+- [check-passes-wiped-sources](check-passes-wiped-sources.md)
+- [checkpoint-fails-guards-write](checkpoint-fails-guards-write.md)
+- [chroot-ends-table](chroot-ends-table.md)
+- [clean-leader-trips-dirty-alert](clean-leader-trips-dirty-alert.md)
+- [clean-mark-hides-dead-droppers-rows](clean-mark-hides-dead-droppers-rows.md)
+- [close-aborts-on-memory-shortage](close-aborts-on-memory-shortage.md)
+- [close-releases-lock-ahead-of-tied-row](close-releases-lock-ahead-of-tied-row.md)
+- [closed-table-frees-leaders-thread](closed-table-frees-leaders-thread.md)
+- [closed-table-stops-retention-for-all](closed-table-stops-retention-for-all.md)
+- [cluster-forgets-mirrors-with-one-file](cluster-forgets-mirrors-with-one-file.md)
+- [cluster-never-stops-beside-deaf-peer](cluster-never-stops-beside-deaf-peer.md)
+- [cluster-refuses-damaged-first-mirror](cluster-refuses-damaged-first-mirror.md)
+- [cold-check-deposes-leaders](cold-check-deposes-leaders.md)
+- [committed-row-settles-as-lost](committed-row-settles-as-lost.md)
+- [continued-frozen-job-runs-when-keeper-is-killed](continued-frozen-job-runs-when-keeper-is-killed.md)
+- [copied-record-passes-for-damage](copied-record-passes-for-damage.md)
+- [creation-in-outage-keeps-catalogue](creation-in-outage-keeps-catalogue.md)
+- [ctrl-c-just-after-a-look-acts-late](ctrl-c-just-after-a-look-acts-late.md)
+- [cut-off-leader-hangs](cut-off-leader-hangs.md)
+- [cut-off-timekeeper-keeps-old-rows](cut-off-timekeeper-keeps-old-rows.md)
+- [damage-reported-as-unavailable](damage-reported-as-unavailable.md)
+- [damaged-cursor-hangs-sender](damaged-cursor-hangs-sender.md)
+- [damaged-name-blocks-every-backup](damaged-name-blocks-every-backup.md)
+- [damaged-seat-keeps-lock-silently](damaged-seat-keeps-lock-silently.md)
+- [damaged-tag-drops-confirmed-row](damaged-tag-drops-confirmed-row.md)
+- [date-set-back-skips-rows](date-set-back-skips-rows.md)
+- [dead-steward-leaves-dropped-rows](dead-steward-leaves-dropped-rows.md)
+- [dead-table-says-it-carries-on](dead-table-says-it-carries-on.md)
+- [deaf-leader-gets-leeway-twice](deaf-leader-gets-leeway-twice.md)
+- [disk-snapshot-passes-for-another-user](disk-snapshot-passes-for-another-user.md)
+- [disk-snapshot-passes-with-no-state-folder](disk-snapshot-passes-with-no-state-folder.md)
+- [distant-run-keeps-lock-and-never-starts](distant-run-keeps-lock-and-never-starts.md)
+- [distant-run-n-never-gets-free-lock](distant-run-n-never-gets-free-lock.md)
+- [distant-timekeeper-stops-all-expiry](distant-timekeeper-stops-all-expiry.md)
+- [drop-and-power-loss-erase-synced-rows](drop-and-power-loss-erase-synced-rows.md)
+- [drop-starts-its-timeout-twice](drop-starts-its-timeout-twice.md)
+- [ended-workers-loss-refuses-threads-for-good](ended-workers-loss-refuses-threads-for-good.md)
+- [ending-hold-makes-retention-drop-all](ending-hold-makes-retention-drop-all.md)
+- [errors-name-false-causes](errors-name-false-causes.md)
+- [expiry-after-restore-fails-caught-up-reader](expiry-after-restore-fails-caught-up-reader.md)
+- [failed-allocation-leaves-dead-submitter](failed-allocation-leaves-dead-submitter.md)
+- [failed-allocation-wedges-catalogue](failed-allocation-wedges-catalogue.md)
+- [failed-commit-spoils-next-token](failed-commit-spoils-next-token.md)
+- [failed-disk-strands-readers](failed-disk-strands-readers.md)
+- [first-row-after-restore-is-skipped-as-damage](first-row-after-restore-is-skipped-as-damage.md)
+- [first-serve-with-waiting-worker-condemns-stripe](first-serve-with-waiting-worker-condemns-stripe.md)
+- [first-takeover-needs-every-stripe](first-takeover-needs-every-stripe.md)
+- [flipped-term-gives-two-stewards](flipped-term-gives-two-stewards.md)
+- [follow-overruns-its-timeout](follow-overruns-its-timeout.md)
+- [follower-misses-dead-writers-committed-row](follower-misses-dead-writers-committed-row.md)
+- [follower-rereads-column-after-restore](follower-rereads-column-after-restore.md)
+- [follower-skips-rows-after-memory-error](follower-skips-rows-after-memory-error.md)
+- [follower-thread-aborts-on-memory-shortage](follower-thread-aborts-on-memory-shortage.md)
+- [followers-checkpoint-ends-lone-writers-life](followers-checkpoint-ends-lone-writers-life.md)
+- [followers-descriptor-hides-rows](followers-descriptor-hides-rows.md)
+- [full-disks-refusal-drops-kept-rows](full-disks-refusal-drops-kept-rows.md)
+- [garbled-first-sector-keeps-mirror-down](garbled-first-sector-keeps-mirror-down.md)
+- [growth-past-flipped-name-loses-row](growth-past-flipped-name-loses-row.md)
+- [guarded-appenders-keep-steward-out](guarded-appenders-keep-steward-out.md)
+- [guarded-rows-reclaim-late-on-stripes](guarded-rows-reclaim-late-on-stripes.md)
+- [guards-row-outlives-failed-unlock](guards-row-outlives-failed-unlock.md)
+- [hand-over-refuses-rows-for-one-full-disk](hand-over-refuses-rows-for-one-full-disk.md)
+- [handler-of-second-table-keeps-catalogue](handler-of-second-table-keeps-catalogue.md)
+- [handlers-unlock-waits-for-own-change](handlers-unlock-waits-for-own-change.md)
+- [healthy-followers-are-called-silent](healthy-followers-are-called-silent.md)
+- [held-columns-delay-others-expiry](held-columns-delay-others-expiry.md)
+- [held-snapshot-delays-exit-in-outage](held-snapshot-delays-exit-in-outage.md)
+- [held-snapshot-overruns-its-timeout](held-snapshot-overruns-its-timeout.md)
+- [held-snapshot-slows-writers-to-a-crawl](held-snapshot-slows-writers-to-a-crawl.md)
+- [independent-heartbeat-frees-leaders-thread](independent-heartbeat-frees-leaders-thread.md)
+- [joint-rows-and-truncations-hang-distant-reader](joint-rows-and-truncations-hang-distant-reader.md)
+- [keep-holds-lock-through-outage](keep-holds-lock-through-outage.md)
+- [keep-stalls-expiry-in-large-region](keep-stalls-expiry-in-large-region.md)
+- [keep-walks-every-block-under-lock](keep-walks-every-block-under-lock.md)
+- [kept-batch-overruns-its-deadline](kept-batch-overruns-its-deadline.md)
+- [killed-growth-bars-steward](killed-growth-bars-steward.md)
+- [killed-reaper-and-keeper-leave-job-running](killed-reaper-and-keeper-leave-job-running.md)
+- [killed-restore-shows-deleted-bytes](killed-restore-shows-deleted-bytes.md)
+- [killed-restores-note-repeats-epochs](killed-restores-note-repeats-epochs.md)
+- [killed-run-with-no-cgroup-keeps-lock](killed-run-with-no-cgroup-keeps-lock.md)
+- [killed-steward-condemns-sound-column](killed-steward-condemns-sound-column.md)
+- [lagging-follower-outwaits-silent-stripe](lagging-follower-outwaits-silent-stripe.md)
+- [lapsed-watch-leaves-office-vacant](lapsed-watch-leaves-office-vacant.md)
+- [large-append-outwaits-silent-server](large-append-outwaits-silent-server.md)
+- [large-read-with-no-start-is-truncated](large-read-with-no-start-is-truncated.md)
+- [late-hold-says-unavailable](late-hold-says-unavailable.md)
+- [late-release-ends-anothers-hold](late-release-ends-anothers-hold.md)
+- [leeway-of-one-second-lasts-many](leeway-of-one-second-lasts-many.md)
+- [library-doubles-submitted-row](library-doubles-submitted-row.md)
+- [listing-races-past-1024-domains](listing-races-past-1024-domains.md)
+- [live-restore-names-false-losses](live-restore-names-false-losses.md)
+- [long-queues-fail-backup](long-queues-fail-backup.md)
+- [lost-cursor-reads-whole-column-and-fills-memory](lost-cursor-reads-whole-column-and-fills-memory.md)
+- [lost-replies-stall-stripe](lost-replies-stall-stripe.md)
+- [ls-calls-growing-dataset-damaged](ls-calls-growing-dataset-damaged.md)
+- [memory-shortage-aborts-link](memory-shortage-aborts-link.md)
+- [memory-shortage-hides-finished-change](memory-shortage-hides-finished-change.md)
+- [memory-shortage-tears-requests](memory-shortage-tears-requests.md)
+- [metrics-fails-beside-removal](metrics-fails-beside-removal.md)
+- [mirrors-never-try-second-address](mirrors-never-try-second-address.md)
+- [move-to-other-stripes-old-port-closes-region](move-to-other-stripes-old-port-closes-region.md)
+- [nested-job-blocks-unrelated-dirty-run](nested-job-blocks-unrelated-dirty-run.md)
+- [ninth-restore-loses-idle-cursor](ninth-restore-loses-idle-cursor.md)
+- [old-copy-restored-aside-hides-lost-rows](old-copy-restored-aside-hides-lost-rows.md)
+- [old-stripe-gives-domain-deleted-bytes](old-stripe-gives-domain-deleted-bytes.md)
+- [older-task-refused-for-lock-that-others-close](older-task-refused-for-lock-that-others-close.md)
+- [one-lock-leaves-column-in-a-queue](one-lock-leaves-column-in-a-queue.md)
+- [other-host-takes-over-beside-orphans](other-host-takes-over-beside-orphans.md)
+- [overlay-hides-refused-write](overlay-hides-refused-write.md)
+- [overtaken-follower-never-gets-a-row](overtaken-follower-never-gets-a-row.md)
+- [own-unlock-ignores-calls-deadline](own-unlock-ignores-calls-deadline.md)
+- [pandas-index-is-stored-as-nulls](pandas-index-is-stored-as-nulls.md)
+- [pandas-index-named-as-column-vanishes](pandas-index-named-as-column-vanishes.md)
+- [paused-holder-outlasts-its-hold](paused-holder-outlasts-its-hold.md)
+- [paused-revoke-writes-into-next-table](paused-revoke-writes-into-next-table.md)
+- [paused-steward-after-late-beat-stops-rows](paused-steward-after-late-beat-stops-rows.md)
+- [peek-frees-deposed-leaders-thread](peek-frees-deposed-leaders-thread.md)
+- [periodic-writer-outgrows-limit](periodic-writer-outgrows-limit.md)
+- [pipeline-example-loses-sales-at-rotation](pipeline-example-loses-sales-at-rotation.md)
+- [pipeline-example-misreads-log](pipeline-example-misreads-log.md)
+- [polling-standby-delays-reclaim-by-seconds](polling-standby-delays-reclaim-by-seconds.md)
+- [pool-threads-flush-confirms-lost-row](pool-threads-flush-confirms-lost-row.md)
+- [power-loss-rewinds-first-dropped-offset](power-loss-rewinds-first-dropped-offset.md)
+- [power-loss-rewinds-offset-in-half-dropped-block](power-loss-rewinds-offset-in-half-dropped-block.md)
+- [power-loss-rewinds-offset-of-dropped-rows](power-loss-rewinds-offset-of-dropped-rows.md)
+- [python-exit-crashes-over-tls](python-exit-crashes-over-tls.md)
+- [race-of-submitters-hangs-holder](race-of-submitters-hangs-holder.md)
+- [read-with-no-start-gives-truncated](read-with-no-start-gives-truncated.md)
+- [read-with-no-start-is-truncated](read-with-no-start-is-truncated.md)
+- [reader-at-gap-skips-rows-of-better-backup](reader-at-gap-skips-rows-of-better-backup.md)
+- [reader-fills-servers-memory](reader-fills-servers-memory.md)
+- [readers-lock-keeps-dropped-rows-space](readers-lock-keeps-dropped-rows-space.md)
+- [readers-lock-keeps-first-server-out](readers-lock-keeps-first-server-out.md)
+- [readers-lock-keeps-restarted-container-out](readers-lock-keeps-restarted-container-out.md)
+- [recreated-file-runs-two-commands](recreated-file-runs-two-commands.md)
+- [refill-after-lost-ledger-keeps-deleted-rows](refill-after-lost-ledger-keeps-deleted-rows.md)
+- [refused-batch-drops-kept-rows](refused-batch-drops-kept-rows.md)
+- [refused-offer-drops-kept-rows](refused-offer-drops-kept-rows.md)
+- [refused-pass-puts-head-inside-a-row](refused-pass-puts-head-inside-a-row.md)
+- [refused-rejoin-ends-submission-as-revoked](refused-rejoin-ends-submission-as-revoked.md)
+- [refused-restore-shuts-healthy-stripe](refused-restore-shuts-healthy-stripe.md)
+- [refused-submit-many-fills-disk](refused-submit-many-fills-disk.md)
+- [rejoined-run-kills-its-own-job](rejoined-run-kills-its-own-job.md)
+- [relay-stalls-on-dead-ipv6-address](relay-stalls-on-dead-ipv6-address.md)
+- [relay-that-cannot-connect-strands-rows](relay-that-cannot-connect-strands-rows.md)
+- [release-probes-silent-stripe](release-probes-silent-stripe.md)
+- [released-hold-leaves-dataset-over-limit](released-hold-leaves-dataset-over-limit.md)
+- [released-hold-refuses-own-drop](released-hold-refuses-own-drop.md)
+- [removal-outlives-failed-unlock](removal-outlives-failed-unlock.md)
+- [renamed-old-copy-passes-for-the-latest](renamed-old-copy-passes-for-the-latest.md)
+- [replaced-holder-vouches-for-empty-mirror](replaced-holder-vouches-for-empty-mirror.md)
+- [restarted-steward-serves-another-region](restarted-steward-serves-another-region.md)
+- [restarting-steward-keeps-servers-port](restarting-steward-keeps-servers-port.md)
+- [restful-waiter-keeps-lock-through-outage](restful-waiter-keeps-lock-through-outage.md)
+- [restore-doubles-rows-of-torn-submission](restore-doubles-rows-of-torn-submission.md)
+- [restore-drops-log-rows-and-keeps-their-offsets](restore-drops-log-rows-and-keeps-their-offsets.md)
+- [restore-drops-rows-for-annex-label](restore-drops-rows-for-annex-label.md)
+- [restore-empties-partner-of-truncated-column](restore-empties-partner-of-truncated-column.md)
+- [restore-erases-synced-rows-of-dataset](restore-erases-synced-rows-of-dataset.md)
+- [restore-hides-failed-last-sync](restore-hides-failed-last-sync.md)
+- [restore-keeps-offset-of-lost-batch](restore-keeps-offset-of-lost-batch.md)
+- [restore-leaves-offset-past-lost-rows](restore-leaves-offset-past-lost-rows.md)
+- [restore-loses-sources-with-status-0](restore-loses-sources-with-status-0.md)
+- [restore-of-sound-backup-rewinds-offset](restore-of-sound-backup-rewinds-offset.md)
+- [restore-restarts-source-beside-its-rows](restore-restarts-source-beside-its-rows.md)
+- [restored-backup-denies-committed-row](restored-backup-denies-committed-row.md)
+- [restored-dataset-denies-row-that-it-has](restored-dataset-denies-row-that-it-has.md)
+- [retention-leaves-dropped-rows-in-the-log](retention-leaves-dropped-rows-in-the-log.md)
+- [retried-drop-erases-synced-rows](retried-drop-erases-synced-rows.md)
+- [retried-release-ends-next-hold](retried-release-ends-next-hold.md)
+- [retried-transaction-commits-nothing](retried-transaction-commits-nothing.md)
+- [retry-with-under-commits-nothing](retry-with-under-commits-nothing.md)
+- [reused-addresses-end-running-peers](reused-addresses-end-running-peers.md)
+- [rollback-and-many-restarts-pass-client](rollback-and-many-restarts-pass-client.md)
+- [rollback-at-new-address-passes-client](rollback-at-new-address-passes-client.md)
+- [row-of-job-with-clean-environment-lands-late](row-of-job-with-clean-environment-lands-late.md)
+- [row-outlives-failed-unlock](row-outlives-failed-unlock.md)
+- [sandboxed-client-behind-relay-never-reconnects](sandboxed-client-behind-relay-never-reconnects.md)
+- [scattered-reader-deposes-every-leader](scattered-reader-deposes-every-leader.md)
+- [second-cluster-from-template-refuses-client](second-cluster-from-template-refuses-client.md)
+- [second-table-opened-in-outage-is-not-fenced](second-table-opened-in-outage-is-not-fenced.md)
+- [second-tables-guard-row-outlives-unlock](second-tables-guard-row-outlives-unlock.md)
+- [seldom-locker-keeps-lock-through-outage](seldom-locker-keeps-lock-through-outage.md)
+- [served-region-never-gets-steward](served-region-never-gets-steward.md)
+- [session-work-outlives-killed-run](session-work-outlives-killed-run.md)
+- [settle-calls-restored-stewards-row-corrupt](settle-calls-restored-stewards-row-corrupt.md)
+- [settle-confirms-append-that-restore-took-out](settle-confirms-append-that-restore-took-out.md)
+- [settle-confirms-row-of-abandoned-batch](settle-confirms-row-of-abandoned-batch.md)
+- [sigcont-runs-frozen-job-beside-next-owner](sigcont-runs-frozen-job-beside-next-owner.md)
+- [silent-callers-strand-relayed-rows](silent-callers-strand-relayed-rows.md)
+- [slow-repairer-fenced-in-outage](slow-repairer-fenced-in-outage.md)
+- [slow-timekeepers-date-skips-rows](slow-timekeepers-date-skips-rows.md)
+- [small-stack-crashes-over-tls](small-stack-crashes-over-tls.md)
+- [sourced-column-stays-over-limit](sourced-column-stays-over-limit.md)
+- [sparse-added-column-jams-kept-dataset](sparse-added-column-jams-kept-dataset.md)
+- [stale-stripe-restored-by-path-drops-rows](stale-stripe-restored-by-path-drops-rows.md)
+- [stale-url-keeps-pledged-mirrors-down](stale-url-keeps-pledged-mirrors-down.md)
+- [stalling-leader-keeps-lead-for-ever](stalling-leader-keeps-lead-for-ever.md)
+- [status-takes-stranger-for-dead-mirror](status-takes-stranger-for-dead-mirror.md)
+- [status-vouches-for-unwritten-second-mark](status-vouches-for-unwritten-second-mark.md)
+- [steady-rows-starve-distant-follower](steady-rows-starve-distant-follower.md)
+- [steward-cannot-map-large-region](steward-cannot-map-large-region.md)
+- [steward-drops-rows-within-limit](steward-drops-rows-within-limit.md)
+- [steward-memory-grows-after-stall](steward-memory-grows-after-stall.md)
+- [stop-cancels-holders-last-write](stop-cancels-holders-last-write.md)
+- [stop-gives-timeout-beside-an-unlock](stop-gives-timeout-beside-an-unlock.md)
+- [stop-never-ends-followers-aio-read](stop-never-ends-followers-aio-read.md)
+- [stranger-fills-servers-memory](stranger-fills-servers-memory.md)
+- [stranger-on-dead-mirrors-port-takes-writes](stranger-on-dead-mirrors-port-takes-writes.md)
+- [submit-all-deadlocks-guard-again](submit-all-deadlocks-guard-again.md)
+- [submit-all-deadlocks-with-other-peers-guard](submit-all-deadlocks-with-other-peers-guard.md)
+- [submit-all-still-deadlocks-if-first-column-is-busy](submit-all-still-deadlocks-if-first-column-is-busy.md)
+- [sudo-work-runs-beside-next-owner](sudo-work-runs-beside-next-owner.md)
+- [thread-appends-after-its-leader-is-deposed](thread-appends-after-its-leader-is-deposed.md)
+- [thread-shortage-strands-submitted-row](thread-shortage-strands-submitted-row.md)
+- [three-moves-strand-idle-reader](three-moves-strand-idle-reader.md)
+- [timed-out-batch-keeps-datasets-lock](timed-out-batch-keeps-datasets-lock.md)
+- [timed-out-opening-closes-running-source](timed-out-opening-closes-running-source.md)
+- [timed-out-opening-creates-source](timed-out-opening-creates-source.md)
+- [top-loses-mirrors-that-all-moved](top-loses-mirrors-that-all-moved.md)
+- [trial-restore-accuses-latest-copy](trial-restore-accuses-latest-copy.md)
+- [truncation-erases-dead-truncators-rows-in-one-hold](truncation-erases-dead-truncators-rows-in-one-hold.md)
+- [tuple-goes-to-anothers-added-column](tuple-goes-to-anothers-added-column.md)
+- [two-moves-leave-leader-without-steward](two-moves-leave-leader-without-steward.md)
+- [two-moves-strand-running-peers](two-moves-strand-running-peers.md)
+- [two-pauses-drop-submitted-row](two-pauses-drop-submitted-row.md)
+- [unfilled-old-machine-ousts-moved-mirror](unfilled-old-machine-ousts-moved-mirror.md)
+- [unlock-forgets-append-that-times-out-meanwhile](unlock-forgets-append-that-times-out-meanwhile.md)
+- [unlock-keeps-lock-beside-silent-stripe](unlock-keeps-lock-beside-silent-stripe.md)
+- [unlock-waits-for-second-tables-finished-calls](unlock-waits-for-second-tables-finished-calls.md)
+- [unlocked-backup-ignores-its-wait](unlocked-backup-ignores-its-wait.md)
+- [unreachable-mirror-takes-and-keeps-the-lead](unreachable-mirror-takes-and-keeps-the-lead.md)
+- [unused-added-column-swells-later-ones](unused-added-column-swells-later-ones.md)
+- [unused-stripe-serves-among-used-ones](unused-stripe-serves-among-used-ones.md)
+- [upgrade-takes-room-of-free-domains](upgrade-takes-room-of-free-domains.md)
+- [write-fails-behind-unlock-behind-growth](write-fails-behind-unlock-behind-growth.md)
+- [write-hangs-beside-second-guard](write-hangs-beside-second-guard.md)
+- [zeroed-limits-go-unnoticed](zeroed-limits-go-unnoticed.md)

@@ -13,3 +13,5 @@ Found by a model whose part was not recorded.
 **Test.** `test_append_deadlocks_behind_joint_row`.
 
 **Cost.** Such an append may pass other threads' earlier rows, and looks through its column's queue.
+
+**Since then** an append [no longer passes](bound-append-passes-earlier-submission.md) such a row. It fails with `busy` within 3 s. A `lock` of the column still gets past.

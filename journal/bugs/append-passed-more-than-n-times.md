@@ -12,8 +12,14 @@ Found by a model whose part was not recorded.
 
 A seventh, to queue only among few peers, fails from 8 peers on.
 
-What is left: an append on a crowded core still lets about four more grants pass. One that leaves the queue to offer its row, and is not served, starts at the back, at most twice.
+**The rest of the fix.** The queue was never the trouble. On a crowded core an append that had been overtaken went on to *serve*, so the others left the queue to offer, missed the hold, and queued again. Now an append always queues, and on a crowded
+core it does not serve: see [convoys.md](../convoys.md#the-queue-was-not-the-trouble).
 
-**Test.** `Order.AppendPassedMoreThanNTimes`. `test_crowded_append_passed_more_than_n_times` is an expected failure.
+**What is left.** One that leaves the queue to offer its row, and is not served, starts at the back, at most twice.
 
-**Cost.** None on idle cores.
+**Test.** `Order.AppendPassedMoreThanNTimes` and `test_crowded_append_passed_more_than_n_times`.
+
+**Cost.** None on idle cores. On crowded ones an append is about as fast as `lock`.
+
+**A test of the fix for crowded cores.** A model that had not written it ran blocking appends from 4 to 60 processes, and none timed out. Beside 8 busy processes, 16 appenders made 17, 7 and 14 thousand rows a second, against 24, 29 and 18 before.
+The machine's load was about 120, so that needs measuring on quiet cores.

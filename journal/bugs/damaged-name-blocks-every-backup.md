@@ -1,6 +1,6 @@
 # damaged-name-blocks-every-backup
 
-State: partly fixed.
+State: fixed.
 
 Found by a model that tested the operator's tools. The release has it too.
 
@@ -16,8 +16,8 @@ whole, and the wrong bit goes back into the copy at the end, so the restore sees
 
 In 500 scenes a writer was killed among transactions or rows for three domains, and a random bit of one or two entries flipped. Each backup restored to the same as the original did.
 
-**What is left.** An entry with more damage still fails the backup. The restore guesses at such a one from the domain's own lines and rows, which a backup would have to do while they change.
+**What is left.** Entries with more damage are [a bug of their own](ruined-name-blocks-every-backup.md).
 
-**Tests.** `test_damaged_name_blocks_every_backup`, which failed before, and `test_damaged_name_halves_transaction_in_backup`, which no longer accepts a refusal. `test_ruined_name_blocks_every_backup` is an expected failure.
+**Tests.** `test_damaged_name_blocks_every_backup`, which failed before, and `test_damaged_name_halves_transaction_in_backup`, which no longer accepts a refusal.
 
 **Cost.** None for a sound catalogue.

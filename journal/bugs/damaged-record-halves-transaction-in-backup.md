@@ -15,4 +15,4 @@ The model that undid [damaged-name-halves-transaction-in-backup](damaged-name-ha
 
 **Cost.** None. No tester has tried this fix.
 
-**What is left.** A record that is zeroed cannot be mended. The halves then differ in the original too, after 8 of 93 kills. The restore names the domain, but speaks only of its rows.
+**What is left.** A record that is zeroed cannot be mended. The halves then differ in the original too, after 8 of 93 kills. That became [zeroed-record-halves-transaction](zeroed-record-halves-transaction.md).

@@ -10,6 +10,9 @@ Found by a model that tested the fixes of the lock. The fix of [damaged-seat-clo
 
 **Fix.** That question fails with `corrupt` again, which names the restore.
 
-**Test.** `test_damaged_seat_keeps_lock_silently`.
+**Test.** `test_damaged_seat_keeps_lock_silently`. It damages both words, and pauses the holder, since [a dead one no longer keeps the lock](damaged-revocation-keeps-dead-holders-lock.md).
+Its earlier form killed the holder, and failed once that was fixed, because the waiter got the lock. It now asks for the same message while the holder is paused, and for a dirty grant after its death.
+
+**A lead.** On `direct`, with a dead holder's request damaged, `fablock run -w 5` ended with status 1 and no message.
 
 **Cost.** None.

@@ -28,4 +28,11 @@ The swarm failed at seed 110, with "promise 1: a write of seat 2 life 16 landed 
 the cuts last. In the second the holder still commits rows on stripe 1, since nobody can tell that server to refuse them. So whoever grants the domain in the first history grants it in the second, and promise 1 is broken there.
 Only a holder that must ask stripe 0 before it uses another stripe, or a server that stops on a timer, would set the two apart. The first is the flag above, and the second rests safety on a clock.
 
+**A design with no change to the servers.** We worked the first shortcut out, and did not build it. A life writes on stripe 0 that it will use a stripe, and then reads whether it is being revoked. A revoker writes that, and then reads the life's stripes.
+One of them sees the other. Three things stand in its way.
+
+- The revokers' word has many writers, and a stalled one can overwrite a newer notice. So it takes a word for each pair of seats, or a conditional revocation in the mirrors' log.
+- A life's first write to a stripe would wait for stripe 0. Today a peer can begin on a healthy stripe while stripe 0 is out. The two histories above show that no design has both, so this trades one outage's stall for another's.
+- A life that has ever used the silent stripe gains nothing, and after a few locks that is every worker.
+
 **Tests.** `test_dead_holder_waits_for_stripe`, an expected failure. `Bystanders.NobodySucceedsAHolderThatCanStillWriteToAnotherStripe` is the second history.

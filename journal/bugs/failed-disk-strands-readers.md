@@ -1,6 +1,6 @@
 # failed-disk-strands-readers
 
-State: open.
+State: fixed.
 
 Found by a model that recorded the core's calls in the last check. The release has it too.
 
@@ -8,6 +8,9 @@ Found by a model that recorded the core's calls in the last check. The release h
 
 **Cause.** A refusal ends a fabric. A peer gets a new one with its next life, and such a reader never does.
 
-**What was tried.** Nothing: it was found in the last minutes. A reader could attach anew at its next call, but must still refuse an old disk.
+**Fix.** A refusal ends a writer's links because later writes may rest on the refused one. A reader has none, so now only its queued requests fail. Its next call attaches again and shows the furthest position that it has seen, so an old disk still refuses it.
+Having stripe 0 redirect, as the others do, would have mended only this one refusal.
 
-**Test.** `test_failed_disk_strands_readers`, an expected failure.
+**Test.** `test_failed_disk_strands_readers`.
+
+**Cost.** Each call of a reader that is refused makes a connection.

@@ -1,6 +1,6 @@
 # followers-checkpoint-ends-lone-writers-life
 
-State: open.
+State: fixed, by reading.
 
 Found by a model that tested the last fixes.
 
@@ -8,6 +8,10 @@ Found by a model that tested the last fixes.
 
 **Cause.** By reading: a checkpoint counts its pages twice while it runs. A write [waits for the leader's own](refused-append-all-ends-lone-writers-life.md), but the room that the followers report shrinks in the same way, and nothing waits for theirs. So does the room that another stripe of the file leaves.
 
-**What was tried.** Nothing: it was found after the last check had begun.
+**Fix.** A follower that is short of room says whether it has a checkpoint under way, and a write that lacks room waits for that. Stripes of one file tell each other only their debts, so there such a write waits for up to 1 s.
 
-**Test.** `test_followers_checkpoint_ends_lone_writers_life`, an expected failure that rests on luck.
+My first version gave that second to every write. Three tests of prompt refusals failed, so it is now only for a stripe that has a neighbour in its file.
+
+**Test.** `test_followers_checkpoint_ends_lone_writers_life`. It meets the bug only by luck, so its passing proves little, and the 83 fills were not repeated. The wait for another stripe has no test.
+
+**Cost.** One more word in an acknowledgement, which earlier releases pass over. With several stripes in a file, a true refusal comes 1 s later.

@@ -1,6 +1,6 @@
 # freeze-misses-work-of-another-user
 
-State: fixed, but for work that the keeper first sees once it is cut off.
+State: fixed.
 
 Found by a model, by reading, while it gave jobs [a cgroup](../proving-that-a-job-ended.md).
 
@@ -12,6 +12,6 @@ Found by a model, by reading, while it gave jobs [a cgroup](../proving-that-a-jo
 
 With no cgroup, or outside it, nothing can stop such a process. So the keeper says in its seat that it has seen one, and other hosts then hold the lock however long it is silent.
 
-**What is left.** The keeper cannot tell of work that starts after the cut. [That cannot be fixed](../proving-that-a-job-ended.md#work-that-cannot-be-frozen) without sending every dead machine to an operator.
+**What was left.** The keeper could not tell of work that starts after the cut. That became [sudo-work-runs-beside-next-owner](sudo-work-runs-beside-next-owner.md).
 
 **Tests.** `test_freeze_misses_work_of_another_user` and `test_work_that_cannot_be_frozen_keeps_the_lock`.

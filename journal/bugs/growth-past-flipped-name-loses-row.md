@@ -15,3 +15,5 @@ Found by a model that checked the operator's promises in the last check. The rel
 **Test.** `test_growth_past_flipped_name_loses_row`, which fails without the fix.
 
 **Cost.** None. It is the one change to the product since [the last check](../last-check.md) began, and no new tester has tried it.
+
+**It came back once.** A fix for shortages of memory turned the growth's error into `unavailable` before the code that unlocks had looked at it. That also hid a timeout. This test caught it in the next run of the whole suite. A growth that runs out of memory after the move now unlocks too.

@@ -14,3 +14,5 @@ stalled each later append as well. Its patience doubles with each such round, so
 **Test.** `Order.JointRowDeadlocksOtherOrder` and `Order.ARowForSeveralColumnsGetsPastLockersThatNeverRest`. `test_joint_row_deadlocks_other_order` shows it on real processes.
 
 **Cost.** The append waits for 50 ms, or up to a second if the row has waited long. Each such round takes one more epoch of the later column.
+
+**Since then** an append [no longer passes](bound-append-passes-earlier-submission.md) such a row. It fails with `busy` within 3 s. A `lock` of the column still gets past.

@@ -13,3 +13,5 @@ Found by a model that followed up other testers' leads.
 **Test.** `test_joint_rows_deadlock_two_peers`, and `Order.AnAppendUnderAGuardGivesUpBehindItsOwnRowForSeveralColumns`.
 
 **Cost.** Behind its own row and a long hold, such an append fails with `busy` though there is no cycle.
+
+**Since then** an append [no longer passes](bound-append-passes-earlier-submission.md) such a row. It fails with `busy` within 3 s. A `lock` of the column still gets past.

@@ -1,13 +1,15 @@
 # large-append-outwaits-silent-server
 
-State: open.
+State: fixed.
 
 Found by a model that tested the last fixes.
 
 **How it showed.** An append of 3 MB with a timeout of 0.2 s ended `unknown` after 4.5 s, when its server fell silent in the middle of the row. The manual allows 2.5 s.
 
-**Cause.** By reading: the row's store waits out 2 s of silence, and the release that follows then starts a grace of its own.
+**Cause.** The row's store waited out 2 s of silence, and the commit that followed then started a grace of its own.
 
-**What was tried.** Nothing: it was found in the last minutes.
+**Fix.** The commit's grace is counted from before the store.
 
-**Test.** None. It is a time, so it needs a script in the simulator.
+**Test.** `TwoStripes.LargeAppendOutwaitsSilentServer`.
+
+**Cost.** A row whose store has used up the grace on a slow link puts up with 2 s of silence at its commit, and no longer 2.5.

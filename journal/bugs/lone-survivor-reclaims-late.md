@@ -20,4 +20,6 @@ On real processes, at a load average of 85, readers of a sample of 200,000 held 
 **Later.** The sweep itself took 271 ms for 200,000 in the simulator, since a stripe had at most 8 threads. So it was late from about 185,000, and not from the 260,000 that the manual gave. [Now a thread has at most 16,384 domains](../fewer-round-trips.md#threads).
 `PromptReclaim.LoneSurvivorReclaimsLate` times a sample of the largest table.
 
-**What is left.** Freeing H records takes H repairs, so a survivor with less than a core for each 20,000 is late. The simulator gives every thread a core, so `LateReclaim.LoneSurvivorWithOneCoreReclaimsLate`, an expected failure, adds up their accesses. A peek also still waits for the repair of a record that its writer tore.
+**Last.** Rewriting H records still takes H repairs, at about 20,000 for each core in 250 ms. But [nobody waits for them](../dead-at-once.md) any more, except a peek at a record that its writer tore.
+
+**A correction.** We first called this fixed, and turned the expected failure for the sweep into a plain ceiling. An independent reader pointed out that promise 4 also covers the domains that nobody asks for, and the sweep is no faster. That expected failure is back.

@@ -13,4 +13,19 @@ Having clients hold back while a reply is overdue would have left those first re
 
 **Test.** `Strain.LostRepliesStallStripe`, in simulated time. It replaces a test that judged 1.2 s on the real clock, and that passed with the fix. Without that bound it would show nothing.
 
-**Cost.** None measured.
+**A second cause.** With 16 lightly loaded peers, rows still waited 1 to 1.9 s. The leader counted every relaxed run, since a client was thought to send only a few ahead. That holds for polls, but each new row is a run of its own.
+So a link now sends no relaxed run while an answer is overdue. These are the longest waits of eight simulated senders, in ms:
+
+| Between one sender's rows | 2 | 10 | 30 | 60 | 160 |
+|---|---|---|---|---|---|
+| Before | 338 | 340 | 1,500 | 1,200 | 2,720 |
+| After | 306 | 310 | 330 | 300 | 320 |
+
+My first test had a row every 10 ms, and so missed this cause.
+
+**A third.** The deposed mirror took the lead back 2 s later, and rows waited again, for about 800 ms. It asks to lead once a client has called it, and the failover's own calls counted. Now only calls from 2 s later do.
+
+**Test of both.** `LightLoad.LostRepliesStallStripe`.
+
+**Cost.** A preferred mirror that has handed over for this reason stays a follower until a client next calls it. With no secret, such a call counts even if its answer is lost, so a new client can still bring one more failover.
+Each sender's first row after the fault still counts, so many senders that are nearly idle can delay the failover.

@@ -15,4 +15,7 @@ Its domain, which nobody asked for, stayed held for over 250 ms in 16 of 24 tria
 
 **Cost.** Among restful peers a death may get two passes.
 
+**Later.** That test passed by its seed. At a round trip of 14 ms, 4 of 100 seeds took 252 to 268 ms. We guessed that the watcher looked too seldom, and had it look just when the silence became long enough. That changed no seed.
+The allowance itself was too long: it added a busy beat's four round trips to two intervals, though they overlap. It is now 50 ms and two round trips, or 25 ms and four if that is more. The test runs all 100 seeds.
+
 **What is left.** The scene that showed the bug is in time up to a round trip of about 15 ms. A sweeper that pauses in mid-repair is still late past about 5 ms, as under the old sweep: `LateReclaim.PausedSweeperReclaimsLate`, an expected failure.

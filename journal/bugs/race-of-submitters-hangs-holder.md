@@ -1,6 +1,6 @@
 # race-of-submitters-hangs-holder
 
-State: partly fixed.
+State: fixed.
 
 Found by a model that tested the last fixes. The fix of [race-refuses-for-a-waiter-that-left](race-refuses-for-a-waiter-that-left.md) had brought it back from the release.
 
@@ -10,8 +10,8 @@ Found by a model that tested the last fixes. The fix of [race-refuses-for-a-wait
 
 **Fix.** It has one.
 
-**What is left.** A race inside a race is not followed, since the inner one may end in a way that the outer cannot see. It was refused before that fix, and hangs as in the release. A false refusal was the worse bug.
+A race inside a race was at first not followed. Each wait now notes its whole way to the holder. A race is stuck if each of its members is such a wait, or a race that is stuck.
 
-**Tests.** `test_race_of_submitters_hangs_holder`, which its finder saw fail without the fix, and the expected failure `test_race_inside_a_race_hangs_holder`.
+**Tests.** `test_race_of_submitters_hangs_holder`, which its finder saw fail without the fix, `test_race_inside_a_race_hangs_holder` and `test_an_inner_race_that_can_end_has_nobody_refused`.
 
 **Cost.** None.

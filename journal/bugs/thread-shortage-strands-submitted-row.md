@@ -1,13 +1,17 @@
 # thread-shortage-strands-submitted-row
 
-State: open.
+State: fixed.
 
 **Who found it.** A model that tested the fix of [descriptor-shortage-strands-submitted-row](descriptor-shortage-strands-submitted-row.md).
 
-**How it showed.** By path, a process that could start no thread for a moment submitted to a held column. The row stayed in its queue after the shortage and the hold had ended, until the sender's next call. A `submit_all` ended with `system`.
+**How it showed.** By path, a process that could start no thread for a moment submitted to a held column. The row stayed in its queue after the shortage and the hold had ended, until the sender's next call.
 
-**Cause.** On memory the tasks' thread starts on demand, and nothing tries again if it cannot.
+**Cause.** On memory the tasks' thread starts on demand, and nothing tried again if it could not.
 
-**Why it is open.** It was found too late for a fix to be tested, and none was tried. The thread that beats is always there, and could make the next try.
+**Fix.** The heartbeat's assistant, which is always there, tries again after each beat.
 
-**Test.** `test_thread_shortage_strands_submitted_row`, an expected failure.
+A `submit_all` in such a shortage still ends with `system`, as not committed. That was left: the answer is true and prompt, and to wait instead would hang a flush for as long as the shortage lasted.
+
+**Test.** `test_thread_shortage_strands_submitted_row`.
+
+**Cost.** One load for each heartbeat.

@@ -1,6 +1,6 @@
 # three-moves-strand-idle-reader
 
-State: open.
+State: fixed.
 
 **Who found it.** A tester, a model, once saw a `ColumnReader` stranded. The model that followed that lead made it repeat.
 
@@ -8,7 +8,11 @@ State: open.
 
 **Cause.** A client [learns the addresses from a welcome](two-moves-strand-running-peers.md), and connects only when it has a request. A peer always has one, since it beats.
 
-**Why it is open.** No fix was built. A reader would have to keep a connection while it is idle, and search for the leader whenever it lost one. Then it would come straight back to a server that had dropped it to make room,
-and a refusal that it met in the background would end it for good. A reader that is paused through the moves would be stranded all the same. The error says what is wrong, and a reader that is opened with the new URL works.
+**Fix.** A reader's control link now looks for the leader 0.2 s after it loses its connection, though it has no request. Two objections had kept this open. It would come straight back to a server that had dropped it to make room:
+so after a call that brought no news it waits 30 s. And a refusal in the background would end it: a control link outlives refusals. A search that finds nobody ends after 3 s, and is made again 30 s later.
 
-**Tests.** `test_three_moves_strand_idle_reader`, an expected failure, and `test_a_reader_with_no_seat_follows_its_mirrors`.
+**The limit.** A client that is paused or cut off through all three moves knows only addresses at which nothing answers, so nothing can tell it more.
+
+**Tests.** `test_three_moves_strand_idle_reader` and `test_a_reader_with_no_seat_follows_its_mirrors`.
+
+**Cost.** An idle reader connects once to each new leader.

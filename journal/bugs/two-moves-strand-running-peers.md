@@ -15,4 +15,4 @@ My first version had each peer ask twice a second. The reported script, on an em
 
 **Test.** `test_two_moves_strand_running_peers`.
 
-**Cost.** Every client connects again once after a move. A reader with no seat that is idle through all the moves still needs one address that works.
+**Cost.** Every client connects again once after a move.

@@ -1,6 +1,6 @@
 # unfilled-old-machine-ousts-moved-mirror
 
-State: partly fixed.
+State: fixed, while the moved mirror runs.
 
 Found by a model that followed every recipe in the manual.
 
@@ -12,7 +12,7 @@ Found by a model that followed every recipe in the manual.
 
 **Test.** `Losses.UnfilledOldMachineOustsMovedMirror`.
 
-**Cost.** None.
+**An old machine with no file.** We had thought that nothing tells it from a move back, which is the same command in the same state. That is true, but the two need not be told apart if the start is refused only when it would do harm.
+So a start with no file exits with 64 if a mark beside its path shows that the region was served there, and the mirror answers at another address. `test_old_machine_with_no_file_ousts_moved_mirror` shows that.
 
-**What is left.** An old machine with no file. The manual's way to move a mirror back is that same command, in that same state, so no rule can tell the two apart. To demand a flag, or that the other be stopped first, would break that recipe.
-`test_old_machine_with_no_file_ousts_moved_mirror` shows it.
+**Cost.** To move a mirror back while its present server runs, stop that first or give `--moved`. An old unit that starts while the moved mirror is down still takes the number.

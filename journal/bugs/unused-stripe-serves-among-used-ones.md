@@ -21,4 +21,6 @@ A real revocation overwrites it, and stands for "begun". That is not so in a reg
 
 **Cost.** Eight bytes a seat from each stripe when a client opens a region of several. Its first peer ever makes two more commits on each stripe, one after another.
 
-**What is left.** A stripe 0 from before the first use of a region of format 2 passes until a seat has had two lives, of which the migration is one. A copy that `--moved` vouches for is believed.
+**Format 2.** Its stripe 0 from before the first use passed until a seat had had two lives. So the migrator of a region with several stripes never takes a seat's first life, and its own end is that proof. `test_unused_first_stripe_of_format_2_is_served_blank` shows it.
+
+**What is left.** A copy that `--moved` vouches for is believed.

@@ -1,0 +1,15 @@
+# failed-allocation-leaves-dead-submitter
+
+State: fixed.
+
+**Who found it.** A model that made the cells for one failed allocation able to fail.
+
+**How it showed.** An allocation failed in a table's first submission, and the program crashed later.
+
+**Cause.** The peer got its pointers to the submitter before the last step that can fail, and so kept them after the submitter had been destroyed.
+
+**Fix.** That step comes first.
+
+**Test.** None in the tree. The cells that found it are in [a commit that has not landed](../gaps-in-the-checks.md).
+
+**Cost.** None.

@@ -1,0 +1,19 @@
+# read-all-aborts-on-memory-shortage
+
+State: fixed for calls. Some of the library's own threads can still abort.
+
+**Who found it.** A model that reviewed the design.
+
+**How it showed.** Through a server, `read_all` or `aio.sources` ran out of memory, and the program was aborted.
+
+**Cause.** `std::bad_alloc` left a task, which caught only the library's errors.
+
+**Fix.** Tasks that work side by side hand it to their caller. An errand of asyncio gives it as an error, and a chore counts as dropped.
+
+**Test.** `test_read_all_aborts_on_memory_shortage`.
+
+**Cost.** None was measured.
+
+**The library's own threads.** One allocation was made to fail in them while a neighbour died, and each of the first 64 aborted the program. The sweepers, the assistant and the
+counting thread now take a shortage as an error. `test_own_thread_aborts_on_memory_shortage` still failed with only those changed. With the heartbeat's thread too it passed, in one run, so it
+is still marked as one that may fail.

@@ -1,0 +1,19 @@
+# recreated-file-runs-two-commands
+
+State: fixed.
+
+Found by a model that tried the known issues and limits on real processes.
+
+**How it showed.** A deployment deleted a region's file, formatted it again and started the same `fablock run`. The new command ran beside the old one, for up to 222 ms.
+
+**Cause.** Peers look for their file every 250 ms, and nothing in the new region waited for them.
+
+**Fix.** There are two waits. A format of a new file waits up to a second for the deleted one's writers' lock to be free, by when every old guard fails its next access. And each `fablock run` holds a lock in `/dev/shm` that stands for its path and its file, and starts no command while somebody holds one for another file of that path. The second needs no clock, and also covers a deleted folder and a backup that is moved in.
+
+The proposal was to refuse the format while the old lock is held. A program that has noticed the deletion may keep its dead table open for good, so that would refuse ordinary work. A lock on the folder was weighed too, but any reader could hold it.
+
+**Test.** `test_recreated_file_runs_two_commands`, for the three ways, and `test_a_deleted_files_guards_are_lost_once_the_name_is_formatted_again`.
+
+**Cost.** Such a format takes up to a second longer. Each user of `fablock run` has one empty file in `/dev/shm`.
+
+**What is left.** An old command of another user or mount namespace is covered only by the format's wait. It can still overlap if its keeper is over a second late, the folder was deleted too, or a file was moved in. `test_recreated_file_overlaps_other_users_paused_run` is an expected failure for another user's paused run.

@@ -1,0 +1,13 @@
+# restarted-container-misses-disks-rollback
+
+State: open.
+
+Found by a model that tried the known issues and limits on real processes.
+
+**How it showed.** A container's peer had five rows confirmed just after a snapshot of the region's disk, and was killed. The disk went back. The next container had the same state folder and a new `/dev/shm`, and was told nothing.
+
+**Cause.** Each write is counted in memory, and the state folder hears of the count twice a second.
+
+**What was tried.** Take run A, in which the container is killed at the moment of the snapshot, and run B, in which it confirms a row first and is killed before its next visit to the state folder. After the rollback the file, its mark and the state folder are the same in both, and the memory is empty in both. The next peer must go on after A, which is a plain killed container. So it goes on after B. Only a write to the state folder before each confirmation makes the two differ. That was built once, and [a frozen](frozen-state-disk-revokes-peers.md) or [failed](failed-state-disk-kills-peers.md) home disk then cost every peer its locks. The part that differs is caught: a snapshot that is more than a second old, and any snapshot if `/dev/shm` lasts, now under any user, path or state folder.
+
+**Test.** `test_restarted_container_misses_disks_rollback` is the expected failure.
