@@ -1,7 +1,6 @@
 #include "rows.hpp"
 
 #include <csignal>
-#include <set>
 
 #include "dataset/arrow_import.hpp"
 #include "dataset/row.hpp"
@@ -138,22 +137,18 @@ bool goes_by_name(const detail::Shape& shape, const detail::OwnColumns& own_colu
                "give a dict or a plain tuple, or open the dataset with that column in its schema");
 }
 
-// A named tuple's fields need not be columns. So the region is asked about one that is none only at first
-// sight.
+// A named tuple's fields need not be columns. So each handle asks the region about one that is none only at
+// first sight.
 const detail::Shape& shape_for_fields(const Dataset& dataset, const SchemaLook& look, py::handle row) {
-  constexpr std::size_t kMostRemembered = 1024;
-  static auto* const seen = new std::set<std::pair<const detail::Shape*, py::ssize_t>>;
   const detail::Shape& known = detail::DatasetInput::shape_of(dataset);
   if (PyTuple_CheckExact(row.ptr()) || !PyTuple_Check(row.ptr())) return known;
-  const py::tuple fields = py::getattr(row, "_fields", py::tuple());
-  const auto is_column = [&](py::handle field) {
-    return known.find(py::str(field).cast<std::string>()).has_value();
-  };
-  if (std::all_of(fields.begin(), fields.end(), is_column) || seen->contains({&known, py::hash(fields)}))
-    return known;
+  std::vector<std::string> fields;
+  for (const py::handle field : py::getattr(row, "_fields", py::tuple())) fields.push_back(py::str(field));
+  const auto is_column = [&](const std::string& field) { return known.find(field).has_value(); };
+  detail::OwnColumns& own = detail::DatasetInput::own_columns_of(dataset);
+  if (std::ranges::all_of(fields, is_column) || own.has_looked_for(fields)) return known;
   const detail::Shape& fresh = fresh_shape_of(dataset, look);
-  if (seen->size() == kMostRemembered) seen->clear();
-  seen->emplace(&fresh, py::hash(fields));
+  own.note_look_for(std::move(fields));
   return fresh;
 }
 

@@ -49,9 +49,7 @@ const Shape& DatasetInput::fresh_shape_of(const Dataset& dataset, Deadline deadl
   return shape_of(dataset);
 }
 
-const OwnColumns& DatasetInput::own_columns_of(const Dataset& dataset) {
-  return dataset.contents()->own_columns;
-}
+OwnColumns& DatasetInput::own_columns_of(const Dataset& dataset) { return dataset.contents()->own_columns; }
 
 const Shape& DatasetInput::shape_for(const Dataset& dataset, Deadline deadline, const ArrowSchema& schema) {
   const Shape& known = shape_of(dataset);

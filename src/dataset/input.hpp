@@ -36,7 +36,7 @@ class DatasetInput {
   // For rows with a column that that lacks. It asks the region, since another peer may have added one.
   static const Shape& fresh_shape_of(const Dataset& dataset, Deadline deadline);
   static const Shape& shape_for(const Dataset& dataset, Deadline deadline, const ArrowSchema& schema);
-  static const OwnColumns& own_columns_of(const Dataset& dataset);
+  static OwnColumns& own_columns_of(const Dataset& dataset);
   bool had_batches() const { return had_batches_; }  // Of a stream.
   std::size_t bytes() const { return bulk_ ? bulk_->bytes : frame_.size(); }
 

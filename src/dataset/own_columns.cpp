@@ -47,4 +47,14 @@ std::vector<std::size_t> OwnColumns::places_of_row(const Shape& shape, std::size
   return {};
 }
 
+bool OwnColumns::has_looked_for(const std::vector<std::string>& fields) const {
+  const std::scoped_lock lock(mutex_);
+  return looked_for_.contains(fields);
+}
+
+void OwnColumns::note_look_for(std::vector<std::string> fields) {
+  const std::scoped_lock lock(mutex_);
+  looked_for_.insert(std::move(fields));
+}
+
 }  // namespace fablock::detail

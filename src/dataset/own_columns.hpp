@@ -9,6 +9,7 @@
 
 #include <atomic>
 #include <mutex>
+#include <set>
 
 #include "packed/type.hpp"
 
@@ -27,9 +28,14 @@ class OwnColumns {
   // The places of the values of a row that has so many. It is empty if the row goes by the dataset's order.
   std::vector<std::size_t> places_of_row(const Shape& shape, std::size_t values) const;
 
+  // Whether this handle has already asked the region for columns with the names of a row's fields.
+  bool has_looked_for(const std::vector<std::string>& fields) const;
+  void note_look_for(std::vector<std::string> fields);
+
  private:
   mutable std::mutex mutex_;
   std::vector<std::string> added_;
+  std::set<std::vector<std::string>> looked_for_;
   std::atomic<bool> is_out_of_order_{false};
   bool was_declared_ = false;
 };

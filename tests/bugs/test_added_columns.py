@@ -142,3 +142,25 @@ def test_added_column_breaks_old_named_tuples(scene):
             accepted(table.dataset("transfers", schema).append, transfer)
     stored = rows_in(scene, region, "transfers")
     promised(stored == [{"src": 1, "dst": 2, "sender": None, "receiver": None}] * 2, stored)
+
+
+def test_closed_handle_sends_named_tuple_to_wrong_column(scene):
+    """Each handle is likely to get the memory of one that has gone."""
+    row = collections.namedtuple("Row", "user country")(1, "NZ")
+    region, schema = scene.region(), {"user": "int64", "page": "string"}
+    names = [f"events-{number}" for number in range(20)]
+    with fablock.Table(region) as table, fablock.Table(region) as other:
+        table.dataset("unchanged", schema, 1 << 16)
+        for name in names:
+            adder = other.dataset(name, schema, 1 << 16)
+            earlier = [table.dataset("unchanged") for _ in range(20)]
+            for handle in earlier:
+                handle.append(row)
+            del earlier, handle
+            events = table.dataset(name)
+            adder.add_column("country", "string")
+            events.append(row)
+            del events
+    for name in names:
+        rows = rows_in(scene, region, name)
+        promised(rows == [{"user": 1, "page": None, "country": "NZ"}], f"{name} has {rows}")
