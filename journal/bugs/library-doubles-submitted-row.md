@@ -13,6 +13,6 @@ search began past the row, found nothing, and the row was sent again.
 **Fix.** A visit notes the tail only once its commit has succeeded. Reading the other writers of that field showed the same mistake in the mailboxes: on memory they noted the tail of a record that a
 neighbour might not have flushed yet. They now note it only over a network. That second form was never seen in a run.
 
-**Test.** `LostVerdicts.LibraryDoublesSubmittedRow` revokes the sender at every step of its first try.
+**Test.** `LibraryDoublesSubmittedRow`, in the suite `LostVerdicts`, revokes the sender at every step of its first try.
 
 **Cost.** The search for a row whose verdict is lost may start earlier in the column.

@@ -9,19 +9,31 @@ namespace {
 
 constexpr std::int64_t kPatience = 60'000'000'000;
 
-TEST(CSource, CommitsOffsetsWithRowsOfEveryKind) {
+class CSource : public testing::Test {
+ protected:
+  void SetUp() override {
+    const std::string path = folder.file("region");
+    Table::format(path, {.peers = 2, .domains = 4, .size = 16 << 20, .dead_after = std::chrono::minutes(10)})
+        .value();
+    ASSERT_EQ(fablock_open(path.c_str(), nullptr, &table), 0);
+    ASSERT_EQ(fablock_domain_open(table, "rows", 0, kPatience, &domain), 0);
+    ASSERT_EQ(fablock_column_open(domain, 0, &column), 0);
+  }
+  void TearDown() override {
+    fablock_column_close(column);
+    fablock_domain_close(domain);
+    fablock_close(table);
+  }
+
   const TemporaryFolder folder;
-  const std::string path = folder.file("region");
-  Table::format(path, {.peers = 2, .domains = 4, .size = 16 << 20, .dead_after = std::chrono::minutes(10)})
-      .value();
   fablock_table* table = nullptr;
   fablock_domain* domain = nullptr;
   fablock_column* column = nullptr;
+};
+
+TEST_F(CSource, CommitsOffsetsWithRowsOfEveryKind) {
   fablock_dataset* dataset = nullptr;
   const fablock_field field{"n", "int64", false};
-  ASSERT_EQ(fablock_open(path.c_str(), nullptr, &table), 0);
-  ASSERT_EQ(fablock_domain_open(table, "rows", 0, kPatience, &domain), 0);
-  ASSERT_EQ(fablock_column_open(domain, 0, &column), 0);
   ASSERT_EQ(fablock_dataset_open(table, "events", &field, 1, 0, kPatience, &dataset), 0);
 
   fablock_source *earlier = nullptr, *rows = nullptr, *typed = nullptr;
@@ -73,22 +85,9 @@ TEST(CSource, CommitsOffsetsWithRowsOfEveryKind) {
   fablock_sources_free(list);
   for (fablock_source* source : {earlier, rows, typed}) fablock_source_close(source);
   fablock_dataset_close(dataset);
-  fablock_column_close(column);
-  fablock_domain_close(domain);
-  fablock_close(table);
 }
 
-TEST(CSource, CSourceSkipsRefusedRow) {
-  const TemporaryFolder folder;
-  const std::string path = folder.file("region");
-  Table::format(path, {.peers = 2, .domains = 4, .size = 16 << 20, .dead_after = std::chrono::minutes(10)})
-      .value();
-  fablock_table* table = nullptr;
-  fablock_domain* domain = nullptr;
-  fablock_column* column = nullptr;
-  ASSERT_EQ(fablock_open(path.c_str(), nullptr, &table), 0);
-  ASSERT_EQ(fablock_domain_open(table, "rows", 0, kPatience, &domain), 0);
-  ASSERT_EQ(fablock_column_open(domain, 0, &column), 0);
+TEST_F(CSource, CSourceSkipsRefusedRow) {
   fablock_source* source = nullptr;
   fablock_receipt receipt;
   const std::vector<std::function<int()>> bad_calls{
@@ -103,9 +102,6 @@ TEST(CSource, CSourceSkipsRefusedRow) {
     EXPECT_EQ(fablock_source_append(source, "row", 3, 2, kPatience, &receipt), EPIPE);
     fablock_source_close(source);
   }
-  fablock_column_close(column);
-  fablock_domain_close(domain);
-  fablock_close(table);
 }
 
 }  // namespace

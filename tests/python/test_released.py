@@ -26,6 +26,14 @@ def serve(path, *options):
     return process, re.search(r"tcp://[\d.:]+\d", process.stdout.readline())[0]
 
 
+def served_copy(path):
+    """For a fixture: gives the URL, and then ends the server."""
+    process, url = serve(path, "--moved")
+    with process:
+        yield url
+        process.kill()
+
+
 def furnish(region):
     with fablock.Table(region) as table:
         grown, partner = table.column("grown", size=4096), table.column("partner", size=4096)
@@ -71,11 +79,8 @@ def region(request, archive, tmp_path, monkeypatch):
     path = str(tmp_path / request.param)
     if request.param == "by-path":
         yield path
-        return
-    process, url = serve(path, "--moved")
-    with process:
-        yield url
-        process.kill()
+    else:
+        yield from served_copy(path)
 
 
 def test_everything_is_there_and_takes_more(region, table):

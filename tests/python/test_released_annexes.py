@@ -13,7 +13,7 @@ import tempfile
 
 import fablock
 import pytest
-from test_released import FOLDER, serve
+from test_released import FOLDER, serve, served_copy
 
 BUSY = [f"busy{number}" for number in range(12)]
 ROUNDS = 100
@@ -80,14 +80,11 @@ def restore(path, *options):
 @pytest.fixture(params=["by-path", "backup", "served"])
 def region(request, unpack):
     path = unpack(request.param)
-    if request.param != "served":
+    if request.param == "served":
+        yield from served_copy(path)
+    else:
         restore(path)
         yield path
-        return
-    process, url = serve(path, "--moved")
-    with process:
-        yield url
-        process.kill()
 
 
 def test_everything_is_there_and_takes_more(region, table):
