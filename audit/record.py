@@ -18,6 +18,8 @@ from operator import itemgetter
 from pathlib import Path
 from typing import Any, TypeVar, cast
 
+from audit.fence import fenced
+
 Fields = dict[str, Any]
 T = TypeVar("T")
 SECOND = 10**9
@@ -131,6 +133,9 @@ class History:
             for path in sorted(folder.rglob("*.jsonl*")):
                 if ".taken-rows." not in path.name:  # A restore leaves such a file.
                     self._load(path)
+        for client in self.clients if self.has_servers() else []:
+            for number in list(fenced(client.calls, client.interface)):
+                client.calls[number]["result"] = "fenced"
 
     def __len__(self) -> int:
         return sum(len(calls) for calls in self._by_operation.values())

@@ -8,7 +8,7 @@ from audit.record import SECOND, Call, Client, History
 from audit.workload import LIMIT_WHEN_BUSY, START_AGAIN
 
 ALWAYS_POSSIBLE = {"ok", "lost", "unseen", "revoked"}
-POSSIBLE_WITH_SERVERS = {"unavailable", "refused"}
+POSSIBLE_WITH_SERVERS = {"unavailable", "refused", "fenced"}
 ALSO_POSSIBLE = {
     "lock": {"timeout", "busy", "deleted"},
     "unlock_again": {"not_held"},

@@ -99,7 +99,7 @@ def refusals_are_true(history: History, verdict: Verdict) -> None:
         if call["result"] == "column_full" and "doomed" not in call:
             verdict.require(room.may_have_lacked(call, call["end"]), "the column had room", call)
         elif "submission" in call and call["result"] != "lost":
-            lasting = call["result"] in ["ok", "refused", *["revoked"] * ("holding" in call)]
+            lasting = call["result"] in ["ok", "refused", *["revoked", "fenced"] * ("holding" in call)]
             lasting |= "tied" in call and call["result"] in ("cancelled", "not_held")
             verdict.require(lasting, "the library should have settled it and tried again", call)
 

@@ -3,7 +3,7 @@ import json
 
 import pytest
 
-from audit.checks import failover, lives
+from audit.checks import failover, lives, locks
 from audit.checks.verdict import Verdict
 from audit.record import SECOND, History
 
@@ -29,6 +29,10 @@ def violations(check, folder, *, fault=None, span=LONG, hosts=("alpha",), stalls
         records["conductor"] += call(2, "fault", span, kind=fault, hosts=hosts)
     for name, stall in stalls:
         records[name].append({"stall": stall})
+    return judge(check, folder, records, quiet)
+
+
+def judge(check, folder, records, quiet=False):
     for name, events in records.items():
         header = dict(interface=name, host="alpha", pid=1, machine="one", booted=0)
         (folder / f"{name}.jsonl").write_text("".join(json.dumps(each) + "\n" for each in [header, *events]))
@@ -76,3 +80,39 @@ def test_a_life_may_end_for(tmp_path, name):
 @pytest.mark.parametrize("stalled, expected", [("victim", 0), ("neighbour", 1)])
 def test_in_a_failover_a_stall_excuses_only_its_own_client(tmp_path, stalled, expected):
     assert violations(failover.no_life_ends, tmp_path, stalls=[(stalled, LONG)]) == expected
+
+
+def refusal_beside_an_unlock(*, unlock="unavailable", span=LONG, guard=1, refused="write", then="ok"):
+    """A call under guard 2 gives `revoked` as an unlock ends, and the guard then works again."""
+    return {"victim": [
+        *call(1, "lock", (0, 0)),
+        *call(2, "lock", (9 * SECOND, 9 * SECOND)),
+        *call(3, "unlock", span, unlock, guard=guard),
+        *call(4, refused, LONG, "revoked", guard=2),
+        *call(5, "read", (13 * SECOND, 13 * SECOND), then, guard=2),
+    ]}
+
+
+NOT_THE_FENCE = {
+    "an unlock that succeeded": dict(unlock="ok"),
+    "a destructor that did not wait for long": dict(unlock="unseen", span=SHORT),
+    "a loss before the guard's lock": dict(span=(SECOND, 3 * SECOND)),
+    "the guard's own loss": dict(guard=2),
+    "a read": dict(refused="read"),
+}
+
+
+@pytest.mark.parametrize("check", [locks.dead_guards_stay_dead, failover.no_life_ends])
+@pytest.mark.parametrize("unlock", ["unavailable", "unseen"])
+def test_another_guards_failed_unlock_refuses_a_write_and_ends_nothing(tmp_path, check, unlock):
+    assert judge(check, tmp_path, refusal_beside_an_unlock(unlock=unlock)) == 0
+
+
+@pytest.mark.parametrize("check", [locks.dead_guards_stay_dead, failover.no_life_ends])
+@pytest.mark.parametrize("name", NOT_THE_FENCE)
+def test_any_other_refusal_is_the_guards_death(tmp_path, check, name):
+    assert judge(check, tmp_path, refusal_beside_an_unlock(**NOT_THE_FENCE[name])) == 1
+
+
+def test_so_is_one_after_which_the_guard_only_fails(tmp_path):
+    assert judge(failover.no_life_ends, tmp_path, refusal_beside_an_unlock(then="revoked")) == 2
