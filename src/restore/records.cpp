@@ -14,6 +14,13 @@ struct Reading {
   Record record;
 };
 
+constexpr unsigned kTagAt = 56;
+
+bool have_the_same_tags(const Line& one, const Line& other) {
+  return std::ranges::equal(one, other,
+                            [](std::uint64_t a, std::uint64_t b) { return (a ^ b) >> kTagAt == 0; });
+}
+
 // Damage to a tag looks like an unfinished write, so a whole record that is one bit away comes first.
 std::optional<Reading> best_reading(const Layout& layout, DomainIndex index, const Line& stored) {
   const auto look = [&](const Line& line, bool may_be_torn) -> std::optional<Reading> {
@@ -23,14 +30,18 @@ std::optional<Reading> best_reading(const Layout& layout, DomainIndex index, con
     return bits ? std::optional(Reading{cell, line, unpack<Record>(*bits)}) : std::nullopt;
   };
   if (auto whole = decode_mended(stored, [&](const Line& line) { return look(line, false); })) return whole;
-  const auto torn = attempt([&] { return look(stored, true); });
-  return torn ? *torn : std::nullopt;
+  Cell cell(layout.domain(index).record(), layout.salt());
+  if (is_intact([&] { cell.look_at(stored), cell.look_at(stored); })) return look(stored, true);
+  if (!cell.torn() || cell.torn_repeatedly()) return std::nullopt;
+  // Its writer died in the write. The tags stay as they are, since they say which half counts.
+  return decode_mended(stored, [&](const Line& line) {
+    return have_the_same_tags(line, stored) ? look(line, true) : std::nullopt;
+  });
 }
 
 // A write that tears over a damaged cell could show the value before its last. So that goes first, under tags
 // that stay as they are.
 void wipe_values(Fabric& fabric, Address address, Line line) {
-  constexpr unsigned kTagAt = 56;
   for (std::uint64_t& word : line) word &= ~low_bits(kTagAt);
   write_line(fabric, address, line);
 }

@@ -69,6 +69,38 @@ TEST(LostRecord, ZeroedRecordHalvesTransaction) {
   }
 }
 
+// The writer dies when only some words of a record have landed, and one bit of either half then flips.
+TEST(LostRecord, FlippedBitRuinsTornRecord) {
+  const Texts names{"one", "two"};
+  const std::vector<Image> moments = moments_of_a_commit(names);
+  const auto restored = [&](std::size_t moment, std::size_t words, std::initializer_list<unsigned> bits) {
+    Site site;
+    site.put_back(moments[moment]);
+    site.end_every_life();
+    const Address record = site.lines("two").record();
+    const Image before = site.copy(record, kLineBytes);
+    site.put_back(moments[moment + 1], record, 8 * words);
+    if (site.copy(record, kLineBytes) == before) return Texts{};
+    site.flip(record, bits);
+    site.restore();
+    Texts found(site.outside.losses.begin(), site.outside.losses.end());
+    found.push_back(letters_of(site, names));
+    return found;
+  };
+  int torn = 0;
+  for (std::size_t moment = 0; moment + 1 < moments.size(); ++moment) {
+    for (const std::size_t words : {1, 4, 7}) {
+      const Texts undamaged = restored(moment, words, {});
+      if (undamaged.empty()) break;
+      ++torn;
+      for (const unsigned bit : {11, 4 * 64 + 11})
+        EXPECT_EQ(restored(moment, words, {bit}), undamaged)
+            << "moment " << moment << ", " << words << " words";
+    }
+  }
+  EXPECT_GT(torn, 0);
+}
+
 TEST(LostRecord, AFinishedTransactionNeverUndoesALaterWrite) {
   const Texts names{"one", "two"};
   for (const bool same_hold : {true, false}) {
