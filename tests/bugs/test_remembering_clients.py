@@ -171,7 +171,8 @@ def test_one_old_stripe_among_new_ones_is_refused(scene):
     expect_stopped(scene, url)
 
 
-def test_two_mirrors_that_go_back_together_are_refused_by_a_new_client(scene):
+def two_mirrors_gone_back(scene):
+    """Gives the mirrors, which serve their old disks, and the highest epoch that was granted."""
     mirrors = SpreadMirrors(scene)
     append(scene, mirrors.url, "kept")
     mirrors.stop(2, sign=signal.SIGKILL)
@@ -187,10 +188,26 @@ def test_two_mirrors_that_go_back_together_are_refused_by_a_new_client(scene):
         mirrors.machines[number].go_back()
     mirrors.start()
     eventually(lambda: scene.attempt("cat", mirrors.url, "events", **stranger(scene)) == (0, "kept\n"))
+    return mirrors, highest
+
+
+def test_two_mirrors_that_go_back_together_are_refused_by_a_new_client(scene):
+    mirrors, highest = two_mirrors_gone_back(scene)
     expect_stopped(scene, mirrors.url)
 
     scene.restore_with_loss("--above", highest, mirrors.url)
     assert scene.grant(mirrors.url, "nightly")[0] > highest
+
+
+def test_stopped_mirrors_claim_a_restore(scene):
+    """Callers who have seen nothing are told why the stripe has stopped, whenever they came."""
+    url = two_mirrors_gone_back(scene)[0].url
+    reader = Peer(scene, inside=("env", f"XDG_STATE_HOME={scene.folder}/stranger"))
+    reader.run(f"events = fablock.ColumnReader({url!r}, 'events')")
+    expect_stopped(scene, url)
+    for call in "events.read()", f"fablock.ColumnReader({url!r}, 'events')":
+        eventually(lambda: reader.attempt(call) == "Refused")
+        promised("old disks" in reader.value and "fablock restore" in reader.value, reader.value)
 
 
 def test_restores_and_formats_cause_no_refusal(scene):

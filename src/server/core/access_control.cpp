@@ -1,5 +1,7 @@
 #include "server/core/access_control.hpp"
 
+#include "wire/restore_number.hpp"
+
 namespace fablock::detail::server {
 
 word::Ended AccessControl::newest(Seat seat) const {
@@ -22,11 +24,15 @@ void AccessControl::apply(const Command& command) {
 }
 
 std::optional<Error> AccessControl::objection(const word::Attach& client) const {
-  if (client.region.restore < restore) {
-    return Error(Errc::refused, "the region has been restored or formatted since: open it again");
-  }
-  if (restoring && client.restoring == 0) {
-    return Error(Errc::refused, "it is being restored or formatted; if that was interrupted, run it again");
+  const bool is_outdated = client.region.restore < restore;
+  if (is_outdated || (restoring && client.restoring == 0)) {
+    if (restoring && word::is_alarm(restore)) {
+      return Error(Errc::refused,
+                   "its mirrors have old disks: a client has seen later state, so run `fablock restore`");
+    }
+    return Error(Errc::refused,
+                 is_outdated ? "the region has been restored or formatted since: open it again"
+                             : "it is being restored or formatted; if that was interrupted, run it again");
   }
   if (client.role == word::Role::peer && client.life <= newest(client.seat).life) {
     return Error(Errc::revoked, text("life ", client.life, " of seat ", client.seat, " is revoked"));
