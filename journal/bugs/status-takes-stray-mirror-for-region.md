@@ -1,6 +1,6 @@
 # status-takes-stray-mirror-for-region
 
-State: partly fixed.
+State: fixed.
 
 **Who found it.** A model that tried to break the fixes of drops, restores, transactions and `top`.
 
@@ -10,8 +10,9 @@ State: partly fixed.
 
 **Fix.** A viewer takes up new addresses only if two of stripe 0's known ones answer for the region, which is the rule for any client.
 
+That left the table of mirrors, which still listed the stranger and its fellows. With a URL alone, a stranger looks the same as our last mirror after the other two have moved, so neither may be shown as healthy.
+`ask_mirrors()` now believes an origin only if two of some stripe's addresses answer for it, or are known to one that does. Otherwise the server counts as unreachable, and the remark gives the addresses that it knows.
+
 **Test.** `test_status_takes_stray_mirror_for_region`.
 
-**Cost.** None.
-
-**What is left.** The table of mirrors still lists the stranger and its fellows, as it did before. With a URL alone, a stranger looks the same as our last mirror after the other two have moved. That scene is an expected failure.
+**Cost.** The last mirror of three is shown as unreachable, with that remark, if the URL spells the other two differently than the servers do.

@@ -6,6 +6,7 @@
 #include <deque>
 #include <future>
 #include <map>
+#include <set>
 
 #include "server/mirror/status.hpp"
 #include "wire/url.hpp"
@@ -73,6 +74,31 @@ std::vector<Asked> ask_all(const std::string& url, const word::Secret& secret) {
       asked.answers.push_back(awaited.front().get());
   }
   return stripes;
+}
+
+// As for any client, it takes two of a stripe's addresses to speak for a region. Here one will do if its
+// server knows another of them, as the last of three mirrors does.
+bool is_confirmed(const std::vector<Asked>& stripes, const Origin& origin) {
+  return std::ranges::any_of(stripes, [&](const Asked& asked) {
+    std::set<std::string> witnesses;
+    for (std::size_t place = 0; place < asked.addresses.size(); ++place) {
+      const Answer& answer = asked.answers[place];
+      if (!answer || origin_of(*answer, asked.stripe) != origin) continue;
+      witnesses.insert(asked.addresses[place]);
+      witnesses.insert(answer->addresses.begin(), answer->addresses.end());
+    }
+    const auto is_witness = [&](const std::string& address) { return witnesses.contains(address); };
+    return std::ranges::count_if(asked.addresses, is_witness) > std::ssize(asked.addresses) / 2;
+  });
+}
+
+void discard_answers(Asked& asked) {
+  for (Answer& answer : asked.answers) {
+    if (!answer) continue;
+    answer = Error(Errc::refused, fmt::format("the server there is one of {}, which is another region unless "
+                                              "those are this one's mirrors under new addresses",
+                                              fmt::join(answer->addresses, "+")));
+  }
 }
 
 // An old address may have gone to another region. The URL means the one that most of its addresses answer
@@ -177,6 +203,7 @@ MirrorReports ask_mirrors(const RegionArguments& region) {
   const word::Secret secret = word::read_secret(region.options.secret_file);
   std::vector<Asked> stripes = ask_all(region.path, secret);
   const Origin meant = meant_by(stripes);
+  if (!is_confirmed(stripes, meant)) std::ranges::for_each(stripes, discard_answers);
   MirrorReports mirrors;
   for (Asked& asked : stripes) {
     follow_moves(asked, meant, secret);

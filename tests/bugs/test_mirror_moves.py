@@ -73,7 +73,7 @@ def test_top_loses_mirrors_that_all_moved(scene):
         promised(any(next_addresses() == mirrors.addresses[0] for _ in range(30)), f"it lost mirror {number}")
 
 
-@pytest.mark.parametrize("sign", ["their-column", pytest.param('"follower"', marks=known_bug(steady=False))])
+@pytest.mark.parametrize("sign", ["their-column", '"follower"'])
 def test_status_takes_stray_mirror_for_region(scene, sign):
     """Two addresses of the URL are dead, and the third has a mirror of another region."""
     theirs = Mirrors(scene).init().start().settle()
