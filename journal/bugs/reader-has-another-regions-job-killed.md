@@ -14,6 +14,11 @@ Found by a model that turned the README's limits and the known issues into cases
 
 **Cost.** A keeper that is runnable and gets no processor for a lease holds its lock until it runs, where a neighbour used to kill its job. The copied seat is held up until the real job ends.
 
-**What is left.** `revoke`, `restore` and `init --force` must kill healthy jobs, so on B they still kill A's: `test_revoke_of_a_copied_seat_kills_the_job` is an expected failure. A peer of B also still kills the job while it is frozen, or once its keeper is dead.
+**The operator's commands.** `revoke`, `restore` and `init --force` must kill healthy jobs, so on B they still killed A's. They now end the seat's lock first, and then ask the keeper to look at its own seat: see `platform/job_inquiry.hpp`.
+A keeper that still has its lock after that sits elsewhere, and says so by a thread's name. Silence is no answer, so the clock decides only when a job is killed, never that one is spared. `revoke` reads its eviction again after an answer, since a late write can wipe it.
+The test is `test_revoke_of_a_copied_seat_kills_the_job`, for all three commands. A keeper that runs but is cut off now delays its job's kill by up to 5 s, or half its lease if that is less.
+
+**What is left.** A job whose keeper cannot answer is still killed: one that is dead, stopped, cut off or of an earlier release. A's own peers would kill most of those too. `test_copied_seat_kills_the_job_of_a_dead_keeper` is the expected failure.
 
 **Options.** A secret in the job's name needs a place that a region's readers cannot read, which no format has. The file's identity would do by path, but a job that joined through a server must be killed by a restore of that server's file.
+Simply waiting until the keeper stops showing its lock as confirmed would hold up the revocation of a cut-off keeper for half a lease, which may be minutes.

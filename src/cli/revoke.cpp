@@ -1,6 +1,7 @@
 #include <fmt/core.h>
 #include <sysexits.h>
 
+#include <map>
 #include <thread>
 
 #include "cli/command.hpp"
@@ -11,12 +12,14 @@
 #include "lock/office/drain.hpp"
 #include "offer/drain.hpp"
 #include "platform/fail.hpp"
+#include "platform/job_inquiry.hpp"
 #include "platform/system.hpp"
 
 namespace fablock::cli {
 namespace {
 
 using namespace inspect;
+using Inquiries = std::map<Seat, JobInquiry>;
 
 constexpr std::chrono::milliseconds kPollPause{5};
 // For one job, before the other victims have their turn.
@@ -93,13 +96,34 @@ JobLine job_line(const Region& region, const Who& victim) {
   return {region.layout.salt(), victim.seat, victim.life};
 }
 
+void evict_keepers(const Region& region, std::span<const Who> victims) {
+  const std::unique_ptr<Fabric> fabric = region.pool->administer();
+  for (const Who& victim : victims) {
+    if (runs_a_command(victim) && !is_revoked(*region.pool, victim))
+      job_line(region, victim).post_eviction(*fabric);
+  }
+  fabric->complete();
+}
+
+std::optional<JobName> job_here(const Region& region, const Who& victim) {
+  if (!victim.occupant || victim.occupant->process.kernel != system_platform().process().kernel) return {};
+  return JobName::of_peer(victim.occupant->name_in(region.layout));
+}
+
 // False if some of what it killed is still there at the deadline. For any other doubt, the operator's word
 // stands in for the kernel's.
-bool end_job_if_here(const Region& region, const Who& victim, Time deadline) {
-  if (!victim.occupant || victim.occupant->process.kernel != system_platform().process().kernel) return true;
-  const std::optional<JobName> job = JobName::of_peer(victim.occupant->name_in(region.layout));
+bool end_job_if_here(const Region& region, const Who& victim, Inquiries& inquiries) {
+  const std::optional<JobName> job = job_here(region, victim);
   if (!job) return true;
-  const JobFate fate = end_job(*job, job_line(region, victim).read(*region.fabric).record, deadline);
+  if (JobInquiry& inquiry = inquiries.at(victim.seat); inquiry.is_of_another_region()) {
+    if (job_line(region, victim).read(*region.fabric).evicted) return true;
+    // A late write has wiped the eviction, so the answer proves nothing.
+    evict_keepers(region, {&victim, 1});
+    inquiry = JobInquiry(*job);
+    return false;
+  }
+  const JobFate fate =
+      end_job(*job, job_line(region, victim).read(*region.fabric).record, Time::clock::now() + kJobPatience);
   if (fate == JobFate::out_of_reach && region.pool->revocation_obstacle(victim.seat).empty())
     complain(fmt::format("this user cannot kill all of the command of seat {}", victim.seat));
   return fate != JobFate::lingers;
@@ -110,26 +134,21 @@ std::string why_not_revoked(Pool& pool, const Who& victim) {
   return obstacle.empty() && runs_a_command(victim) ? std::string(explain(JobFate::lingers)) : obstacle;
 }
 
-void evict_keepers(const Region& region, std::span<const Who> victims) {
-  const std::unique_ptr<Fabric> fabric = region.pool->administer();
-  for (const Who& victim : victims) {
-    if (runs_a_command(victim) && !is_revoked(*region.pool, victim))
-      job_line(region, victim).post_eviction(*fabric);
-  }
-  fabric->complete();
-}
-
 // It names the life that was seen, so whoever takes the seat next is safe.
 void revoke_all(const Region& region, std::span<const Who> victims, Duration grace, Duration patience) {
   Pool& pool = *region.pool;
   const bool asking = std::ranges::any_of(victims, runs_a_command);
   if (asking) evict_keepers(region, victims);
+  Inquiries inquiries;
+  for (const Who& victim : victims) {
+    if (const std::optional<JobName> job = job_here(region, victim)) inquiries.emplace(victim.seat, *job);
+  }
   const Time grace_ends = Time::clock::now() + (asking ? grace : Duration::zero());
   for (;;) {
     const Time now = Time::clock::now();
     const auto done = [&](const Who& victim) {
       if (!is_revoked(pool, victim) && (now >= grace_ends || !runs_a_command(victim)) &&
-          end_job_if_here(region, victim, now + kJobPatience)) {
+          end_job_if_here(region, victim, inquiries)) {
         pool.revoke(victim.seat, {victim.life, kNoSeat, Cause::by_operator});
       }
       return is_revoked(pool, victim);

@@ -6,6 +6,7 @@
 #include "fabric/job_line.hpp"
 #include "membership/seats.hpp"
 #include "migrate/preview.hpp"
+#include "platform/job_inquiry.hpp"
 #include "platform/proc.hpp"
 #include "region/header.hpp"
 
@@ -25,11 +26,20 @@ std::map<Seat, Occupant> unswept_occupants(Fabric& fabric, const Layout& layout)
 }
 
 void end_jobs_in(Platform& platform, Fabric& fabric, const Layout& layout, OldJobs which) {
+  struct Doomed {
+    JobName job;
+    JobLine line;
+    JobInquiry inquiry;
+  };
+  std::vector<Doomed> doomed;
   for (const auto& [seat, occupant] : unswept_occupants(fabric, layout)) {
     const std::optional<JobName> job = JobName::of_peer(occupant.name_in(layout));
     if (!job || job->kernel() != platform.process().kernel) continue;
     if (which == OldJobs::all || has_exited(job->keeper()))
-      end_job(*job, JobLine(layout.salt(), seat, occupant.life).read(fabric).record);
+      doomed.push_back({*job, JobLine(layout.salt(), seat, occupant.life), JobInquiry(*job)});
+  }
+  for (auto& [job, line, inquiry] : doomed) {
+    if (!inquiry.is_of_another_region()) end_job(job, line.read(fabric).record);
   }
 }
 

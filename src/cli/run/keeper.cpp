@@ -13,6 +13,7 @@
 #include "fabric/file/path_lock.hpp"
 #include "fabric/job_line.hpp"
 #include "platform/fail.hpp"
+#include "platform/job_inquiry.hpp"
 #include "platform/lifeline.hpp"
 #include "platform/proc.hpp"
 #include "platform/system.hpp"
@@ -229,9 +230,12 @@ class Keeper {
     const detail::Member& member = *detail::Access::holding(guard)->tenure().member;
     const Result<detail::Cause> lost = detail::attempt([&] {
       member.require_alive();
-      if (!ask) return detail::Cause::none;
+      const std::uint32_t question = supervisor_.take_question();
+      if (!ask && question == 0) return detail::Cause::none;
       const detail::ScopedDeadline bounded(member.fabric, Clock::now() + kLongestConfirmation);
-      return keep_record(member);
+      const detail::Cause cause = keep_record(member);
+      if (question != 0 && cause == detail::Cause::none) answer(member, question);
+      return cause;
     });
     if (lost.is(Errc::timeout) || lost.is(Errc::unavailable)) return {};
     if (!lost) return lost.error();
@@ -240,6 +244,12 @@ class Keeper {
     if (*lost == detail::Cause::silent) return Error(Errc::revoked, "another peer found this one silent");
     supervisor_.confirm(beat_times_.place(member.unaccused_until() - member.lease, {}));
     return {};
+  }
+
+  // A revoked life may still be able to read its seat.
+  static void answer(const detail::Member& member, std::uint32_t question) {
+    member.fabric.complete();
+    if (member.pool.revoked_through(member.seat) < member.life) detail::answer_inquiry(question);
   }
 
   // The command starts only after a confirmation, and so only once the seat has its record. Gives why the job

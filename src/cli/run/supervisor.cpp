@@ -180,7 +180,7 @@ Supervisor::Time Supervisor::next_look(Time now) const {
 }
 
 // The timer goes off as the machine resumes, if its time has passed in a suspend.
-void Supervisor::wait_for_event(std::optional<Time> until) const {
+void Supervisor::wait_for_event(std::optional<Time> until) {
   const auto nanoseconds = until.value_or(Time()).time_since_epoch().count();
   const itimerspec alarm{.it_interval = {},
                          .it_value = {nanoseconds / std::nano::den, nanoseconds % std::nano::den}};
@@ -188,8 +188,10 @@ void Supervisor::wait_for_event(std::optional<Time> until) const {
   std::array<pollfd, 3> events{
       {{exits_.get(), POLLIN, 0}, {front_.notices.get(), POLLIN, 0}, {timer_.get(), POLLIN, 0}}};
   poll(events.data(), events.size(), -1);
-  signalfd_siginfo ignored{};
-  std::ignore = read(exits_.get(), &ignored, sizeof ignored);
+  signalfd_siginfo signal{};
+  if (read(exits_.get(), &signal, sizeof signal) <= 0 || signal.ssi_code != SI_QUEUE) return;
+  question_ = static_cast<std::uint32_t>(signal.ssi_int);
+  ask_for_confirmation();
 }
 
 void Supervisor::read_notices() {

@@ -40,6 +40,8 @@ class Supervisor {
   std::optional<Ending> wait_for_ending();
   // Cuts that wait short. It does not wait for a scan of processes, so any thread may call it.
   void ask_for_confirmation();
+  // The latest since the last call, or 0. See platform/job_inquiry.hpp.
+  std::uint32_t take_question() { return question_.exchange(0); }
   ProcessTree::Escapes find_escapes(const detail::Cgroup& watched) const {
     return tree_.find_escapes(watched);
   }
@@ -53,7 +55,7 @@ class Supervisor {
   void wake() const;
   void postpone_revival() const;
   Time next_look(Time now) const;
-  void wait_for_event(std::optional<Time> until) const;
+  void wait_for_event(std::optional<Time> until);
   void read_notices();
   void check_command(Time now);
   void check_front(Time now);
@@ -79,6 +81,7 @@ class Supervisor {
 
   detail::Signal news_{detail::system_platform()};  // Of an ending, or that a confirmation is wanted.
   std::uint32_t news_seen_ = 0;
+  std::atomic<std::uint32_t> question_ = 0;
 
   std::mutex mutex_;  // Guards the rest. The thread holds it except while it sleeps.
   std::condition_variable changed_;
