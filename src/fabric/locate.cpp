@@ -95,12 +95,36 @@ std::unique_ptr<Overwritten> open_old(Medium medium, const Label& label,
   return *std::move(old);
 }
 
+std::shared_ptr<FilePool> pool_at(const std::string& path, const OpenOptions& options, Use use) {
+  Medium medium(path);
+  const Label label = read_ready_label(medium);
+  return pool_in(std::move(medium), label, options, use);
+}
+
+// Programs of earlier formats show themselves only by a lock that a reader can feign. But none of them opens
+// the file once its label is raised, so there are none if nobody has it open to write after that. `look` may
+// still refuse the file before anything has changed.
+bool shut_out_earlier_writers(const std::string& path, const OpenOptions& options,
+                              const std::function<void(Pool&)>& look) {
+  if (!is_surely_not_open_to_write(path)) return false;
+  std::shared_ptr<FilePool> pool = pool_at(path, options, Use::shared);
+  if (pool->file().earliest_writers() >= kWritersLockVersion) return false;
+  look(*pool);
+  pool->administer();
+  pool->raise_label();
+  pool.reset();
+  if (!is_surely_not_open_to_write(path)) return false;
+  pool_at(path, options, Use::shared)->file().note_earlier_writers_fenced();
+  return true;
+}
+
 // Fails while any other writer has the file open.
 std::shared_ptr<FilePool> open_alone(const std::string& path, const OpenOptions& options,
                                      const std::function<void(Pool&)>& look) {
-  Medium medium(path);
-  const Label label = read_ready_label(medium);
-  std::shared_ptr<FilePool> pool = pool_in(std::move(medium), label, options, Use::exclusive);
+  const auto open = [&] { return pool_at(path, options, Use::exclusive); };
+  const Result<std::shared_ptr<FilePool>> first = attempt(open);
+  const bool again = first.is(Errc::already_exists) && shut_out_earlier_writers(path, options, look);
+  std::shared_ptr<FilePool> pool = again ? open() : first.value();
   look(*pool);
   pool->administer();
   pool->raise_label();

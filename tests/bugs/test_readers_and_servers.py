@@ -1,4 +1,5 @@
 """A reader's lock on a region's file keeps no server out, and lets no second one in."""
+import fcntl
 import os
 import signal
 import sys
@@ -47,12 +48,22 @@ def test_readers_lock_keeps_dropped_rows_space(scene):
     promised(within(PATIENCE, lambda: os.stat(region).st_blocks < blocks), "no page was given back")
 
 
-@known_bug
-def test_readers_lock_blocks_restore_of_an_earlier_format(scene):
-    lock_as_reader(scene, region := released(scene, "v3"))
+@pytest.mark.parametrize("name", ["v1", "v2", "v3"])
+def test_readers_lock_blocks_restore_of_an_earlier_format(scene, name):
+    lock_as_reader(scene, region := released(scene, name))
     status, said = scene.attempt("restore", "--accept-loss", "--above", 99, region)
     promised("open in another process" not in said, said)
     assert status == 0, said
+    assert scene.fablock("cat", region, "clean") == "first\nsecond\n"
+
+
+@known_bug
+def test_readers_flock_blocks_upgrade_from_format_1(scene):
+    region = released(scene, "v1")
+    fcntl.flock(scene.enter_context(open(region, "rb")), fcntl.LOCK_SH)
+    status, said = scene.attempt("append", region, "clean", stdin="third")
+    assert status == 0 or "open in a program of an earlier release" in said, said
+    promised(status == 0, said)
 
 
 @pytest.mark.parametrize("killed", [False, True])

@@ -94,8 +94,13 @@ def test_read_lock_blocks_upgrade_by_a_server(scene):
 
 
 def test_a_lock_on_a_file_of_format_3_may_be_an_old_peers(scene):
-    lock_as_reader(scene, region := released(scene, "v3"))
-    refused_as_busy(scene, region)
+    """As the kernel sees it, such a peer has the file open to write, and shares a lock on it."""
+    region = released(scene, "v3")
+    with open(region, "r+b") as as_a_peer:
+        fcntl.lockf(as_a_peer, fcntl.LOCK_SH)
+        label = os.pread(as_a_peer.fileno(), 64, 0)
+        refused_as_busy(scene, region)
+        assert os.pread(as_a_peer.fileno(), 64, 0) == label
 
 
 def test_a_peer_that_has_another_lock_keeps_a_restore_out(scene):

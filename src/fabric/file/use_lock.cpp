@@ -3,6 +3,8 @@
 #include <fcntl.h>
 #include <sys/file.h>
 
+#include <csignal>
+
 #include "fabric/file/label.hpp"
 #include "platform/fail.hpp"
 
@@ -33,6 +35,13 @@ bool flock_is_a_byte_lock(const Medium& medium) {
 
 void fail_being_restored(const Medium& medium) {
   fail(Errc::already_exists, medium.path(), " is being restored, or taken over by a word server");
+}
+
+// The kernel grants a read lease only then. Whoever opens the file meanwhile waits until it is closed here,
+// and has a signal sent that would be fatal by default.
+bool is_surely_not_open_to_write(const std::string& path) {
+  const Descriptor file(open(path.c_str(), O_RDONLY | O_CLOEXEC));
+  return file && fcntl(file.get(), F_SETSIG, SIGURG) == 0 && fcntl(file.get(), F_SETLEASE, F_RDLCK) == 0;
 }
 
 UseLock::UseLock(const Medium& medium, Use use)

@@ -51,4 +51,8 @@ class Format1LockedOut {
   bool byte_locked_ = false;
 };
 
+// Whether no process, not even this one, has the file open or mapped to write. No reader can feign that it
+// has. Only the file's owner and root are told, and not on every file system.
+bool is_surely_not_open_to_write(const std::string& path);
+
 }  // namespace fablock::detail
