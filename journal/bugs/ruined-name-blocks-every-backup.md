@@ -14,9 +14,9 @@ The damage goes back into the backup at the end, as before, so the restore weigh
 **The origin.** We had thought that a backup must find a ruined origin from the rows, as the restore does. It need not: it copies a damaged domain's extent whole, so any origin will do. The origin matters only for the lines at the tail, which
 decide a row for several columns that a writer left unfinished. If the record shows such a writer, the backup still fails, since it might otherwise keep half of that row.
 
-**What is left.** That case, and an entry whose copy of the extent is lost too. Nothing then says where the domain lies. Both take two faults in one domain.
+**What is left.** That case has [since been fixed](old-death-and-ruined-origin-block-backups.md). An entry whose copy of the extent is lost too remains, since nothing then says where the domain lies.
 
-**Test.** `test_ruined_name_blocks_every_backup`. Its form with a dead writer is an expected failure.
+**Test.** `test_ruined_name_blocks_every_backup`.
 
 **Cost.** None for a sound catalogue.
 

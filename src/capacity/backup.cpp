@@ -58,7 +58,7 @@ class Backup {
         lock_patience_(std::min(kFirstLockPatience, long_hold_)),
         bytes_in_pause_(bytes_in_pause),
         still_(observe_as_current(platform, pool, in_bulk(pool, pool.observe())), pool.spec()),
-        source_(still_, layout),
+        source_(pool, still_, layout),
         target_(platform, target, [this](Duration still) { return gives_up_on_disk(still); }),
         copier_(pool, source_, layout, target, target_) {}
 
@@ -99,11 +99,8 @@ class Backup {
       const SeenThrough in_the_pause(platform_, source_, silence_counts_from_);
       if (const DomainEntry* busy = take_locks(locks, wanted_locks(delegated))) return note_obstacle(*busy);
       Obstacle obstacle;
-      with_catalogue(tenure->locks, std::min(deadline_, platform_.now() + long_hold_), [&](Hold& catalogue) {
-        make_catalogue_whole(*tenure->member, catalogue);
-        tenure->member->fabric.complete();
-        obstacle = copy_at_the_moment(locks, delegated, *tenure->member);
-      });
+      with_still_catalogue(tenure->locks, std::min(deadline_, platform_.now() + long_hold_),
+                           [&] { obstacle = copy_at_the_moment(locks, delegated, *tenure->member); });
       if (!obstacle.empty()) return obstacle;
       const PutOff put_off = copy_and_unlock(locks);
       obstacle = copy_delegated(delegated);
@@ -113,7 +110,7 @@ class Backup {
   }
 
   Obstacle unseated_round() {
-    const Root root = read_root(source_, layout_);
+    const Line root = read_line(source_, kRootLine);  // It may be damaged.
     list();
     copy_ahead({});
     const std::map<DomainIndex, Epoch> earlier = owners();
@@ -127,7 +124,7 @@ class Backup {
         return held_by_another(entry);
       long_held_.insert(entry.index);
     }
-    const bool still = copier_.copy_catalogue() && read_root(source_, layout_).version == root.version;
+    const bool still = copier_.copy_catalogue() && read_line(source_, kRootLine) == root;
     return still ? obstacle : kChangingCatalogue;
   }
 
@@ -395,7 +392,10 @@ class Backup {
     });
     locks.release(entries, [&](Holding& holding) {
       const Cargo found = holding.hold().grant().cargo;
-      const Result<> repaired = attempt([&] { Owner(holding).repair(deadline_); });
+      const Result<> repaired = attempt([&] {
+        source_.require_intact(holding.entry().index);
+        Owner(holding).repair(deadline_);
+      });
       if (!repaired.is(Errc::corrupt)) repaired.value();
       const auto [epoch, dirty, cargo] = holding.hold().grant();
       if (dirty) holding.fabric().complete();

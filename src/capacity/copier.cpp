@@ -170,8 +170,8 @@ void Copier::copy_damaged(Progress& progress) {
   }
   // Only the lines at its tail could say whether a row for several columns was committed.
   const Cargo& cargo = progress.lines.record.cargo;
-  if (source_.has_lost_origin(ring.entry.index) &&
-      (phase_of(cargo) != Phase::none || (cargo.value & Cargo::kCutShort) != 0))
+  if ((phase_of(cargo) != Phase::none || (cargo.value & Cargo::kCutShort) != 0) &&
+      source_.misplaces(ring.entry, tail_of(cargo)))
     fail(Errc::corrupt, "catalogue entry ", ring.entry.index,
          " is damaged, and its last writer did not finish");
   progress.plain_bytes = LineRange(0, ring.entry.extent.size).end;
@@ -196,8 +196,7 @@ void Copier::copy_intact(Progress& progress, std::optional<Epoch> grant, const R
   if (progress.damaged) start_again(progress);
   const Ring ring{source_, layout_, progress.entry, &pool_};
   const Result<> copied = attempt([&] {
-    // Its origin, by which its rows are found, may have been mended wrongly.
-    if (source_.is_mended(ring.entry.index)) fail(Errc::corrupt, "its entry is damaged");
+    source_.require_intact(ring.entry.index);
     if (as_of == nullptr) {
       read_outcome(progress, ring);
     } else {

@@ -4,6 +4,7 @@
 #include "catalogue/unsettled.hpp"
 #include "platform/interruption.hpp"
 #include "platform/side_by_side.hpp"
+#include "restore/mend.hpp"
 
 namespace fablock::detail {
 namespace {
@@ -13,6 +14,25 @@ constexpr std::size_t kTasksInAPause = 1024;
 constexpr std::chrono::milliseconds kSlowHold{20};
 
 }  // namespace
+
+// Nobody can change a catalogue whose lock is damaged, or finish a change whose root is.
+void with_still_catalogue(LockTable& locks, Time deadline, const std::function<void()>& body) {
+  bool began = false;
+  const Result<> done = attempt([&] {
+    with_catalogue(locks, deadline, [&](Hold& catalogue) {
+      Member& member = locks.member();
+      if (is_intact([&] { read_root(member.fabric, member.layout); }))
+        make_catalogue_whole(member, catalogue);
+      member.fabric.complete();
+      began = true;
+      body();
+    });
+  });
+  const Member& member = locks.member();
+  if (began || !done.is(Errc::corrupt) || is_intact([&] { highest_index(member.fabric, member.layout); }))
+    return done.value();
+  body();
+}
 
 LockedDomains::~LockedDomains() {
   std::vector<std::shared_ptr<Holding>*> left;

@@ -4,7 +4,10 @@
 
 #include "catalogue/change.hpp"
 #include "catalogue/column_lines.hpp"
+#include "catalogue/erase.hpp"
+#include "column/frame.hpp"
 #include "fabric/lines.hpp"
+#include "restore/entries.hpp"
 #include "restore/mend.hpp"
 
 namespace fablock::detail {
@@ -19,14 +22,15 @@ std::vector<DomainEntry> MendedEntries::list() {
   lost_origins_.clear();
   Result<std::vector<DomainEntry>> intact = attempt([&] { return list_domains(live_, layout_); });
   if (!intact.is(Errc::corrupt)) return std::move(intact).value();
-  const DomainIndex highest = highest_index(live_, layout_);
+  if (!is_intact([&] { highest_index(live_, layout_); })) stand_in_for_lock();
+  const DomainIndex highest = highest_index(*this, layout_);
   Change found(live_, layout_);
   found.prefetch_entries(highest);
   for (DomainIndex index = 1; index <= highest; ++index) {
     const Line state = found.line(state_line(layout_, index)), name = found.line(name_line(layout_, index));
     // The first look may have caught it in a change.
     if (is_intact([&] { decode_entry(layout_, index, state, name); }) ||
-        is_intact([&] { domain_at(live_, layout_, index); }))
+        is_intact([&] { domain_at(*this, layout_, index); }))
       continue;
     bool mended = false;
     if (!is_intact([&] { mended = mend_one_bit(index, state, name); }) || !mended)
@@ -34,6 +38,54 @@ std::vector<DomainEntry> MendedEntries::list() {
     domain_at(*this, layout_, index);
   }
   return list_domains(*this, layout_);
+}
+
+// All that a backup needs of the catalogue's own record is the highest index. Its copy gets a new one.
+void MendedEntries::stand_in_for_lock() {
+  const Address address = layout_.domain(kCatalogueIndex).record();
+  const Record record{.cargo = {.value = salvage_highest_index(live_, layout_)}};
+  show(address, read_line(live_, address), Cell(address, layout_.salt()).next(pack(record)));
+}
+
+// A header's checksum covers its position, so this needs no origin.
+std::vector<std::uint64_t> MendedEntries::places_of_frame(const DomainEntry& entry, Position at) {
+  constexpr std::uint64_t kBytesAtOnce = 1 << 18;
+  const FrameHome home{layout_.salt(), entry.index, entry.generation};
+  const Address start = entry.extent.address;
+  std::vector<std::uint64_t> places;
+  std::vector<std::byte> piece;
+  for (AddressRange left{start, start + entry.ring_bytes() / kLineBytes * kLineBytes};
+       left.begin < left.end;) {
+    const AddressRange written = next_written(pool_, live_, left);
+    for (Address next = written.begin; next < written.end; next += piece.size()) {
+      piece.resize(std::min(kBytesAtOnce, written.end - next));
+      live_.invalidate(next, piece.size());
+      live_.fence();
+      live_.load(next, piece);
+      for (std::size_t offset = 0; offset < piece.size(); offset += kLineBytes) {
+        if (decode_header(home, at, Bytes(piece).subspan(offset, kLineBytes)))
+          places.push_back((next + offset - start) / kLineBytes);
+      }
+    }
+    left.begin = written.end;
+  }
+  return places;
+}
+
+// A backup reads only one frame of such a domain, which a writer that did not finish has left at its tail.
+// It may be a part of a row for several columns, or decide one. If there is none, any origin will do.
+Position MendedEntries::origin_by_tail(const DomainEntry& entry) {
+  const Result<Record> record = attempt([&] { return read_record(live_, layout_, entry.index); });
+  const Position tail = record.is(Errc::corrupt) ? 0 : tail_of(record->cargo);
+  const std::vector<std::uint64_t> places = places_of_frame(entry, tail);
+  return places.empty() || places.front() > tail ? 0 : tail - places.front();
+}
+
+bool MendedEntries::misplaces(const DomainEntry& entry, Position at) {
+  const auto is_elsewhere = [&](std::uint64_t place) {
+    return place != Ring{live_, layout_, entry}.place(at);
+  };
+  return lost_origins_.contains(entry.index) && std::ranges::any_of(places_of_frame(entry, at), is_elsewhere);
 }
 
 // Worse damage can pass for one bit, so the domain's record must agree.
@@ -55,7 +107,7 @@ bool MendedEntries::mend_one_bit(DomainIndex index, const Line& state, const Lin
 }
 
 // The domain's own stripe has a copy of its extent, whose checksum also proves its generation. A backup needs
-// only those, since it copies such a domain whole. So any name will do, and any origin.
+// only those, since it copies such a domain whole. So any name will do.
 void MendedEntries::stand_in(DomainIndex index, const Line& state, const Line& name) {
   const Line deliveries = read_line(live_, delivery_line(layout_, index));
   std::optional<DomainEntry> entry;
@@ -75,7 +127,7 @@ void MendedEntries::stand_in(DomainIndex index, const Line& state, const Line& n
   if (!entry) return;
   if (!decode_origin(layout_, *entry, state)) {
     Line line = state;
-    entry->origin = 0;
+    entry->origin = origin_by_tail(*entry);
     put_origin(layout_, *entry, line);
     show(state_line(layout_, index), state, line);
     lost_origins_.insert(index);
@@ -90,13 +142,15 @@ void MendedEntries::show(Address address, const Line& found, const Line& mended)
   }
 }
 
-bool MendedEntries::is_mended(DomainIndex index) const {
-  return mends_.lower_bound(layout_.entry(index)) != mends_.lower_bound(layout_.entry(index + 1));
+void MendedEntries::require_intact(DomainIndex index) const {
+  if (mends_.lower_bound(layout_.entry(index)) != mends_.lower_bound(layout_.entry(index + 1)))
+    fail(Errc::corrupt, "its entry is damaged");
 }
 
 void MendedEntries::unmend(Fabric& copy) const {
   for (const auto& [address, mend] : mends_) {
     const Address start = address - address % kLineBytes;
+    if (start == layout_.domain(kCatalogueIndex).record()) continue;
     Line line = read_line(copy, start);
     std::uint64_t& word = line[(address - start) / kWordBytes];
     if (std::exchange(word, mend.found) == mend.mended) post_line(copy, start, line);

@@ -5,20 +5,21 @@
 #include <map>
 #include <set>
 
-#include "catalogue/catalogue.hpp"
+#include "column/ring.hpp"
 
 namespace fablock::detail {
 
 // For all else it is just the fabric under it. It cannot store.
 class MendedEntries final : public Fabric {
  public:
-  MendedEntries(Fabric& live, const Layout& layout) : live_(live), layout_(layout) {}
+  MendedEntries(Pool& pool, Fabric& live, const Layout& layout) : pool_(pool), live_(live), layout_(layout) {}
 
   // The domains. Fails with Errc::corrupt if an entry is past mending. No other call may be under way.
   std::vector<DomainEntry> list();
-  bool is_mended(DomainIndex index) const;
-  // Whether its origin is a mere stand-in, so that none of its rows can be found.
-  bool has_lost_origin(DomainIndex index) const { return lost_origins_.contains(index); }
+  // Fails with Errc::corrupt for a mended entry. Its origin, by which its rows are found, may be wrong.
+  void require_intact(DomainIndex index) const;
+  // Whether its origin is a stand-in that puts a frame at that position elsewhere than it lies.
+  bool misplaces(const DomainEntry& entry, Position at);
   // Puts the damage back into a copy of the catalogue, so that its restore weighs the same evidence.
   void unmend(Fabric& copy) const;
 
@@ -39,10 +40,14 @@ class MendedEntries final : public Fabric {
     std::uint64_t mended;
   };
 
+  void stand_in_for_lock();
+  std::vector<std::uint64_t> places_of_frame(const DomainEntry& entry, Position at);
+  Position origin_by_tail(const DomainEntry& entry);
   bool mend_one_bit(DomainIndex index, const Line& state, const Line& name);
   void stand_in(DomainIndex index, const Line& state, const Line& name);
   void show(Address address, const Line& found, const Line& mended);
 
+  Pool& pool_;
   Fabric& live_;
   const Layout& layout_;
   std::map<Address, Mend> mends_;  // Each is of a word, and holds only while that is as it was found.

@@ -130,8 +130,7 @@ def test_damaged_name_blocks_every_backup(scene, part, options):
     assert part == "vacant state" or scene.fablock("cat", backup, "unlucky-name") == "of unlu"
 
 
-@pytest.mark.parametrize("part", ["name", "extent", "state", "origin",
-                                  pytest.param("origin and writer", marks=known_bug())])
+@pytest.mark.parametrize("part", ["name", "extent", "state", "origin", "origin and writer"])
 def test_ruined_name_blocks_every_backup(scene, part):
     """Two bits are past mending. A restore makes of the backup what it makes of the original."""
     region = scene.region("--fabric", "direct", peers=2, domains=8)
@@ -153,15 +152,62 @@ def test_ruined_name_blocks_every_backup(scene, part):
 
 
 @known_bug
+def test_ruined_name_and_extent_block_backups(scene):
+    region = scene.region("--fabric", "direct", peers=2, domains=8)
+    writer = Peer(scene, region).holding("unlucky-name")
+    deliveries = record_of(region, writer) + 5 * LINE
+    writer.run("guard.unlock(); table.close()")
+    [name] = find_all(region, b"unlucky-name")
+    for at in name + 2, name + 3, *range(deliveries, deliveries + LINE):
+        flip(region, at, 0)
+    status, said = scene.attempt("backup", region, scene.folder / "backup")
+    assert status == 0 or "catalogue entry 1 is damaged" in said, said
+    promised(status == 0, said)
+
+
+@pytest.mark.parametrize("damaged", [b"first-name", b"second-name"], ids=["first", "second"])
+def test_ruined_origin_halves_row_in_backup(scene, damaged):
+    """A writer is killed among its rows for two columns, whose origins are not 0."""
+    for number in range(8):
+        region = scene.region("--fabric", "direct", name=f"region{number}", domains=4, size="64M",
+                              dead_after_ms=1000)
+        scene.fablock("append", region, "earlier", stdin="a row")
+        scene.fablock("rm", region, "earlier")
+        writer = Peer(scene, region, lease=600)
+        writer.run("columns = [table.column(name, 16 << 20) for name in ('first-name', 'second-name')]")
+        writer.begin("""
+            for count in range(50_000):
+                fablock.append_all(columns, [b"row"] * 2)
+                if count == 5:
+                    print("counting", flush=True)
+        """).process.expect("counting")
+        writer.process.end()
+        origin = find_all(region, damaged)[0] + 24 - LINE
+        flip(region, origin, 0)
+        flip(region, origin + 1, 0)
+        status, said = scene.attempt("backup", "--no-locks", region, backup := region + ".backup")
+        promised(status == 0, said)
+        scene.fablock("restore", "--accept-loss", backup)
+        first, second = (len(scene.fablock("cat", backup, name)) for name in ("first-name", "second-name"))
+        promised(first == second != 0, "the backup has half of a row")
+
+
+@pytest.mark.parametrize("options", [[], ["--no-locks"]], ids=["locks", "no locks"])
+@pytest.mark.parametrize("bits", [1, 3])
 @pytest.mark.parametrize("at", [0x200840 + 25, 0x203000 + 11], ids=["root", "lock"])
-def test_flipped_catalogue_lock_blocks_backups(scene, at):
+def test_flipped_catalogue_lock_blocks_backups(scene, at, bits, options):
+    """A restore makes of the backup what it makes of the original."""
     region = scene.region(peers=2, domains=16, size="64M")
     scene.fablock("append", region, "events", stdin="a row")
-    flip(region, at, 3)
+    for bit in range(bits):
+        flip(region, at, 3 + bit)
     assert scene.attempt("check", region)[0] != 0
-    status, said = scene.attempt("backup", "--no-locks", region, scene.folder / "backup")
+    status, said = scene.attempt("backup", *options, region, backup := scene.folder / "backup")
     assert status in (0, 65), said
     promised(status == 0, said)
+    for path in backup, region:
+        scene.fablock("restore", "--accept-loss", path)
+        assert scene.fablock("cat", path, "events") == "a row"
 
 
 @pytest.mark.parametrize("damaged", [b"first-name", b"second-name"], ids=["first", "second"])
@@ -230,7 +276,6 @@ def test_backup_forgets_hosts(scene):
     promised((ending := on("beta", "run", backup, "job", "--", "true"))[0] == 0, ending)
 
 
-@known_bug(steady=False)
 def test_old_death_and_ruined_origin_block_backups(scene):
     """The domain has no rows, and has been marked clean since its holder died."""
     region = scene.region("--fabric", "direct", peers=4, domains=8)
