@@ -1,6 +1,6 @@
 # refused-live-restore-revokes-peers
 
-State: open.
+State: fixed.
 
 **Who found it.** A model that tried to break the fixes of drops, restores, transactions and `top`.
 
@@ -8,6 +8,10 @@ State: open.
 
 **Cause.** A live region's loss counts only if five rehearsals word it alike. By reading, rows that are erased under a rehearsal look damaged too, and one sentence gives the span of all the damage.
 
-**Fix.** The tester and we both blamed the first fix of [live-restore-names-false-losses](live-restore-names-false-losses.md), which passed over every loss in a column whose head moved. That rule is gone, and the scene still fails. So does the code from before that fix. A sentence for each damaged stretch, during such rehearsals, is the fix to try.
+**Fix.** A rehearsal in service gives a sentence for each damaged stretch. Those of dropped rows differ each time and are left out, and the real one stays the same.
 
-**Test.** `test_refused_live_restore_revokes_peers`, an expected failure.
+**A wrong guess.** The tester and we both blamed the first fix of [live-restore-names-false-losses](live-restore-names-false-losses.md), which passed over every loss in a column whose head moved. The scene failed without that rule too.
+
+**Test.** `test_refused_live_restore_revokes_peers`.
+
+**Cost.** Such a refusal has a line for each stretch, where a restore by path has one for each column.

@@ -58,9 +58,11 @@ Restored rehearse_restore(Platform& platform, Pool& pool, RestoreNotes& notes,
 
 Restored rehearse_restore_in_service(Platform& platform, Pool& pool, RestoreNotes& notes,
                                      const RestoreOptions& options) {
+  RestoreOptions live = options;
+  live.in_service = true;
   const auto rehearse = [&] {
     for (int tries = 1;; ++tries) {
-      Result<Restored> made = attempt([&] { return rehearse_restore(platform, pool, notes, options); });
+      Result<Restored> made = attempt([&] { return rehearse_restore(platform, pool, notes, live); });
       const bool overtaken =
           made.is(Errc::corrupt) || made.is(Errc::truncated) || made.is(Errc::invalid_argument);
       if (!overtaken || tries == kRehearsalsInService) return std::move(made).value();

@@ -35,6 +35,7 @@ struct RestoreOptions {
   bool rehearsal = false;  // It leaves out the locks' slots, which are most of a table and tell of no loss.
   // A rehearsal has found no loss, and nobody has written since. So no row is damaged, or has lost a part.
   bool rehearsed = false;
+  bool in_service = false;  // Peers go on writing under this rehearsal.
 };
 
 struct Restored {

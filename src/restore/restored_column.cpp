@@ -53,6 +53,16 @@ void withdraw_trailer(const Ring& ring, Position at, const FrameHeader& header) 
   ring.publish(last, last + 1);
 }
 
+// Rows that are dropped under a rehearsal look damaged too. They must not change the sentence about real
+// damage, which counts only if every rehearsal words it alike.
+void name_damage(Losses& losses, const DomainEntry& entry, const std::vector<Bounds>& stretches) {
+  const std::vector<Bounds> span{{stretches.front().head, stretches.back().tail}};
+  for (const Bounds& damaged : losses.options().in_service ? stretches : span) {
+    losses.name(entry.name, "it has damaged rows between positions ", damaged.head, " and ", damaged.tail,
+                "; `fablock cat --skip-damaged` reads the rest");
+  }
+}
+
 }  // namespace
 
 Floors RestoredColumn::highest() const {
@@ -225,10 +235,7 @@ void RestoredColumn::scan(SplitRows& split) {
   if (!first) return;
   for (const Bounds& stretch : damaged) find_half_withdrawn(stretch, take_out);
   std::erase_if(damaged, [&](const Bounds& stretch) { return split_.contains(stretch.head); });
-  if (!damaged.empty() && !entry().dataset) {
-    losses_.name(entry().name, "it has damaged rows between positions ", damaged.front().head, " and ",
-                 damaged.back().tail, "; `fablock cat --skip-damaged` reads the rest");
-  }
+  if (!damaged.empty() && !entry().dataset) name_damage(losses_, entry(), damaged);
   // An erasure's pages can reach the disk before the head's move does, so these may only have been dropped.
   for (const Bounds& stretch : damaged) split.add_damage(entry().index, stretch, SplitRows::Fate::in_doubt);
   damaged_ = std::move(damaged);

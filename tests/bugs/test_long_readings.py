@@ -69,7 +69,6 @@ def test_live_restore_names_false_losses(scene):
     assert status == 0, said
 
 
-@known_bug(steady=False)
 def test_refused_live_restore_revokes_peers(scene):
     region = scene.region(domains=4, size="64M")
     with fablock.Table(region) as table:
