@@ -176,12 +176,18 @@ void CatalogueWriter::lead(Queue<Item>& queue, const std::shared_ptr<Caller<Item
   std::vector<std::shared_ptr<Caller<Item>>> batch;
   Result<> outcome;
   const Finally answer([&] {
+    const bool in_outage = way_of(leader->items) == InAnOutage::gives_up &&
+                           gave_up_early(locks_.member().platform, outcome, deadline);
     {
       const std::lock_guard lock(mutex_);
       for (const auto& caller : batch) {
         // The deadline was the leader's own.
         caller->taken = caller == leader || !outcome.is(Errc::timeout) || !may_be_repeated(caller->items);
         if (caller->taken) caller->outcome = outcome;
+      }
+      // Or each would keep its domains while it found the same silence in its turn.
+      for (const auto& caller : queue.callers) {
+        if (in_outage && !std::exchange(caller->taken, true)) caller->outcome = outcome;
       }
       queue.led = false;
     }

@@ -141,7 +141,7 @@ def test_submit_all_deadlocks_with_other_peers_guard(scene):
     pytest.param("fablock.truncate_all(columns[1:3])", "c", id="truncate_all"),
     pytest.param("table.remove_all(['b', 'c'])", "c", id="remove_all"),
     pytest.param("list(ThreadPoolExecutor(13).map(table.remove, names[::2]))", ascii_lowercase[::2],
-                 id="threads", marks=known_bug(steady=False))])
+                 id="threads")])
 def test_change_across_stripes_keeps_locks_in_outage(scene, call, watched):
     """Stripe 0 has "b", "d" and so on. It stops while the call waits for the catalogue."""
     servers, url = two_stripes(scene)
