@@ -1,6 +1,6 @@
 # killed-migrator-loses-uncounted-revocations
 
-State: open.
+State: fixed.
 
 It was left by the fix of [revocations-fall-at-upgrade](revocations-fall-at-upgrade.md).
 
@@ -8,6 +8,10 @@ It was left by the fix of [revocations-fall-at-upgrade](revocations-fall-at-upgr
 
 **Cause.** The migrator's own revocations replace the latest ones, which it has only in memory until it writes the doors.
 
-**A fix to try.** Store what was found in a line that no old joiner writes, before revoking.
+**Fix.** The migrator's revocation takes over the cause of one that nobody has counted. So the next migrator finds it still there. The door then counts it once, through the new life.
 
-**Test.** `KilledMigrator.LosesUncountedRevocations` is an expected failure.
+**What else was weighed.** Writing the doors before the revocations could overwrite an old joiner's write.
+
+**Test.** `KilledMigrator.LosesUncountedRevocations`.
+
+**Cost.** One more read of the doors in a migration.

@@ -11,6 +11,8 @@
 // migrators from fencing each other without need.
 #include "migrate/migrate.hpp"
 
+#include <map>
+
 #include "catalogue/lines.hpp"
 #include "fabric/access.hpp"
 #include "fabric/locate.hpp"
@@ -112,6 +114,8 @@ class Migration {
   }
 
  private:
+  using Revocations = std::map<Seat, Revocation>;
+
   bool done(Fabric& fabric) const {
     const Header header = read_header(fabric, pool_.spec());
     if (header.layout.geometry() != layout_.geometry()) fail_formatted();
@@ -158,7 +162,8 @@ class Migration {
       const std::optional<Life> life = next_life(std::max(revocations[seat].life, passed_over));
       std::unique_ptr<Fabric> fabric = life ? pool_.attach(seat, *life) : nullptr;
       if (!fabric) continue;
-      revoke({{seat, *life - 1}});  // Or an old joiner's late write could open the door again.
+      // Or an old joiner's late write could open the door again.
+      revoke({{seat, {*life - 1, kNoSeat, Cause::left}}});
       return contend(applicant_, std::move(fabric), seat, *life,
                      [&](const Door& door) { return door.unchecked != life; });
     }
@@ -187,38 +192,43 @@ class Migration {
     if (format == Format::current) return;  // This one has stalled, and another has done the work.
     change_header(pool_, member.fabric, layout_, leaving(version_of(format)));
     const std::vector<Revocation> revocations = read_seats_in_use(member.fabric, pool_, layout_).revocations;
-    std::vector<SeatedLife> others;
+    const std::vector<Door> doors = read_doors(member.fabric, layout_, every_seat(layout_));
+    Revocations others;
     for (Seat seat = 0; seat < layout_.seats(); ++seat) {
       const Life next = next_life(revocations[seat].life).value_or(kRetiredLife - 1);
-      if (seat != member.seat) others.push_back({seat, next});
+      // It takes over the cause of one that nobody has counted, in case this process is killed.
+      const bool uncounted = counted(doors[seat].revocations, found[seat]) != doors[seat].revocations;
+      if (seat != member.seat) others[seat] = {next, kNoSeat, uncounted ? found[seat].cause : Cause::left};
     }
     member.fabric.complete();  // Had this life been fenced before that reading, those could be peers' lives.
     revoke(others);
-    count_revocations(member.fabric, found);
+    count_revocations(member.fabric, found, others);
     convert(pool_, member.fabric, layout_, format, Space::arranged);
   }
 
   // A seat's next joiner would have counted its latest revocation, which the migration's own has replaced.
-  void count_revocations(Fabric& fabric, std::span<const Revocation> found) const {
+  void count_revocations(Fabric& fabric, std::span<const Revocation> found, const Revocations& own) const {
     const std::vector<Door> doors = read_doors(fabric, layout_, every_seat(layout_));
     for (Seat seat = 0; seat < layout_.seats(); ++seat) {
       const Door& door = doors[seat];
-      if (std::ranges::count(kCountedCauses, found[seat].cause) == 0) continue;
-      post_door(fabric, layout_, seat, door.life.value_or(door.unchecked),
-                counted(door.revocations, found[seat]));
+      const auto* const cause = std::ranges::find(kCountedCauses, found[seat].cause);
+      if (cause == kCountedCauses.end()) continue;
+      RevocationCounts counts = counted(door.revocations, found[seat]);
+      if (own.contains(seat)) counts[cause - kCountedCauses.begin()].through = own.at(seat).life;
+      post_door(fabric, layout_, seat, door.life.value_or(door.unchecked), counts);
     }
     fabric.complete();
   }
 
   // Returns once every revocation is complete.
-  void revoke(std::vector<SeatedLife> lives) {
+  void revoke(Revocations lives) {
     std::vector<Revocation> revocations(layout_.seats());
     for (bool first = true; !lives.empty(); first = false) {
-      if (!first) pause(lives.front().seat, std::chrono::milliseconds(1));
-      for (const auto& [seat, life] : lives) pool_.post_revocation(seat, {life, kNoSeat, Cause::left});
-      pool_.revoke(lives.back().seat, {lives.back().life, kNoSeat, Cause::left});
+      if (!first) pause(lives.begin()->first, std::chrono::milliseconds(1));
+      for (const auto& [seat, revocation] : lives) pool_.post_revocation(seat, revocation);
+      pool_.revoke(lives.rbegin()->first, lives.rbegin()->second);
       pool_.read_revocations(0, revocations);
-      std::erase_if(lives, [&](const SeatedLife& who) { return revocations[who.seat].life >= who.life; });
+      std::erase_if(lives, [&](const auto& one) { return revocations[one.first].life >= one.second.life; });
     }
   }
 

@@ -218,12 +218,9 @@ std::uint32_t revocations_after_a_migration(bool killed) {
   return door(seat).revocations.back().count;
 }
 
-// A known issue.
 TEST(KilledMigrator, LosesUncountedRevocations) {
   ASSERT_EQ(revocations_after_a_migration(/*killed=*/false), 1U);
-  const std::uint32_t kept = revocations_after_a_migration(/*killed=*/true);
-  ASSERT_LE(kept, 1U);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(kept, 1U), "kept");
+  EXPECT_EQ(revocations_after_a_migration(/*killed=*/true), 1U);
 }
 
 TEST_P(Migration, ShowsOlderProgramsNoHeaderThatTheyWouldOpen) {
