@@ -6,6 +6,7 @@
 #include <sysexits.h>
 
 #include <csignal>
+#include <cstring>
 #include <filesystem>
 #include <random>
 
@@ -33,6 +34,7 @@ namespace mirror = detail::server::mirror;
 
 constexpr unsigned kDemoColumns = 8;
 constexpr std::chrono::seconds kPeersGrace{10};
+constexpr std::array kCrashSignals{SIGABRT, SIGBUS, SIGFPE, SIGILL, SIGSEGV, SIGSYS, SIGTRAP};
 
 struct ClusterArguments {
   std::string region;
@@ -117,7 +119,9 @@ class Processes {
   bool reap(pid_t child, int options) {
     int status = 0;
     if (waitpid(child, &status, options) == 0) return false;
-    failed_ |= WIFEXITED(status) && WEXITSTATUS(status) != 0;
+    const bool crashed = WIFSIGNALED(status) && std::ranges::count(kCrashSignals, WTERMSIG(status)) != 0;
+    if (crashed) complain(fmt::format("process {} has crashed: {}", child, strsignal(WTERMSIG(status))));
+    failed_ |= crashed || (WIFEXITED(status) && WEXITSTATUS(status) != 0);
     return true;
   }
 

@@ -2,6 +2,8 @@
 import os
 import signal
 
+import pytest
+
 from known import promised
 from mirrors import Mirrors
 from scene import FABLOCK, eventually
@@ -38,6 +40,13 @@ def test_cluster_never_stops_beside_deaf_peer(scene):
     cluster.send_signal(signal.SIGTERM)
     status, said = cluster.finish()
     promised(status == 0 and "is killed" in said, said)
+
+
+@pytest.mark.parametrize("name, expected", [("SEGV", 70), ("ABRT", 70), ("KILL", 0)])
+def test_cluster_succeeds_though_a_peer_crashed(scene, name, expected):
+    peer = f"ulimit -c 0; kill -{name} $$"
+    status, said = scene.attempt("cluster", scene.region(size="64M"), "--peers", 1, "--", "sh", "-c", peer)
+    promised(status == expected, said)
 
 
 def test_garbled_first_sector_keeps_mirror_down(scene):
