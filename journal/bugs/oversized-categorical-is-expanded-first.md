@@ -1,6 +1,6 @@
 # oversized-categorical-is-expanded-first
 
-State: open.
+State: fixed.
 
 **Who found it.** A model that tested the clients at the brief's size and at the stated limits.
 
@@ -8,6 +8,9 @@ State: open.
 
 **Cause.** Values are copied out of a dictionary, or out of views, before the batch is measured.
 
-**Fix.** None has been tried. The sizes could be added up first. But only the holder of the lock knows the dataset's present size, since another peer may have grown it.
+**Fix.** The copies of one call count against an `Allowance`, which is the dataset's size as the handle knows it. Another peer may have grown it, so the region is asked before the batch is refused.
 
-**Test.** `test_oversized_categorical_is_expanded_first`, an expected failure.
+**Tests.** `test_oversized_categorical_is_expanded_first` and `test_a_categorical_fits_a_dataset_that_another_peer_has_grown`.
+
+**Cost.** A refused batch still takes about twice the dataset's size. A `submit` of one now fails at once, and not in its receipt.
+If the server is silent, such a call waits up to a second longer, in `aio` too, and then expands the whole batch as before.

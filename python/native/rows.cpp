@@ -214,8 +214,9 @@ PreparedRows::PreparedRows(const Dataset& dataset, py::handle rows, SchemaLook l
     capsules_ = call_python(rows.attr("__arrow_c_array__"));
     const auto [schema, batch] = schema_and_batch(capsules_);
     const detail::Importer importer = importer_for(dataset, look, schema);
+    const Deadline deadline = deadline_for(look.timeout);
     const Unlocked unlocked;
-    input_.emplace(dataset, importer, batch);
+    input_.emplace(dataset, importer, batch, deadline);
   } else if (py::hasattr(rows, "__arrow_c_stream__")) {
     read_stream(dataset, call_python(with_index, py::make_tuple(rows)), deadline_for(for_each_batch));
   } else {
@@ -274,6 +275,7 @@ void PreparedRows::read_batches(const Dataset& dataset, py::handle reader, Deadl
       importer_for(dataset, look_, fields);  // So the wrong columns use up nothing.
   const detail::Shape& shape = declared.shape();
   call_python(begin_reading, py::make_tuple(reader));
+  detail::Allowance allowance = detail::DatasetInput::allowance_of(dataset, deadline_for(look_.timeout));
   std::optional<py::error_already_set> interrupt;
   const auto read_all = [&] {
     std::vector<detail::Slice> slices;
@@ -284,7 +286,7 @@ void PreparedRows::read_batches(const Dataset& dataset, py::handle reader, Deadl
         const detail::Importer importer(shape, schema);
         importer.require_columns_of(declared);
         // A reader may fill the same memory again for its next batch.
-        const detail::Bulk lent({std::shared_ptr<void>(), &shape}, {importer.view(batch)});
+        const detail::Bulk lent({std::shared_ptr<void>(), &shape}, {importer.view(batch, allowance)});
         const std::vector<detail::Slice>& parts =
             (lent.rows == 0 ? lent : copies_.emplace_back(lent.copy())).slices;
         slices.insert(slices.end(), parts.begin(), parts.end());

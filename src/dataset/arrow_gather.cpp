@@ -13,9 +13,11 @@ constexpr std::int64_t kBuffersWithNoValues = 3;
 
 }  // namespace
 
-GatheredArray::GatheredArray(const Type& type) : array_(type), offsets_{0} {}
+GatheredArray::GatheredArray(const Type& type, Allowance* allowance)
+    : allowance_(allowance), array_(type), offsets_{0} {}
 
 void GatheredArray::add(std::optional<Bytes> value) {
+  if (value && allowance_ != nullptr && array_.type->kind != Type::boolean) allowance_->take(value->size());
   array_.add(value);
   if (array_.type->varies()) offsets_.push_back(std::ssize(array_.values));
 }

@@ -4,7 +4,6 @@
 #include <cerrno>
 #include <limits>
 
-#include "dataset/arrow_gather.hpp"
 #include "dataset/numbers.hpp"
 #include "platform/memory.hpp"
 
@@ -172,18 +171,19 @@ bool is_laid_out_as_nulls(const ArrowArray& array) {
 // One column of one batch.
 class Importer::Reading {
  public:
-  Reading(const Importer& importer, std::size_t column, Slice& slice)
+  Reading(const Importer& importer, std::size_t column, Slice& slice, Allowance& allowance)
       : field_(importer.shape_.schema[column]),
         type_(importer.shape_.types[column]),
         given_(importer.given_[column]),
-        slice_(slice) {}
+        slice_(slice),
+        allowance_(allowance) {}
 
   ArrayView from(const ArrowArray& batch) {
     const ArrowArray* const child = given_.child ? batch.children[*given_.child] : nullptr;
     if (given_.child) require_match(child != nullptr && child->length >= batch.offset + batch.length);
     const ArrayView view = child == nullptr    ? nulls(slice_.rows)
                            : given_.index_type ? looked_up(*child, batch.offset)
-                                               : values(*child, batch.offset, slice_.rows);
+                                               : values(*child, batch.offset, slice_.rows, &allowance_);
     check(view, slice_.rows);
     return view;
   }
@@ -193,19 +193,19 @@ class Importer::Reading {
     const ArrowArray* const dictionary = std::exchange(indices.dictionary, nullptr);
     require_match(dictionary != nullptr && dictionary->length >= 0);
     const ArrayView entries =
-        dictionary->length == 0 ? ArrayView() : values(*dictionary, 0, dictionary->length);
-    GatheredArray& gathered = new_array();
+        dictionary->length == 0 ? ArrayView() : values(*dictionary, 0, dictionary->length, nullptr);
+    GatheredArray& gathered = new_array(&allowance_);
     require_sound(gathered.add_entries(*given_.index_type,
                                        plain(*given_.index_type, indices, from, slice_.rows), slice_.rows,
                                        entries, dictionary->length));
     return gathered.view();
   }
 
-  ArrayView values(const ArrowArray& array, std::size_t from, std::size_t rows) {
+  ArrayView values(const ArrowArray& array, std::size_t from, std::size_t rows, Allowance* allowance) {
     if (given_.only_nulls) return require_match(is_laid_out_as_nulls(array)), nulls(rows);
     if (!given_.as_views) return plain(type_, array, from, rows);
     require_match(array.n_buffers > 0 && is_laid_out(array, array.n_buffers, 0));
-    GatheredArray& gathered = new_array();
+    GatheredArray& gathered = new_array(allowance);
     require_sound(gathered.add_views(array, from, rows));
     return gathered.view();
   }
@@ -226,13 +226,13 @@ class Importer::Reading {
 
   ArrayView nulls(std::size_t rows) {
     if (type_.kind == Type::null) return {};
-    GatheredArray& gathered = new_array();
+    GatheredArray& gathered = new_array(nullptr);
     gathered.add_nulls(rows);
     return gathered.view();
   }
 
-  GatheredArray& new_array() {
-    const auto array = std::make_shared<GatheredArray>(type_);
+  GatheredArray& new_array(Allowance* allowance) {
+    const auto array = std::make_shared<GatheredArray>(type_, allowance);
     slice_.owners.push_back(array);
     return *array;
   }
@@ -268,6 +268,7 @@ class Importer::Reading {
   const Type& type_;
   const Given& given_;
   Slice& slice_;
+  Allowance& allowance_;
 };
 
 bool names_a_stranger(const Shape& shape, const ArrowSchema& schema) {
@@ -339,7 +340,7 @@ Importer Importer::of(ArrowArrayStream& batches, const ShapeFor& shape_for) {
   return {shape_for(*schema), *schema};
 }
 
-Slice Importer::view(const ArrowArray& batch) const {
+Slice Importer::view(const ArrowArray& batch, Allowance& allowance) const {
   if (batch.release == nullptr) fail(Errc::invalid_argument, "the Arrow array has been released");
   if (!is_laid_out(batch, 1, children_))
     fail(Errc::invalid_argument, "the record batch does not match its schema");
@@ -349,7 +350,7 @@ Slice Importer::view(const ArrowArray& batch) const {
   while (columns > shape_.original() && !given_[columns - 1].child) --columns;
   Slice slice{std::vector<ArrayView>(columns), static_cast<std::size_t>(batch.length)};
   for (std::size_t column = 0; column < columns && slice.rows != 0; ++column)
-    slice.columns[column] = Reading(*this, column, slice).from(batch);
+    slice.columns[column] = Reading(*this, column, slice, allowance).from(batch);
   return slice;
 }
 

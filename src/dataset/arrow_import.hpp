@@ -3,7 +3,7 @@
 
 #include <functional>
 
-#include "packed/array.hpp"
+#include "dataset/arrow_gather.hpp"
 
 namespace fablock::detail {
 
@@ -21,7 +21,7 @@ class Importer {
   void require_columns_of(const Importer& declared) const;
 
   // In the dataset's order of columns.
-  Slice view(const ArrowArray& batch) const;
+  Slice view(const ArrowArray& batch, Allowance& allowance) const;
 
  private:
   // How the batches give a column.

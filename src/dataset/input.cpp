@@ -13,6 +13,7 @@ namespace {
 // Fewer rows than this go through the log, since a scan would pay for each small block for as long as it is
 // kept.
 constexpr std::uint64_t kFewestBulkRows = 4096;
+constexpr std::chrono::seconds kPatienceForSize{1};
 
 OpenDomain& open_of(const Dataset& dataset) { return *Access::open(dataset.domain()); }
 
@@ -56,6 +57,21 @@ const Shape& DatasetInput::shape_for(const Dataset& dataset, Deadline deadline, 
   return names_a_stranger(known, schema) ? fresh_shape_of(dataset, deadline) : known;
 }
 
+// Another peer may have grown the dataset. If the region does not say soon, the commit will measure the rows.
+Allowance DatasetInput::allowance_of(const Dataset& dataset, Deadline deadline) {
+  const auto size = [&dataset] { return open_of(dataset).latest().get()->extent.size; };
+  const auto raise = [&dataset, size, deadline](std::uint64_t needed) {
+    const Time now = dataset.contents()->platform.now();
+    if (!attempt([&] { fresh_shape_of(dataset, std::min(deadline.from(now), now + kPatienceForSize)); }))
+      return std::numeric_limits<std::uint64_t>::max();
+    if (needed <= size()) return size();
+    fail(Errc::invalid_argument, "the rows need at least ", needed, " bytes, and the dataset '",
+         dataset.domain().name(), "' has only ", size(),
+         " even when it is empty: grow it, or send less at once");
+  };
+  return {size(), raise};
+}
+
 std::shared_ptr<const Shape> DatasetInput::shared_shape() const {
   return {dataset_.contents()->owner_of(*shape_), shape_};
 }
@@ -82,11 +98,13 @@ void DatasetInput::take_row(std::span<const Value> row) {
 
 DatasetInput::DatasetInput(const Dataset& dataset, const ArrowSchema& schema, const ArrowArray& batch,
                            Deadline deadline)
-    : DatasetInput(dataset, Importer(shape_for(dataset, deadline, schema), schema), batch) {}
+    : DatasetInput(dataset, Importer(shape_for(dataset, deadline, schema), schema), batch, deadline) {}
 
-DatasetInput::DatasetInput(const Dataset& dataset, const Importer& importer, const ArrowArray& batch)
+DatasetInput::DatasetInput(const Dataset& dataset, const Importer& importer, const ArrowArray& batch,
+                           Deadline deadline)
     : dataset_(dataset), shape_(&importer.shape()) {
-  take({importer.view(batch)});
+  Allowance allowance = allowance_of(dataset, deadline);
+  take({importer.view(batch, allowance)});
 }
 
 DatasetInput::DatasetInput(const Dataset& dataset, ArrowArrayStream& batches, Deadline deadline,
@@ -118,12 +136,13 @@ void DatasetInput::take_stream(const std::function<std::vector<Slice>()>& read, 
 std::vector<Slice> DatasetInput::read_all(ArrowArrayStream& batches, Deadline deadline) {
   const Importer importer = Importer::of(batches, std::bind_front(shape_for, std::cref(dataset_), deadline));
   shape_ = &importer.shape();
+  Allowance allowance = allowance_of(dataset_, deadline);
   std::vector<Slice> slices;
   for (;;) {
     ArrowArray& batch = *batches_.emplace_back(new ArrowArray{});
     check_stream(batches, batches.get_next(&batches, &batch));
     if (batch.release == nullptr) return slices;
-    slices.push_back(importer.view(batch));
+    slices.push_back(importer.view(batch, allowance));
   }
 }
 

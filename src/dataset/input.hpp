@@ -12,6 +12,7 @@
 
 namespace fablock::detail {
 
+class Allowance;
 class Importer;
 struct Job;
 
@@ -21,7 +22,7 @@ class DatasetInput {
   // deadline bounds any look at the schema.
   DatasetInput(const Dataset& dataset, std::span<const Value> row, Deadline deadline);
   DatasetInput(const Dataset& dataset, const ArrowSchema& schema, const ArrowArray& batch, Deadline deadline);
-  DatasetInput(const Dataset& dataset, const Importer& importer, const ArrowArray& batch);
+  DatasetInput(const Dataset& dataset, const Importer& importer, const ArrowArray& batch, Deadline deadline);
   // For a row that is in the order of that shape, whatever the handle's own columns are.
   DatasetInput(const Dataset& dataset, const Shape& shape, std::span<const Value> row);
   // If the stream is a snapshot's, `for_each_batch` bounds the wait for each batch, and its errors keep their
@@ -37,6 +38,8 @@ class DatasetInput {
   static const Shape& fresh_shape_of(const Dataset& dataset, Deadline deadline);
   static const Shape& shape_for(const Dataset& dataset, Deadline deadline, const ArrowSchema& schema);
   static OwnColumns& own_columns_of(const Dataset& dataset);
+  // It fails with Errc::invalid_argument once more has been taken than the whole dataset has.
+  static Allowance allowance_of(const Dataset& dataset, Deadline deadline);
   bool had_batches() const { return had_batches_; }  // Of a stream.
   std::size_t bytes() const { return bulk_ ? bulk_->bytes : frame_.size(); }
 

@@ -12,13 +12,24 @@ def peak_mib():
     return resource.getrusage(resource.RUSAGE_SELF).ru_maxrss >> 10
 
 
-@pytest.mark.xfail(reason="a known issue", strict=False, raises=AssertionError)
-def test_oversized_categorical_is_expanded_first(tmp_path):
+@pytest.mark.parametrize("form", [pa.table, pa.record_batch, lambda rows: pa.table(rows).to_reader()],
+                         ids=["table", "batch", "reader"])
+def test_oversized_categorical_is_expanded_first(tmp_path, form):
     fablock.format(tmp_path / "region", peers=2, domains=4, size=2**26, dead_after=600, profile="free")
     texts = pa.DictionaryArray.from_arrays(pa.repeat(0, 400), pa.array(["x" * 2**20]))
     with fablock.Table(tmp_path / "region") as table:
         events = table.dataset("events", {"text": "string"}, 16 << 20)
         before = peak_mib()
         with pytest.raises(errors.InvalidArgument):
-            events.append(pa.table({"text": texts}))
+            events.append(form({"text": texts}))
     assert peak_mib() - before < 100
+
+
+def test_a_categorical_fits_a_dataset_that_another_peer_has_grown(tmp_path):
+    fablock.format(tmp_path / "region", peers=2, domains=4, size=2**26, dead_after=600, profile="free")
+    texts = pa.DictionaryArray.from_arrays(pa.repeat(0, 400), pa.array(["x" * 2**13]))
+    with fablock.Table(tmp_path / "region") as table, fablock.Table(tmp_path / "region") as other:
+        events = table.dataset("events", {"text": "string"}, 1 << 20)
+        other.find("events").grow(16 << 20)
+        events.append(pa.table({"text": texts}))
+        assert len(events.snapshot()) == 400
