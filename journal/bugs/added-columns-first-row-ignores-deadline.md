@@ -18,3 +18,5 @@ blocked an event loop meanwhile.
 **What else was tried.** We had a task make the look, and then placed the rows a second time. That [lost a stream's rows](aio-schema-look-uses-up-stream.md) and [let
 other rows pass](aio-row-behind-schema-look-is-read-late.md), so it was undone. A sound fix needs a place in the queue for rows that have been copied but not yet
 encoded.
+
+We looked again at keeping such rows in a line of the binding's own, ahead of the queue. Every later append, flush, unlock, close and exit would have to wait for that line, and each row would need the fence of the moment of its call. So the place belongs in the queue itself, as a job that has no rows yet. That was not built.

@@ -4,7 +4,7 @@ from string import ascii_lowercase
 
 import pytest
 
-from known import known_bug, promised, promised_outcome
+from known import promised, promised_outcome
 from links import Link, serve_stripes
 from peers import STUCK, Peer, outcomes, pause_in_a_creation
 from scene import eventually, within

@@ -2,7 +2,7 @@
 import fablock
 
 from files import find_all, flip
-from known import known_bug, promised, promised_outcome
+from known import promised, promised_outcome
 from links import Link
 from peers import Peer
 from scene import eventually

@@ -4,7 +4,7 @@ import shutil
 
 import pytest
 
-from known import known_bug, promised, promised_outcome
+from known import promised, promised_outcome
 from mirrors import Mirrors
 from peers import Peer
 from scene import PATIENCE, eventually
