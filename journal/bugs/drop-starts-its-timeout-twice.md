@@ -10,6 +10,6 @@ State: fixed.
 
 **Fix.** The deadline is fixed once.
 
-**Test.** None. The simulator's pools have no sync that takes time, and no test judges real time. The tester's script was not run again.
+**Test.** `SlowDisk.DropStartsItsTimeoutTwice`, in simulated time. With the fix taken out, a timeout of 500 ms takes 660.
 
 **Cost.** None.

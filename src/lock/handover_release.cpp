@@ -3,6 +3,21 @@
 #include "platform/fail.hpp"
 
 namespace fablock::detail {
+namespace {
+
+// After a timeout, the next look for waiters starts where this one did. But the bell may have been cleared
+// (I5).
+void keep_turns_at_a_timeout(DomainView& view, Record& record, const auto& look) {
+  const Seat cursor = record.cursor;
+  const Result<> looked = attempt(look);
+  if (looked.is(Errc::timeout)) {
+    record.cursor = cursor;
+    view.write_bell(Bell::knock(record.holder_epoch()));
+  }
+  looked.value();
+}
+
+}  // namespace
 
 // ---- Holding ----
 
@@ -47,7 +62,8 @@ bool HandoverLock::wanted() {
   if (rests && !bell.rung()) return false;
   splitter_.doubt_door();
   attempt_.turns_end = 0;
-  const std::optional<Heir> waiter = take_turns(/*new_round=*/rests);
+  std::optional<Heir> waiter;
+  keep_turns_at_a_timeout(view_, record_, [&] { waiter = take_turns(/*new_round=*/rests); });
   if (!waiter) return false;
   record_.cursor = waiter->seat;
   view_.write_bell({record_.holder_epoch(), *waiter});
@@ -67,18 +83,11 @@ void HandoverLock::unlock(const Grant& outcome, bool has_bell) {
   post_new_tail(outcome.cargo);
   // [outcome]
   Record next{.epoch = outcome.epoch, .seat = view_.me(), .dirty = outcome.dirty, .cargo = outcome.cargo};
-  const Seat cursor = record_.cursor;
   std::optional<Heir> heir;
-  const Result<> chosen = attempt([&] {
+  keep_turns_at_a_timeout(view_, record_, [&] {
     heir = choose_heir(has_bell);
     if (heir) view_.grant(next, *heir);
   });
-  if (chosen.is(Errc::timeout)) {
-    // The next try starts where this one did, but the bell may have been cleared (I5).
-    record_.cursor = cursor;
-    view_.write_bell(Bell::knock(record_.holder_epoch()));
-  }
-  chosen.value();
   next.cursor = record_.cursor;  // [cursor-moves]
   if (heir) {
     next.epoch += 1;  // [next-epoch]

@@ -1,5 +1,5 @@
 // Bugs in which stewards make a call or a reclaim late. Those that are open are expected failures.
-#include "submit/submitter.hpp"
+#include "tests/steward/eager_sender.hpp"
 #include "tests/steward/steward_scene.hpp"
 #include "tests/support/known.hpp"
 
@@ -8,12 +8,6 @@ namespace {
 
 using detail::Duration;
 using detail::Time;
-
-Peer join_as_sender(sim::Process& process, const OpenOptions& options = {}) {
-  Peer peer{process, process.open(options).value()};
-  detail::Submitter::of(detail::Access::peer(peer.table)).offices.use_for_every_row();
-  return peer;
-}
 
 // The servers start no stewards, so the leader serves the office of each stripe until it dies.
 Duration time_a_leaders_reclaim(bool guarded, std::uint32_t stripes, Duration round_trip,
@@ -44,6 +38,14 @@ TEST(LateSteward, GuardedRowsReclaimLateOnStripes) {
   EXPECT_LT(time_a_leaders_reclaim(/*guarded=*/true, 8, 2ms, wait), 250ms);
 }
 
+// Standing in for the dead steward takes some 30 round trips, and a crowded machine makes each of them long.
+TEST(LateSteward, GuardedRowsReclaimLateOverSlowRoundTrips) {
+  if (kSanitized) GTEST_SKIP() << "too slow under a sanitizer";
+  const auto wait = [](sim::World&, const Domain& leadership) { return leadership.lock(10s); };
+  ASSERT_LT(time_a_leaders_reclaim(/*guarded=*/false, 8, 4ms, wait), 250ms);
+  expect_late(time_a_leaders_reclaim(/*guarded=*/true, 8, 4ms, wait), 250ms, 840ms);
+}
+
 // So the first call has to do it all.
 TEST(LateSteward, BriefCallersNeverReclaimDeadLeader) {
   const auto try_once = [](sim::World& world, const Domain& leadership) {
@@ -65,6 +67,24 @@ TEST(LateSteward, BriefLocksNeverReclaimDeadLeader) {
   world.run_for(250ms);
   EXPECT_TRUE(world.start_process().open()->find("leader")->lock(20ms));
   world.shut_down();
+}
+
+// The program's own sweeper has the domain when the call begins, and for longer than the shorter timeouts.
+TEST(LateSteward, BriefLocksStillMissDeadLeader) {
+  if (kSanitized) GTEST_SKIP() << "too slow under a sanitizer";
+  for (const Duration timeout : {0ms, 2ms, 5ms, 7ms, 12ms}) {
+    sim::World world({.servers = {{.round_trip = 1ms}}});
+    world.format({.peers = 4, .domains = 16, .size = 256 << 20, .dead_after = 5s, .stripes = 8});
+    const Peer leader = join_as_sender(world.start_process());
+    const Guard guard = leader.table.domain("leader", kPage)->lock().value();
+    for (int row = 0; row < 24; ++row)
+      leader.column(std::to_string(row % 8)).submit(bytes("row"))->wait()->value();
+    leader.process.kill();
+    leader.process.revoke();
+    world.run_for(250ms);
+    EXPECT_TRUE(world.start_process().open()->find("leader")->lock(timeout)) << timeout / 1ms << " ms";
+    world.shut_down();
+  }
 }
 
 TEST(LateSteward, PollingStandbyDelaysReclaimBySeconds) {
@@ -183,6 +203,17 @@ Duration time_a_close_in_silence(bool used_a_steward) {
 TEST(LateSteward, SendersCloseOutwaitsSilentServer) {
   ASSERT_LT(time_a_close_in_silence(/*used_a_steward=*/false), 2250ms);
   EXPECT_LT(time_a_close_in_silence(/*used_a_steward=*/true), 2250ms);
+}
+
+// It has no row left to wait for.
+TEST(LateSteward, CloseOfAServingSenderOutwaitsSilentServer) {
+  StewardScene scene({.servers = {{}}}, {.peers = 4, .domains = 4, .size = 2 << 20, .dead_after = 20s});
+  std::optional<Peer> sender = join_as_sender(scene.world.start_process());
+  while (append_counts(sender->table).served == 0) sender->column("x").submit(bytes("row"))->wait()->value();
+  scene.world.servers().server(0).pause_for(15s);
+  const Time began = scene.world.now();
+  sender.reset();
+  expect_late(scene.world.now() - began, 2250ms, 6s);
 }
 
 // The steward commits the row while its sender is paused. The sender is revoked, and then the disk fills.
