@@ -13,3 +13,4 @@ Found by a model that tested the lock and the stewards.
 **Cost.** Those earlier rows take the lock sooner than they would alone.
 
 **Test.** `LateSteward.AppendBehindSubmitEndsUnknown`. It replaces a test on real processes, where a steward that takes longer than the whole timeout for its first answer still gives `unknown`: 2 of 60 times at a load of 80.
+The manual has always said so of an append whose row is with a steward at its deadline, since that row may still land. The old test had stayed in the tree as a loose expected failure, with a row in the README. It passed four times in four, and both are now gone.

@@ -15,7 +15,7 @@ A seventh, to queue only among few peers, fails from 8 peers on.
 **The rest of the fix.** The queue was never the trouble. On a crowded core an append that had been overtaken went on to *serve*, so the others left the queue to offer, missed the hold, and queued again. Now an append always queues, and on a crowded
 core it does not serve: see [convoys.md](../convoys.md#the-queue-was-not-the-trouble).
 
-**What is left.** One that leaves the queue to offer its row, and is not served, starts at the back, at most twice.
+**What is left.** One that leaves the queue to offer its row, and is not served, starts at the back, at most twice. `LeavingTheQueue.AppendThatIsNotServedIsPassedMoreThanNTimes` is an expected failure, in which up to 11 grants pass it among six peers.
 
 **Test.** `Order.AppendPassedMoreThanNTimes` and `test_crowded_append_passed_more_than_n_times`.
 

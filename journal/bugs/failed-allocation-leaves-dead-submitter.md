@@ -10,6 +10,6 @@ State: fixed.
 
 **Fix.** That step comes first.
 
-**Test.** None in the tree. The cells that found it are in [a commit that has not landed](../gaps-in-the-checks.md).
+**Test.** `FirstSubmission.FailedAllocationLeavesDeadSubmitter`. With the fix taken out, five of its allocations leave the pointers behind. The cells that found the bug [were lost](../gaps-in-the-checks.md).
 
 **Cost.** None.

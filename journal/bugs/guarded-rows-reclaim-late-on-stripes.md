@@ -1,6 +1,6 @@
 # guarded-rows-reclaim-late-on-stripes
 
-State: fixed in the simulator. On a crowded machine its case passed once and failed once.
+State: partly fixed. It is in time up to a round trip of about 2 ms. On a crowded machine its case passed once and failed once.
 
 Found by a model that tested the core under faults.
 
@@ -14,4 +14,14 @@ Found by a model that tested the core under faults.
 
 A long search met what looks like the same cause, with three stripes and 310 ms. That run was not replayed on the fix.
 
-**Test.** `LateSteward.GuardedRowsReclaimLateOnStripes`.
+**What is left.** The number of stripes hardly matters now. The next leader waits 50 ms for the dead steward's farewell, and then stands in, which with the repair comes to some 60 round trips. These are simulated milliseconds.
+
+| Round trip | 0.1 | 1 | 2 | 3 | 4 | 6 | 10 |
+|---|---|---|---|---|---|---|---|
+| Guarded rows, one stripe | 70 | 144 | 216 | 285 | 280 | 437 | 589 |
+| Guarded rows, eight stripes | 71 | 148 | 220 | 318 | 406 | 465 | 647 |
+| Independent rows, eight stripes | 10 | 52 | 99 | 137 | 105 | 195 | 215 |
+
+That slow round trips explain the 840 ms of the crowded machine is inferred. The simulator has no shortage of cores.
+
+**Tests.** `LateSteward.GuardedRowsReclaimLateOnStripes`. `LateSteward.GuardedRowsReclaimLateOverSlowRoundTrips` is an expected failure.

@@ -22,4 +22,4 @@ Even the median reclaim, 269 and 285 ms, missed the promised 250.
 **Later.** With [fewer round trips and bytes](../fewer-round-trips.md), 8 deaths among 192 simulated peers on that link took at most 123 ms if they held 168 domains, with no load. That scene takes a minute to set, so
 `ManyDeaths.LargeClusterStallsAfterDeaths` has a third of the peers on a third of the link. It passed before those changes too, so it does not show what was late on real processes, which have not been timed again.
 
-**What is left.** If the dead held thousands of domains, their slots alone take over 250 ms of the link: `ManyDeaths.LargeClusterStallsAfterDeathsThatHeldThousands`, an expected failure.
+**What is left.** `ManyDeaths.LargeClusterStallsAfterDeathsThatHeldThousands` now passes. It is still late if [hundreds of peers each hold hundreds of domains](hundreds-of-peers-reclaim-late.md).

@@ -52,3 +52,17 @@ Nothing slows the columns that a steward itself sends to the lock, or those of a
 **Not shown.** The whole load was tried once, before these changes, beside other work that left it about five cores. Its peers had not opened their columns after 200 s, so it says nothing.
 
 **Cost.** While hundreds of a sender's columns are held, its rows for another that is never free wait seconds before they queue.
+
+## What the simulator shows of the rest
+
+A simulation of hundreds of senders takes minutes, so these slow the mirrors down instead. Their senders are too few for the crowd factor, and no handshake costs anything.
+
+| Known issue | Expected failure | What it shows | What it does not |
+|---|---|---|---|
+| Hundreds of senders overload their mirrors | `SlowMirrors.CrowdOfSendersOverloadsItsMirrors` | Mirrors that commit 640 rows a second from 4 senders within half a second leave the same rows from 32 waiting for as long as the load lasts | No leader fell and no peer was revoked, nor with 16 senders and mirrors four times slower |
+| The first rows of 1,024 peers | `SlowMirrors.FirstRowsOfACrowdWaitForSeconds` | The first rows of 32 senders wait 5.9 s, and later ones 0.8. A healthy steward is revoked meanwhile | No peer was revoked |
+| 256 peers and 65,536 columns, through servers | None | | Its leaders fell under [handshakes, checkpoints and stolen time](../stewards-on-machines.md#the-last-sitting) at a million rows a second. The first test has a part of that load's cost, but nothing shows that it is the part that matters |
+| Senders, stewards and servers on one overloaded machine | None | | The simulator gives every thread a core, so a sender's polls take nothing from a server. With every process paused at random for up to 400 ms, and running for 10 ms in between, rows were slow but nobody was revoked |
+| 256 peers by path | None | | [Looks at locks and yields take the cores](../not-landed/crowds-on-memory.md), and in the simulator they cost other threads nothing |
+
+The last three need hundreds of real processes, and their times would rest on whatever else the machine runs.

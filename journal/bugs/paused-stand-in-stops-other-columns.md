@@ -15,6 +15,7 @@ That life shares its peer's flag, so a late write of it could lower a flag that 
 A peer that has used up its 15 repair lives stands in as itself, as it also repairs as itself.
 
 **Tests.** `test_paused_stand_in_stops_other_columns` and `test_paused_stand_in_stops_other_columns_on_direct`. `LateSteward.PausedStandInStopsOtherColumnsWhereOfficesHaveNoSeats` pauses the stand-in before every step.
+`DirectOffices.PausedStandInWithNoRepairLifeStopsOtherColumns` keeps to one victim, and is an expected failure. The same scene is in time while that peer has one repair life left.
 
 **Cost.** Standing in now also takes a contest for the seat, a connection and a thread for the heartbeat.
 

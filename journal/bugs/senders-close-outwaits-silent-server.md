@@ -1,6 +1,6 @@
 # senders-close-outwaits-silent-server
 
-State: fixed for an idle sender. A task that is waiting for the silent server at the close still has its own two seconds.
+State: partly fixed. It is fixed for an idle sender.
 
 It was among the README's known issues, with no record of its finder.
 
@@ -10,4 +10,6 @@ It was among the README's known issues, with no record of its finder.
 
 **Fix.** It sends that write and waits for nothing. An opening that stays only leaves the mailbox to the life's sweep.
 
-**Test.** `LateSteward.SendersCloseOutwaitsSilentServer`.
+**What is left.** The close waits for its tasks. In the simulator it takes 5.1 s if the sender is the steward itself, and 5 s beyond the rows' 10 if a task is visiting a column's lock. A sender whose rows are with another steward adds nothing to those 10 s. Neither wait was traced.
+
+**Tests.** `LateSteward.SendersCloseOutwaitsSilentServer`. `LateSteward.CloseOfAServingSenderOutwaitsSilentServer` is an expected failure.

@@ -14,4 +14,4 @@ Found by a model that recorded the core's requests under faults. It came with th
 
 **Why it was undone.** If the obstacle's next holder did want the earlier column, the two [stood still for twice the last wait](submit-all-deadlocks-guard-again.md), instead of 100 ms.
 
-**Test.** `JointLocks.SubmitAllDeadlocksLockAll` is an expected failure.
+**Test.** `JointLocks.SubmitAllDeadlocksLockAll` is an expected failure. It counts 17 grants where 15 would do, and fails above 21.

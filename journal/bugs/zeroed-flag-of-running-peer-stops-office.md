@@ -22,3 +22,5 @@ It was among the README's known issues, with no record of its finder.
 **Cost.** Each such damage costs the peer one of its 15 repair lives.
 
 **Tests.** `LateSteward.ZeroedFlagOfRunningPeerStopsOffice`, and `LateSteward.ZeroedFlagOfAStandInGivesNoSecondHolder` for a flag that was raised.
+
+`DirectOffices.ZeroedFlagOfRunningPeerStopsOffice` is an expected failure for the limit. Its first scene did not show it: a peer that is there at the steward's death stands in, and so mends its own flag.

@@ -4,7 +4,7 @@ import statistics
 import time
 
 from files import flip, peek, stretches
-from known import known_bug, promised, promised_outcome
+from known import promised, promised_outcome
 from links import Link, serve_stripes
 from peers import STUCK, Peer
 from scene import eventually
@@ -90,21 +90,6 @@ def test_append_resent_to_steward_loses_its_turn(scene):
         passed.append(sender.run("-events.bounds()[1] + events.append(b'row').position"))
     assert statistics.median(passed) < 2000
     promised(statistics.median(passed) <= 12, passed)  # The count takes in the grants just before the wait.
-
-
-@known_bug(steady=False)
-def test_append_behind_submit_ends_unknown(scene):
-    url = Server(scene, scene.region(domains=128), "--memory").start().url
-    sender, holder, seen = busy_sender(scene, url), Peer(scene, url), []
-    for number in range(40):
-        sender.run(f"events = table.column('held{number}')")
-        sender.run(f"for _ in range(3): events.submit(b'row'), {SUBMIT_TO_ALL}")
-        holder.holding(f"held{number}")
-        seen.append(sender.attempt("events.submit(b'first'), events.append(b'second', timeout=0.07)"))
-        holder.run("guard.unlock()")
-        sender.run("table.flush()")
-    assert "done" not in seen
-    promised(seen.count("UnknownOutcome") <= 2, seen)
 
 
 def test_killed_growth_bars_steward(scene):

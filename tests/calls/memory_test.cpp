@@ -3,6 +3,7 @@
 #include <cstdlib>
 #include <new>
 
+#include "submit/submitter.hpp"
 #include "tests/calls/table.hpp"
 #include "tests/support/child.hpp"
 
@@ -105,6 +106,32 @@ TEST_P(EveryCallByPath, NoMemory) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Calls, EveryCallByPath, testing::ValuesIn(public_calls()), test_name);
+
+// A call through such a pointer need not crash, so this looks at the pointers themselves.
+TEST(FirstSubmission, FailedAllocationLeavesDeadSubmitter) {
+  const TemporaryFolder folder("/dev/shm");
+  Table::format(folder.file("region"), {.peers = 2, .domains = 2, .size = 1 << 20, .dead_after = 10min})
+      .value();
+  const Table table = Table::open(folder.file("region")).value();
+  detail::Peer& peer = detail::Access::peer(table);
+  const auto is_refused_at = [&](std::int64_t number) {
+    failing_allocation = number;
+    try {
+      detail::Submitter::of(peer);
+    } catch (const std::bad_alloc&) {
+      return true;
+    }
+    failing_allocation = 0;
+    return false;
+  };
+  for (std::int64_t number = 1;; ++number) {
+    if (!is_refused_at(number)) break;
+    const bool closes = std::exchange(peer.on_close, nullptr) != nullptr;
+    const bool restarts = std::exchange(peer.start_again, nullptr) != nullptr;
+    EXPECT_FALSE(closes || restarts) << "with no memory for allocation " << number;
+  }
+  EXPECT_TRUE(Column(table.domain("x", kPage).value()).append(bytes("row")));
+}
 
 }  // namespace
 }  // namespace fablock::test

@@ -16,7 +16,7 @@ constexpr Duration kTimeToExecute = 5ms;
 }  // namespace
 
 BusyStripe::BusyStripe(const Load& load)
-    : world({.seed = load.seed, .servers = {{.round_trip = 2ms, .mirrors = 3}}}) {
+    : world({.seed = load.seed, .servers = {{.round_trip = 2ms, .mirrors = 3}}}), held_back_(load.held_back) {
   world.format({.peers = load.senders + 2, .domains = kColumns, .size = 4ULL << 30, .dead_after = 500ms});
   for (std::uint32_t mirror = 0; mirror < hosts_.size(); ++mirror) {
     server(mirror).on_lead = [&host = hosts_.at(mirror)](std::uint64_t term) {
@@ -54,6 +54,7 @@ void BusyStripe::send(Sender& sender, Duration between_rows) {
   const Receipts receipts(table);
   std::vector<TaggedReceipt> taken;
   for (++joined_; sending_; sender.process.sleep_for(between_rows)) {
+    if (held_back_) continue;
     const std::uint64_t row = sender.sent++;
     sender.waiting[row] = world.now();
     const std::string contents = detail::text(sender.process.number(), ":", row);

@@ -14,6 +14,7 @@ class BusyStripe {
     std::uint32_t senders = 8;
     detail::Duration between_rows = std::chrono::milliseconds(1);  // Of each sender.
     std::uint64_t seed = 1;
+    bool held_back = false;  // The senders join, and send nothing before send_first_rows().
   };
 
   // Returns once the leader's steward serves.
@@ -24,6 +25,7 @@ class BusyStripe {
   sim::Process& steward(std::uint32_t mirror) { return *hosts_.at(mirror).steward; }
   sim::Process& sender(std::uint32_t number) { return senders_.at(number).process; }
 
+  void send_first_rows() { held_back_ = false; }
   // The mirror and its steward fall silent for good.
   void destroy(std::uint32_t mirror);
   // These do what `fablock serve` does at SIGTERM, at its start, and when its steward has ended.
@@ -59,6 +61,7 @@ class BusyStripe {
   std::deque<Sender> senders_;
   std::uint32_t joined_ = 0;
   bool sending_ = true;
+  bool held_back_;
   detail::Duration longest_{};
 };
 

@@ -191,6 +191,7 @@ TEST(JointLocks, SubmitAllDeadlocksLockAll) {
   EXPECT_TRUE(submit_all(both, std::array{bytes("x"), bytes("y")})->wait(30s).value());
   // A round of three for each lock in two tries, and one between those.
   EXPECT_NONFATAL_FAILURE(EXPECT_LE(grants, 15), "grants");
+  EXPECT_LE(grants, 21) << "a known issue has become worse";
   ended = true;
   for (auto& locker : lockers) locker.get(10s);
 }
@@ -317,6 +318,59 @@ TEST_F(Order, AppendPassedMoreThanNTimes) {
   }
   appended = true;
   scene.world.run_for(10ms);
+}
+
+// A submitter has queued behind long holds, and so serves once it has the lock. The append leaves the queue
+// for that hold, and then loses its core until the hold is over. Its own turn would have been the next.
+TEST(LeavingTheQueue, AppendThatIsNotServedIsPassedMoreThanNTimes) {
+  if (kSanitized) GTEST_SKIP() << "too slow under a sanitizer";
+  constexpr int kLockers = 4, kPeers = kLockers + 2;
+  Scene scene(1, {.peers = kPeers, .domains = 4, .size = 64 << 20, .dead_after = 2s});
+  std::array<const Peer*, kPeers> by_seat{};
+  for (int joined = 0; joined < kPeers; ++joined) {
+    const Peer& peer = scene.join();
+    by_seat.at(peer.table.identity().seat) = &peer;
+  }
+  const Peer &submitter = *by_seat[kLockers], &appender = *by_seat[kLockers + 1];
+  const Column column = appender.column("x");
+  bool ended = false, left_the_queue = false;
+  int grants = 0;
+  std::vector<sim::Task<void>> rivals;
+  rivals.push_back(submitter.process.async([&] {
+    const Column own = submitter.column("x");
+    while (!ended) {
+      own.submit(bytes("rival"))->wait()->value();
+      submitter.process.sleep_for(1ms);
+    }
+  }));
+  for (const Peer* peer : std::span(by_seat).first(kLockers)) {
+    rivals.push_back(peer->process.async([&, peer] {
+      const Domain domain = peer->table.find("x").value();
+      while (!ended) {
+        const Guard guard = domain.lock().value();
+        ++grants;
+        peer->process.sleep_for(120ms);
+      }
+    }));
+  }
+  scene.world.on_mark([&](sim::Process& process, std::string_view branch, std::uint64_t) {
+    if (&process == &submitter.process && branch == "submit.granted") ++grants;
+    if (&process != &appender.process || branch != "lock.left_queue") return;
+    left_the_queue = true;
+    process.sleep_for(1ms);
+  });
+  int most_grants = 0;
+  for (int call = 0; call < 8; ++call) {
+    scene.world.run_for(call * 70ms);
+    grants = 0;
+    left_the_queue = false;
+    column.append(bytes("mine")).value();
+    EXPECT_LE(grants, left_the_queue ? 3 * kPeers : kPeers) << "a known issue has become worse";
+    most_grants = std::max(most_grants, grants);
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(most_grants, kPeers), "most_grants");
+  ended = true;
+  for (auto& rival : rivals) rival.get();
 }
 
 TEST_F(Order, AnAppendUnderAGuardGivesUpBehindItsOwnRowForSeveralColumns) {
