@@ -3,7 +3,7 @@
 #include <map>
 
 #include "packed/block_stamps.hpp"
-#include "packed/packer.hpp"
+#include "packed/block_writer.hpp"
 #include "restore/blocks.hpp"
 #include "restore/mend.hpp"
 
