@@ -1,6 +1,6 @@
 # killed-serving-holder-drops-kept-rows
 
-State: fixed, where the limit leaves at least a page of the domain free.
+State: fixed. [A later fix](killed-submitter-empties-tight-column.md) covers a limit that leaves less than a page of the domain free.
 
 Found by a model that tried to break the fix of [killed-submitter-drops-kept-rows](killed-submitter-drops-kept-rows.md).
 

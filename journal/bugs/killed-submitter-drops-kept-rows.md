@@ -1,6 +1,6 @@
 # killed-submitter-drops-kept-rows
 
-State: fixed, where the limit leaves at least a page of the domain free.
+State: fixed. [A later fix](killed-submitter-empties-tight-column.md) covers a limit that leaves less than a page of the domain free.
 
 Found by a model that recorded the core's requests under faults.
 
@@ -8,9 +8,9 @@ Found by a model that recorded the core's requests under faults.
 
 **Cause.** The library joined separate submissions into one commit of up to the whole limit. That needed the place of committed rows, which were dropped before it. A holder that serves and a steward did the same.
 
-**Fix.** Separate writes share a commit only as far as the ring has free room: see `lines_beyond_limit()`. A visit and a serving holder end the commit there. A steward cannot cut a run, so a run now says whether it joins several calls. If such a run needs the place of committed rows, the steward bounces it with the size that will fit, and its sender keeps to that.
+**Fix.** Separate writes share a commit only as far as the ring has free room: see `lines_to_join()`. A visit and a serving holder end the commit there. A steward cannot cut a run, so a run now says whether it joins several calls. If such a run needs the place of committed rows, the steward bounces it with the size that will fit, and its sender keeps to that.
 
-**What is left.** With less than a page beyond the limit, a backlog still counts as one write of up to a lap. Such a column has no room for any write, and a commit for each would bring back [burst-into-small-kept-column-stalls-it](burst-into-small-kept-column-stalls-it.md).
+**What it left.** With less than a page beyond the limit, a backlog still counted as one write of up to a lap. Such a column has no room for any write, and a commit for each would bring back [burst-into-small-kept-column-stalls-it](burst-into-small-kept-column-stalls-it.md).
 
 **Not chosen.** A fixed cap on runs, of an eighth of the domain, needs no word from the steward. But it would only have made the loss smaller.
 

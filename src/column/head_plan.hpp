@@ -6,12 +6,11 @@
 
 namespace fablock::detail {
 
-// The lines that a column's limit leaves free for rows that are not committed yet. The library joins separate
-// writes into one commit only as far as they need the place of no committed row. Less than a page counts as
-// no room, and gives 0: any write may then need such a place, and a commit takes up to a lap.
-inline std::uint64_t lines_beyond_limit(std::uint64_t capacity, std::uint64_t limit) {
-  const std::uint64_t lines = capacity - std::min(capacity, limit);
-  return lines < Layout::kPageBytes / kLineBytes ? 0 : lines;
+// How many lines of separate writes may always share a commit. They are those that the column's limit leaves
+// free, and so need the place of no committed row. If it leaves none, any write may need such a place, and
+// they are those of the one drop that the smallest would cause.
+inline std::uint64_t lines_to_join(std::uint64_t capacity, std::uint64_t limit) {
+  return limit < capacity ? capacity - limit : lines_of_a_drop(capacity);
 }
 
 // For a column whose rows lie within `now` and take `used` lines, and which is about to get `more` lines.

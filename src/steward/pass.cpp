@@ -39,8 +39,7 @@ bool StewardPass::has_room_for(const SoundParcel& parcel) const {
     const ServedColumn* const column = columns_.find(run.index);
     if (column == nullptr || !column->may_have_limit() || !has_grown(*column)) return;
     const Position end = end_of(*column) + lines_of(rows);
-    fits &= end - column->held->tail() <= column->kept_lines &&
-            (end <= column->limit || lines_beyond_limit(column->capacity, column->kept_lines) == 0);
+    fits &= end - column->held->tail() <= column->kept_lines && end <= column->limit;
   });
   return fits;
 }
@@ -97,10 +96,10 @@ RunVerdict StewardPass::place(ServedColumn& column, const RunHeader& run, Packed
   if (!room || (at + lines > *room && ServedRetention::will_make_room(column, lines)))
     return {RunVerdict::send_again};
   if (at + lines > *room) return {RunVerdict::full};  // [run-room]
-  // Only a single write may take the place of committed rows before it is committed itself.
-  const std::uint64_t spare = lines_beyond_limit(column.capacity, column.kept_lines);
-  if (at + lines > column.limit && spare != 0 && (has_grown(column) || (run.joined && lines > spare)))
-    return {RunVerdict::send_again, spare};
+  // No commit takes the place of more committed rows than one of its writes would.
+  const std::uint64_t most = lines_to_join(column.capacity, column.kept_lines);
+  if (at + lines > column.limit && (has_grown(column) || (run.joined && lines > most)))
+    return {RunVerdict::send_again, most};
   if (column.may_have_limit()) columns_.retention().plan_drop(column, at + lines);
   has_limits_ |= column.may_have_limit();
 

@@ -21,11 +21,47 @@ class StewardsDrops : public OnEachBackEnd {
     EXPECT_GE(bytes_in(column), kLimit / 4 * 3);
   }
 
+  void expect_backlog_spares_rows(std::uint64_t size, std::uint64_t limit);
+
   StewardScene scene{options()};
   const detail::DomainEntry entry = scene.column("events", 64 * kPage);
   const Column column = scene.owner.column("events");
   PlainSender& sender = scene.add_sender();
 };
+
+// What a reader sees at any moment is what the writer's death would leave. Each submission takes a line.
+void StewardsDrops::expect_backlog_spares_rows(std::uint64_t size, std::uint64_t limit) {
+  const std::uint64_t rows = limit / detail::kLineBytes;
+  for (const bool by_steward : {false, true}) {
+    const std::string name = by_steward ? "sent" : "visited";
+    const detail::DomainEntry tight = scene.column(name, size);
+    const Column theirs = scene.owner.column(name);
+    theirs.keep({.bytes = limit}).value();
+    for (std::uint64_t row = 0; row < rows; ++row) theirs.append(bytes("old")).value();
+    if (by_steward) scene.start_steward();
+    const Table table = scene.world.start_process().open().value();
+    if (by_steward) detail::Submitter::of(detail::Access::peer(table)).offices.use_for_every_row();
+    const Column mine(table.find(name).value());
+
+    Guard obstacle = theirs.domain().lock().value();
+    for (std::uint64_t row = 0; row < 3 * rows; ++row) mine.submit(bytes("new")).value();
+    const Submission last = mine.submit(bytes("last")).value();
+    auto unlocked = scene.owner.process.async([&] { return obstacle.unlock(); });
+    const detail::Ring ring{scene.world.memory(), scene.world.layout(), tight};
+    std::uint64_t fewest = rows;
+    ASSERT_TRUE(scene.world.run_until([&] {
+      std::ignore = detail::attempt([&] {  // A line may be in the middle of a write.
+        const Position head = ring.read_head();
+        fewest = std::min(fewest, tail_of(scene.record(tight).cargo) - head);
+      });
+      return last.done();
+    }));
+    // A drop takes an eighth. With no room at all, even one write has a drop before its commit.
+    EXPECT_GE(fewest, rows / 8 * (limit < size ? 7 : 6)) << name;
+    EXPECT_EQ(append_counts(table).offered != 0, by_steward);
+    EXPECT_TRUE(unlocked.get());
+  }
+}
 
 TEST_P(StewardsDrops, StewardDropsRowsWithinLimit) {
   scene.start_steward();
@@ -36,38 +72,15 @@ TEST_P(StewardsDrops, StewardDropsRowsWithinLimit) {
   }
 }
 
-// What a reader sees at any moment is what the writer's death would leave. The limit leaves a page free, and
-// each submission takes a line.
-TEST_P(StewardsDrops, KilledSubmitterDropsKeptRows) {
-  constexpr std::uint64_t kRows = kLimit / detail::kLineBytes;
-  for (const bool by_steward : {false, true}) {
-    const std::string name = by_steward ? "sent" : "visited";
-    const detail::DomainEntry tight = scene.column(name, kLimit + kPage);
-    const Column theirs = scene.owner.column(name);
-    theirs.keep({.bytes = kLimit}).value();
-    for (std::uint64_t row = 0; row < kRows; ++row) theirs.append(bytes("old")).value();
-    if (by_steward) scene.start_steward();
-    const Table table = scene.world.start_process().open().value();
-    if (by_steward) detail::Submitter::of(detail::Access::peer(table)).offices.use_for_every_row();
-    const Column mine(table.find(name).value());
+// The limit leaves a page free.
+TEST_P(StewardsDrops, KilledSubmitterDropsKeptRows) { expect_backlog_spares_rows(kLimit + kPage, kLimit); }
 
-    Guard obstacle = theirs.domain().lock().value();
-    for (std::uint64_t row = 0; row < 3 * kRows; ++row) mine.submit(bytes("new")).value();
-    const Submission last = mine.submit(bytes("last")).value();
-    auto unlocked = scene.owner.process.async([&] { return obstacle.unlock(); });
-    const detail::Ring ring{scene.world.memory(), scene.world.layout(), tight};
-    std::uint64_t fewest = kRows;
-    ASSERT_TRUE(scene.world.run_until([&] {
-      std::ignore = detail::attempt([&] {  // A line may be in the middle of a write.
-        const Position head = ring.read_head();
-        fewest = std::min(fewest, tail_of(scene.record(tight).cargo) - head);
-      });
-      return last.done();
-    }));
-    EXPECT_GE(fewest, kRows / 8 * 7) << name;
-    EXPECT_EQ(append_counts(table).offered != 0, by_steward);
-    EXPECT_TRUE(unlocked.get());
-  }
+TEST_P(StewardsDrops, KilledSubmitterEmptiesTightColumn) {
+  expect_backlog_spares_rows(kLimit, kLimit - 3 * detail::kLineBytes);
+}
+
+TEST_P(StewardsDrops, KilledSubmitterEmptiesColumnWithNoRoomToSpare) {
+  expect_backlog_spares_rows(kLimit, kLimit);
 }
 
 TEST_P(StewardsDrops, LeaveTheHeadsThatAGuardsDo) {

@@ -114,26 +114,25 @@ TEST_F(Offers, DamagedRecordStrandsOffer) {
   EXPECT_FALSE(flush(cast.sender.table));
 }
 
-// What a reader sees at any moment is what the holder's death would leave. The limit leaves a page free, and
-// each submission takes a line.
-TEST(OffersToAKeptColumn, KilledServingHolderDropsKeptRows) {
-  constexpr std::uint64_t kLimit = 4 * kPage, kRows = kLimit / detail::kLineBytes;
+// What a reader sees at any moment is what the holder's death would leave. Each submission takes a line.
+void expect_backlog_spares_rows(std::uint64_t size, std::uint64_t limit) {
+  const std::uint64_t rows = limit / detail::kLineBytes;
   bool offered = false;
   Scene scene{1, table_with_offers()};
-  Serving cast{scene, kLimit + kPage};
-  cast.other.keep({.bytes = kLimit}).value();
-  for (std::uint64_t row = 0; row < kRows; ++row) cast.other.append(bytes("old")).value();
+  Serving cast{scene, size};
+  cast.other.keep({.bytes = limit}).value();
+  for (std::uint64_t row = 0; row < rows; ++row) cast.other.append(bytes("old")).value();
   std::vector<Submission> backlog;
   cast.sender.process.at_mark("offer.sent", [&] { offered = true; });
   cast.start([&] {
-    while (backlog.size() < kRows) backlog.push_back(cast.sent.submit(bytes("new")).value());
+    while (backlog.size() < rows) backlog.push_back(cast.sent.submit(bytes("new")).value());
   });
   ASSERT_TRUE(scene.world.run_until([&] { return offered; }));
 
   const detail::Layout& layout = scene.world.layout();
   const detail::DomainEntry entry = scene.entry("x");
   const detail::Ring ring{scene.world.memory(), layout, entry};
-  std::uint64_t fewest = kRows;
+  std::uint64_t fewest = rows;
   cast.holder.process.resume();
   ASSERT_TRUE(scene.world.run_until([&] {
     std::ignore = detail::attempt([&] {  // A line may be in the middle of a write.
@@ -143,8 +142,20 @@ TEST(OffersToAKeptColumn, KilledServingHolderDropsKeptRows) {
     });
     return backlog.back().done();
   }));
-  EXPECT_GE(fewest, kRows / 8 * 7);
+  // A drop takes an eighth. With no room at all, even one write has a drop before its commit.
+  EXPECT_GE(fewest, rows / 8 * (limit < size ? 7 : 6));
   for (const Submission& submission : backlog) EXPECT_TRUE(submission.wait().value());
+}
+
+TEST(OffersToAKeptColumn, KilledServingHolderDropsKeptRows) {
+  expect_backlog_spares_rows(5 * kPage, 4 * kPage);
+}
+
+TEST(OffersToAKeptColumn, KilledSubmitterEmptiesTightColumn) {
+  for (const std::uint64_t size : {kPage, 4 * kPage}) {
+    for (const std::uint64_t spare : {0, 3})
+      expect_backlog_spares_rows(size, size - spare * detail::kLineBytes);
+  }
 }
 
 class OffersOnAFullDisk : public Offers {

@@ -9,7 +9,7 @@
 
 namespace fablock::detail {
 
-// Any commit has room for one such parcel. See lines_beyond_limit().
+// Nearly any commit has room for one such parcel. See lines_to_join().
 inline constexpr std::uint64_t kLinesOfASmallParcel = Layout::kPageBytes / kLineBytes;
 
 class MailboxPath final : public Path {

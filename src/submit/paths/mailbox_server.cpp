@@ -112,8 +112,8 @@ void MailboxServer::store_own_jobs(Served& served, const Owner& owner, Time now)
 
 void MailboxServer::store_parcel(Served& served, Owner& owner, const Parcel& parcel, Time now) {
   if (parcel.header.epoch != owner.grant().epoch || served.closing) return;  // O1
-  std::uint64_t lines = 0;
-  for_each_row(parcel.rows, [&](Bytes row) { lines += frame_lines(row.size()); });
+  std::uint64_t rows = 0, lines = 0;
+  for_each_row(parcel.rows, [&](Bytes row) { ++rows, lines += frame_lines(row.size()); });
   const auto is_current = [&](const SourceStamp& stamp) {
     return served.column->openings.is_current(owner, stamp.opening);
   };
@@ -122,7 +122,7 @@ void MailboxServer::store_parcel(Served& served, Owner& owner, const Parcel& par
   // part them. So even the first parcel of a commit must keep to the commit's room.
   const auto makes_room = [&] {
     const std::uint64_t stored = *served.end - owner.tail();
-    const bool may_be_too_much = stored != 0 || lines > kLinesOfASmallParcel;
+    const bool may_be_too_much = stored != 0 || rows > 1;
     if (may_be_too_much && stored + lines > lines_of_a_commit(*served.holding)) return false;
     const Result<> room = attempt([&] { require_lines(*served.column, owner, *served.end, lines); });
     if (room.is(Errc::revoked)) room.value();
@@ -135,12 +135,10 @@ void MailboxServer::store_parcel(Served& served, Owner& owner, const Parcel& par
     return;
   }
   Position end = *served.end;
-  std::uint64_t rows = 0;
   const Result<> stored = attempt([&] {
     OfferName name = offer_name(parcel.header.checksum);
     for_each_row(parcel.rows, [&](Bytes row) {
       end = owner.store(end, {.offer = std::exchange(name, 0), .stamped = parcel.header.stamped != 0}, row);
-      ++rows;
     });
   });
   if (!found_space(served, stored, now)) return;

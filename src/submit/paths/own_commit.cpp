@@ -45,9 +45,8 @@ std::uint64_t lines_of_a_commit(Holding& holding) {
   if (owner.ring.entry.dataset || owner.kept_lines() == kNoLimit) return kMaxPosition;
   const std::uint64_t capacity = owner.ring.capacity();
   const std::uint64_t lap = std::min(capacity, owner.kept_lines());
-  const std::uint64_t spare = lines_beyond_limit(capacity, lap);
   const std::uint64_t known_free = capacity - std::min(capacity, owner.tail() - owner.memory.known_head);
-  return spare == 0 ? lap : std::min(lap, std::max(spare, known_free));
+  return std::min(lap, std::max(lines_to_join(capacity, lap), known_free));
 }
 
 std::uint64_t lines_in(const JobRun& run) {

@@ -7,7 +7,7 @@
 namespace fablock::detail {
 
 // How many lines separate writes may take in one commit. Retention drops only committed rows, so a column
-// with a limit takes one lap at most. See also lines_beyond_limit().
+// with a limit takes one lap at most. See also lines_to_join().
 std::uint64_t lines_of_a_commit(Holding& holding);
 
 // Says which of a column's first jobs one commit has room for. A dataset's log is small, so making this may
