@@ -1,6 +1,6 @@
 # appends-confirmed-into-deleted-file
 
-State: open.
+State: fixed.
 
 **Who found it.** A model that checked the manual against the programs. It stood there as a caveat.
 
@@ -8,6 +8,10 @@ State: open.
 
 **Cause.** Peers look for their file every 250 ms.
 
-**Fix.** None has been built. Only a system call between each commit and its receipt would close that. The rows just before the deletion are lost in the same way, and [a new format of that name waits](recreated-file-runs-two-commands.md) until the old peers have noticed. A file that is moved over the old one does not.
+**Fix.** A life's `Fabric::complete()`, which comes before every receipt and grant, now asks the kernel for the file's count of links. With none left, the life ends. That covers a deletion, and a file that is moved over the old one.
 
-**Test.** `test_appends_confirmed_into_deleted_file`, an expected failure.
+**Test.** `test_appends_confirmed_into_deleted_file`, for both of those, an append and a submission, and both back ends.
+
+**Cost.** An append by path makes two system calls, where it made none. From Python on a crowded machine, its processor time rose from 6.7-7.1 to 8.5-10.5 µs on the shim, and from 5.3-5.7 to 7.6-8.4 µs on `direct`, in three runs each. A DAX device and a server's clients pay nothing.
+
+**Not chosen.** A `stat` of the path would also notice at once that the file has been moved. But it walks the path each time, and a moved file still has every row, so that is left to the look every 250 ms. So is a file that keeps another name, as it does on NFS. A look at each counted write would cost one call for each store on `direct`. `inotify` needs no call, but its word can come after the next receipt.

@@ -4,7 +4,7 @@ import shutil
 
 import pytest
 
-from known import known_bug, promised, promised_outcome
+from known import promised, promised_outcome
 from peers import Peer
 
 SMALL = dict(name="live/region", peers=4, domains=8, size="16M")
@@ -34,13 +34,18 @@ def test_recreated_file_runs_two_commands(scene, way):
         assert status == 0 and old.finish()[0] == 75, said
 
 
-@known_bug(steady=False)
-def test_appends_confirmed_into_deleted_file(scene):
+@pytest.mark.parametrize("backend", ["shim", "direct"])
+@pytest.mark.parametrize("row", ["events.append(b'after')", "events.submit(b'after').wait()"])
+@pytest.mark.parametrize("way", ["os.unlink(region)", "os.rename(other, region)"])
+def test_appends_confirmed_into_deleted_file(scene, way, row, backend):
     (scene.folder / "live").mkdir()
-    peer = Peer(scene, region := scene.region(**SMALL))
+    region = scene.region("--fabric", backend, **SMALL)
+    other = scene.region("--fabric", backend, **{**SMALL, "name": "other"})
+    peer = Peer(scene, region)
+    peer.run(f"region, other = {region!r}, {other!r}")
     peer.run("events = table.column('events'); events.append(b'before')")
-    outcome = peer.attempt(f"os.unlink({region!r}); events.append(b'after')")
-    promised_outcome(outcome, "Revoked", "UnknownOutcome", bug="done")
+    outcome = peer.attempt(f"{way}; {row}")
+    promised_outcome(outcome, "Revoked", "UnknownOutcome", "BadRegion", bug="done")
 
 
 def test_a_deleted_files_guards_are_lost_once_the_name_is_formatted_again(scene):

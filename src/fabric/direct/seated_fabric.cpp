@@ -180,6 +180,11 @@ bool SeatedFabric::is_here(const PoolFile& file, Seat seat, Life life) {
   });
 }
 
+void SeatedFabric::complete() {
+  DirectFabric::complete();
+  file_.require_undeleted();
+}
+
 void SeatedFabric::check_access() {
   if (file_.mapping().lost()) file_.mapping().fail_lost(Errc::revoked);
   if (closed()) fail(Errc::revoked, "life ", life_, " of seat ", seat_, " is revoked");

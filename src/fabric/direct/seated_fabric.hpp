@@ -21,6 +21,7 @@ class SeatedFabric final : public DirectFabric {
   void store(Address address, std::span<const std::byte> bytes) override;
   void post_all(std::span<const Post> posts) override;
   void flush(Address address, std::size_t size) override;
+  void complete() override;
   void discard(Address address, std::uint64_t size) override;
   void expedite() override;
 

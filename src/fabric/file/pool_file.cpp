@@ -226,6 +226,15 @@ void PoolFile::require_present(Errc code) const {
   if (joined_) keep_visits_rising(now);
 }
 
+// A file that never had a name may still have a path, as in /proc.
+void PoolFile::require_undeleted() const {
+  struct stat status {};
+  if (!visits_ || fstat(medium_.descriptor(), &status) != 0 || status.st_nlink != 0) return;
+  if (Fate present = Fate::present; !medium_.still_named())
+    fate_.compare_exchange_strong(present, Fate::replaced);
+  require_present(Errc::revoked);
+}
+
 bool PoolFile::continues(const PoolFile& lost) const {
   return visits_ && medium_.identity() == lost.medium_.identity() && label_.id == lost.label_.id &&
          lost.fate_ != Fate::replaced && visits_->count() >= lost.visits_seen_;

@@ -110,6 +110,9 @@ class PoolFile {
   // Fails with `code` once the file has been deleted, moved, overwritten or cut short, or its disk has
   // refused a write. It looks a few times a second.
   void require_present(Errc code) const;
+  // A life calls it before it confirms anything. It fails with Errc::revoked at once if the file has lost its
+  // last name, which only a system call can tell.
+  void require_undeleted() const;
   // Whether the mapping, or that of a mark, has been given up.
   bool is_lost() const { return mapping_.lost() || (visits_ && visits_->lost_a_mark()); }
   // Whether this is the same file and pool as that one, and no older than it was last seen to be.

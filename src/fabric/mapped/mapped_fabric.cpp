@@ -41,8 +41,12 @@ class MappedFabric final : public Fabric {
   void flush(Address address, std::size_t size) override { shim().flush(address, size); }
   void invalidate(Address address, std::size_t size) override { shim().invalidate(address, size); }
   void fence() override { shim().fence(); }
-  void complete() override { shim().complete(); }
   void expedite() override { beats = true; }
+
+  void complete() override {
+    shim().complete();
+    if (access_.gate) access_.file.require_undeleted();
+  }
 
   // A full disk fails the store, rather than some later write-back.
   void store(Address address, std::span<const std::byte> bytes) override {
