@@ -204,6 +204,14 @@ void Peer::unbind_ended_lives(const Tenure& present) {
 }
 
 void Peer::report(const Tenure& tenure, const Error& error) {
+  if (error.code() == Errc::corrupt) {
+    // A read that a revocation overtook may have seen the next owner's writes.
+    const Result<> lasted = attempt([&] {
+      const UnlessSilent briefly(platform_, tenure.member->fabric);
+      tenure.member->fabric.complete();
+    });
+    if (lasted.is(Errc::revoked)) report(tenure, lasted.error()), lasted.value();
+  }
   if (error.code() != Errc::revoked) return;
   tenure.member->over = true;
   tenure.guards->note_end();

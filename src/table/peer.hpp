@@ -51,7 +51,7 @@ class Peer : public std::enable_shared_from_this<Peer> {
   std::shared_ptr<Tenure> any_tenure(Time deadline) { return await_tenure(deadline, /*tells=*/!rejoin_); }
   // As tenure(), for calls that many threads make at once.
   std::shared_ptr<Tenure> shared_tenure(Time deadline) { return tenure_copies_.get(*this, deadline); }
-  // Passes on an error met in `tenure`. After Errc::revoked, later calls wait for the next life.
+  // After Errc::revoked, later calls wait for the next life. Errc::corrupt in a revoked life throws that.
   void report(const Tenure& tenure, const Error& error);
 
   // Runs `body`, which uses `tenure`, and reports what it throws.

@@ -211,6 +211,27 @@ TEST(RetainedDatasets, DeadWritersBatchDropsKeptRows) {
   });
 }
 
+TEST(RetainedDatasets, RevokedKeepSaysCorrupt) {
+  for (std::uint64_t seed = 0; seed < 2; ++seed) {
+    at_every_step([&](std::uint64_t step) {
+      Scene scene(seed, {.peers = 3, .domains = 4, .size = 1 << 20});
+      Peer &victim = scene.join(), &heir = scene.join();
+      const Dataset mine = samples(victim.table, kMinDatasetBytes), theirs = samples(heir.table, 0);
+      theirs.keep({.bytes = kMinDatasetBytes}).value();
+      for (sim::SampleId id = 0; id < 300; id += 50) append_samples(theirs, id, 50).value();
+      const auto overtake = [&] {
+        scene.revoke(victim);
+        for (sim::SampleId id = 300; id < 1000; id += 50) append_samples(theirs, id, 50).value();
+      };
+      Result<> kept;
+      const bool struck =
+          scene.interrupt(victim, step, overtake, [&] { kept = mine.keep({.bytes = kMinDatasetBytes / 4}); });
+      EXPECT_TRUE(kept || kept.is(Errc::revoked)) << kept.error().what();
+      return struck;
+    });
+  }
+}
+
 TEST(RetainedDatasets, AreWholeAfterACrashAtAnyStepOfADrop) {
   at_every_crash(4, [](Scene& scene, std::uint64_t step, sim::Fate fate) {
     Peer &victim = scene.join(), &heir = scene.join();

@@ -36,7 +36,7 @@ Receipt RowQueue::append(NewJob& made, Time deadline) {
   }
   paths_.leave_work_to_tasks();
   // A revocation may be that of another table.
-  if (job->receipt.error && (!fence.needs_confirming() || tenure->member->over))
+  if (job->receipt.is(Errc::revoked) && (!fence.needs_confirming() || tenure->member->over))
     context_.peer.report(*tenure, *job->receipt.error);
   return std::move(job->receipt);
 }
