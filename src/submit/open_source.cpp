@@ -39,8 +39,10 @@ void OpenSource::close(std::uint64_t offset, const Error& cause) {
 void OpenSource::enter(SourceStep& step) {
   step.previous = queued_.load(std::memory_order_relaxed);
   const std::uint64_t due = due_.load(std::memory_order_relaxed);
-  if (!cause_ && step.previous < due && due < step.offset)
-    close(due, {Errc::invalid_argument, "its call took nothing, and was not made again"});  // [failed-call]
+  for (const std::uint64_t owed : {due, taken_back_}) {
+    if (cause_ || owed <= step.previous || step.offset <= owed) continue;
+    close(owed, {Errc::invalid_argument, "its call took nothing, and was not made again"});  // [failed-call]
+  }
   if (cause_) throw refusal();
   if (step.offset <= step.previous) {
     fail(Errc::invalid_argument, "the offsets of the source '", name_, "' must rise, and ", step.offset,
@@ -58,6 +60,7 @@ void OpenSource::end(SourceStep& step, const Receipt& receipt, bool caller_waite
                              queued_.load(std::memory_order_relaxed) == step.offset;
   if (!may_try_again) return close(step.offset, *receipt.error);
   queued_.store(step.previous, std::memory_order_relaxed);
+  taken_back_ = std::max(taken_back_, step.offset);
   expect(step.offset);
 }
 

@@ -67,6 +67,9 @@ class alignas(kLineBytes) OpenSource {
   std::atomic<std::uint64_t> queued_;  // The last offset that has entered the queue.
   std::atomic<std::uint64_t> due_{0};  // If it is past that, it is the lowest that a call has tried since.
   std::atomic<bool> more_are_due_{false};
+  // The highest offset that has left the queue again. A call that began just before may have taken it for
+  // queued, and so replaced it in `due_`.
+  std::uint64_t taken_back_ = 0;
   std::uint64_t closed_at_ = ~std::uint64_t{0};
   std::unique_ptr<const Error> cause_;
   const std::string name_, column_;
