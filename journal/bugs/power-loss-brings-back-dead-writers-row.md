@@ -16,4 +16,4 @@ Found by a model that recorded the core under faults, by reading. It was shown l
 
 **Cost.** None outside a restore.
 
-**What is left.** Only the cuts in the head line are used, and a draft that is abandoned logs none. Within one hold no rule could tell: the disk is that of a history in which the abandoned row was the one committed. `test_power_loss_brings_back_abandoned_draft` is the expected failure.
+**What is left.** Only the cuts in the head line are used, and a draft that is abandoned logs none. Within one hold no rule could tell: the disk is that of a history in which the abandoned row was the one committed. So the restore cannot name it either. Only the writer could prevent it, by erasing an abandoned draft and syncing that before the next row, or by keeping a line of each draft back until its commit. The second adds a write to every commit. Neither is built. `test_power_loss_brings_back_abandoned_draft` is the expected failure.

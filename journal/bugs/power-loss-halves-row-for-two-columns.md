@@ -8,10 +8,10 @@ Found by a model that recorded the core under faults.
 
 **Cause.** The search for split rows knew of rows past a tail, but not of damaged ones.
 
-**Fix.** The restore names the column that keeps a part whose partner is damaged. It does not take that part out.
+**Fix.** The restore names the column that keeps a part whose partner is damaged. It does not take that part out. The doubt goes back round the circle, so of three or more columns each is named.
 
 **What failed.** At first a damaged part counted as lost, unless the damage began at the column's head, where it could be a truncation's erasure. A tester showed that [an erasure can start anywhere](restore-empties-partner-of-truncated-column.md), so that lost synced rows, and it was undone.
 
-**Test.** `UnwrittenPages.PowerLossHalvesRowForTwoColumns` requires the name, and is an expected failure for the half row.
+**Test.** `UnwrittenPages.PowerLossHalvesRowForTwoColumns` requires the names, and is an expected failure for the half row.
 
-**What is left.** Zeros from a page that was never written and zeros from an erasure look alike. Syncing the head line before an erasure would tell them apart after a loss of power, at the price of a sync for each drop by path. It would not in a file that `cp` read during a drop, whose head is older than its rows too. And that sync forces out the page of the lock's record ahead of the rows that it commits, which is the very state that halves a row. Of three or more columns, only the one that links to the damaged part is named.
+**What is left.** Zeros from a page that was never written and zeros from an erasure look alike. Syncing the head line before an erasure would tell them apart after a loss of power, at the price of a sync for each drop by path. It would not in a file that `cp` read during a drop, whose head is older than its rows too. And that sync forces out the page of the lock's record ahead of the rows that it commits, which is the very state that halves a row.

@@ -108,6 +108,7 @@ class RestoreCommand {
       if (mark)
         pool_losses_ = {
             {{}, text("the file lacks writes, or may: the mark ", *mark, " remembers later state")}};
+      options_.lacks_writes = !pool_losses_.empty();
       refuse_losses_in(pool);
       refuse_early(pool, here_, options_);
       files_.note(pool_id_, pool_losses_);
@@ -150,7 +151,8 @@ class RestoreCommand {
     pool_id_ = survey.pool_id;
     for (const std::string& sentence : survey.losses) pool_losses_.push_back({{}, sentence});
     files_.recall(pool_id_, pool_losses_);
-    options_.ordered_writes = pool_losses_.empty();
+    options_.lacks_writes = !pool_losses_.empty();
+    options_.ordered_writes = !options_.lacks_writes;
     const auto pool = attempt([&] { return open_pool(url, open_); });
     if (!arguments_.accept_loss) refuse_foreseen_losses(pool, kUnchanged);
     const bool in_service = pool && refuse_early(**pool, here_, options_);

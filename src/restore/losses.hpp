@@ -19,6 +19,7 @@ class Losses {
   }
   void take(const DomainEntry& from, const FoundFrame& row, const FrameBody& body);
   void take(TakenRow row);
+  bool any() const { return !named_.empty(); }  // While no task adds to them.
   const RestoreOptions& options() const { return options_; }
   // Hands over what is new. It must come before the writes that would keep a second run from finding it.
   void keep();

@@ -199,11 +199,17 @@ class Restorer {
     fabric_->complete();
   }
 
-  void find_rows_to_take_out() {
-    std::vector<Position> tails(layout_.geometry().domains + 1, read_root(*fabric_, layout_).position_floor);
-    for (const auto& [index, state, tail] : salvage_.vacant) tails[index] = std::max(tails[index], tail);
-    for (const RestoredColumn& column : columns_) tails[column.entry().index] = column.bounds().tail;
-    SplitRows split(std::move(tails));
+  std::vector<Bounds> bounds_by_index() const {
+    const Position floor = read_root(*fabric_, layout_).position_floor;
+    std::vector<Bounds> bounds(layout_.geometry().domains + 1, {floor, floor});
+    for (const auto& [index, state, tail] : salvage_.vacant) {
+      if (tail > floor) bounds[index] = {tail, tail};
+    }
+    for (const RestoredColumn& column : columns_) bounds[column.entry().index] = column.bounds();
+    return bounds;
+  }
+
+  void find_split_rows(SplitRows& split) {
     do {
       for (const bool long_ones : {false, true}) {
         const auto scan = [&](RestoredColumn& column) {
@@ -215,6 +221,15 @@ class Restorer {
       }
       fabric_->complete();
     } while (split.next_round());
+  }
+
+  void find_rows_to_take_out() {
+    SplitRows split(bounds_by_index());
+    find_split_rows(split);
+    if (options_.lacks_writes || losses_.any()) {
+      split.doubt_drops();
+      find_split_rows(split);
+    }
     std::vector<ScannedColumn> scanned;
     std::vector<Extent> owned;
     for (const RestoredColumn& column : columns_) {

@@ -32,6 +32,7 @@ struct RestoreOptions {
   // Each stripe is as it was at one moment, as a server keeps it, and a file that has all its writes. A
   // power loss under a mapping can leave a row without the record that committed it.
   bool ordered_writes = false;
+  bool lacks_writes = false;  // A server or a mark says so, though the table may show no loss.
   bool rehearsal = false;  // It leaves out the locks' slots, which are most of a table and tell of no loss.
   // A rehearsal has found no loss, and nobody has written since. So no row is damaged, or has lost a part.
   bool rehearsed = false;

@@ -203,9 +203,18 @@ void RestoredColumn::deliver() {
 
 void RestoredColumn::scan(SplitRows& split) {
   const bool first = !std::exchange(scanned_, true);
-  if (!first &&
-      std::ranges::none_of(partners_, [&](DomainIndex index) { return split.lost_rows_last_round(index); }))
-    return;
+  const bool has_news =
+      (split.doubts_drops() && std::exchange(names_dropped_parts_, false)) ||
+      std::ranges::any_of(partners_, [&](DomainIndex index) { return split.lost_rows_last_round(index); });
+  if (!first && !has_news) return;
+  std::vector<Bounds> doubted;
+  const auto doubt = [&](const Bounds& row) {
+    if (split.is_in_doubt(entry().index, row.tail)) return;
+    ++rows_in_doubt_;
+    first_in_doubt_ = std::min(first_in_doubt_, row.head);
+    if (doubted.empty() || doubted.back().tail != row.head) doubted.push_back(row);
+    doubted.back().tail = row.tail;
+  };
   const auto take_out = [&](Position at, const FrameHeader& header, const FrameBody& body) {
     split.add_gone(entry().index, at + frame_lines(header.size));
     split_[at] = {header, {body.contents.begin(), body.contents.end()}};
@@ -221,7 +230,8 @@ void RestoredColumn::scan(SplitRows& split) {
     partners_.insert(header.partner);
     if (body.withdrawn()) return split.add_gone(entry().index, at + frame_lines(header.size));
     if (split.is_gone(header.partner, *body.link)) take_out(at, header, body);
-    if (split.is_in_doubt(header.partner, *body.link)) in_doubt_.insert(at);
+    if (split.is_in_doubt(header.partner, *body.link)) doubt({at, at + frame_lines(header.size)});
+    names_dropped_parts_ |= first && split.was_dropped(header.partner, *body.link);
   };
   std::vector<Bounds> damaged;
   // A dataset can bear some damage with no loss, and an annex is set right from the rows.
@@ -232,6 +242,7 @@ void RestoredColumn::scan(SplitRows& split) {
     damaged.insert(damaged.end(), rows.skipped.begin(), rows.skipped.end());
     from = rows.next;
   }
+  for (const Bounds& stretch : doubted) split.add_damage(entry().index, stretch, SplitRows::Fate::in_doubt);
   if (!first) return;
   for (const Bounds& stretch : damaged) find_half_withdrawn(stretch, take_out);
   std::erase_if(damaged, [&](const Bounds& stretch) { return split_.contains(stretch.head); });
@@ -311,9 +322,9 @@ void RestoredColumn::take_rows_out_of_bounds() {
 }
 
 void RestoredColumn::take_split_rows() const {
-  if (!in_doubt_.empty()) {
-    losses_.name(entry().name, "it keeps ", count_of(in_doubt_.size(), "row"), ", from position ",
-                 *in_doubt_.begin(), ", that another column has either lost or dropped its part of");
+  if (rows_in_doubt_ != 0) {
+    losses_.name(entry().name, "it keeps ", count_of(rows_in_doubt_, "row"), ", from position ",
+                 first_in_doubt_, ", that another column has either lost or dropped its part of");
   }
   if (split_.empty()) return;
   for (const auto& [at, row] : split_) losses_.take(entry(), {at, row.header}, {row.contents});

@@ -85,7 +85,9 @@ class RestoredColumn {
   DatasetState dataset_;
   std::set<DomainIndex> partners_;
   std::map<Position, SplitRow> split_;
-  std::set<Position> in_doubt_;
+  bool names_dropped_parts_ = false;  // No round has doubted those yet.
+  std::size_t rows_in_doubt_ = 0;
+  Position first_in_doubt_ = kMaxPosition;
   std::vector<Bounds> cut_off_;
   std::vector<Bounds> strays_;  // Runs of the rows that were out of bounds.
 };

@@ -1,6 +1,6 @@
 // Finds the rows for several columns that one of them has lost. Each part of such a row names the next, in a
 // circle. The part before a lost one finds out in the first round, the one before that in the second, and so
-// on.
+// on. A part that is damaged or dropped breaks the circle, so the parts before it can only be in doubt.
 #pragma once
 
 #include <map>
@@ -15,15 +15,24 @@ class SplitRows {
  public:
   enum class Fate : std::uint8_t { kept, in_doubt, gone };
 
-  // For each index, the position after which its column has nothing. Deleted rows are not lost.
-  explicit SplitRows(std::vector<Position> tails) : tails_(std::move(tails)) {}
+  // For each index, where its column has rows. Those before were dropped or deleted, and are not lost.
+  explicit SplitRows(std::vector<Bounds> bounds) : bounds_(std::move(bounds)) {}
 
   // Whether the row that ends there has been lost or taken out, as far as earlier rounds know.
   bool is_gone(DomainIndex index, Position end) const {
-    return index < tails_.size() && (end > tails_[index] || fate_of(index, end) == Fate::gone);
+    return index < bounds_.size() && (end > bounds_[index].tail || fate_of(index, end) == Fate::gone);
   }
-  bool is_in_doubt(DomainIndex index, Position end) const { return fate_of(index, end) == Fate::in_doubt; }
+  bool is_in_doubt(DomainIndex index, Position end) const {
+    return fate_of(index, end) == Fate::in_doubt || (doubts_drops_ && was_dropped(index, end));
+  }
+  bool was_dropped(DomainIndex index, Position end) const {
+    return index < bounds_.size() && end <= bounds_[index].head;
+  }
   bool lost_rows_last_round(DomainIndex index) const { return news_.contains(index); }
+
+  // For once anything is known to be lost, between two rounds. A dropped part may have named a lost one.
+  void doubt_drops() { doubts_drops_ = true; }
+  bool doubts_drops() const { return doubts_drops_; }
 
   // Any thread may say so, during a round.
   void add_gone(DomainIndex index, Position end) { add_damage(index, {end - 1, end}, Fate::gone); }
@@ -54,7 +63,8 @@ class SplitRows {
     return covers ? found->second.fate : Fate::kept;
   }
 
-  std::vector<Position> tails_;
+  std::vector<Bounds> bounds_;
+  bool doubts_drops_ = false;
   Stretches known_;
   std::set<DomainIndex> news_;
   std::mutex mutex_;

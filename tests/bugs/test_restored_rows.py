@@ -12,8 +12,8 @@ from servers import Server, url_of
 from test_stewards_tokens import GET_BUSY, token_from_a_steward
 
 
-@known_bug
-def test_restore_halves_row_past_truncated_column(scene):
+def restore_past_truncated_column(scene):
+    """Gives the region's URL, and what its restore said."""
     region = scene.region("--stripes", 2, peers=4, domains=8, size="32M")
     servers = [Server(scene, f"{region}.{stripe}", "--stripe", stripe) for stripe in (0, 1)]
     for server in servers:
@@ -36,8 +36,19 @@ def test_restore_halves_row_past_truncated_column(scene):
     victim.process.end(signal.SIGTERM)
     copy(old, victim.path)
     victim.start()
-    scene.fablock("restore", "--accept-loss", "--above", 10**9, url)
+    said = scene.fablock("restore", "--accept-loss", "--above", 10**9, url)
     assert scene.fablock("cat", url, "ledger") == "first"
+    return url, said
+
+
+def test_restore_names_row_that_it_may_have_halved(scene):
+    _, said = restore_past_truncated_column(scene)
+    promised("orders: it keeps 2 rows" in said, said)
+
+
+@known_bug
+def test_restore_halves_row_past_truncated_column(scene):
+    url, _ = restore_past_truncated_column(scene)
     promised(scene.fablock("cat", url, "orders") == "first", "the second order is in one column only")
 
 

@@ -68,10 +68,42 @@ TEST_F(UnwrittenPages, PowerLossHalvesRowForTwoColumns) {
   const Copy extent = copy_extent("ledger");
   order("late");
   put_back(extent);
-  EXPECT_TRUE(names(restore(), "audit"));
+  const detail::Restored restored = restore();
+  EXPECT_TRUE(names(restored, "audit"));
+  EXPECT_TRUE(names(restored, "orders"));
   EXPECT_EQ(rows("orders"), rows("audit"));
   EXPECT_EQ(rows("orders").at(0), "synced");
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(rows("orders"), Texts{"synced"}), "late");
+}
+
+TEST_F(UnwrittenPages, RowsWithADroppedPartAreNamedOnlyBesideALoss) {
+  const Texts all{"audit", "orders", "queue", "ledger"};
+  append_all(columns(all), bytes("synced")).value();
+  append_all(columns({"left", "right"}), bytes("whole")).value();
+  truncate_all(std::array{column("queue")}).value();
+  EXPECT_THAT(restore().losses, IsEmpty());
+
+  const Copy extent = copy_extent("ledger");
+  append_all(columns(all), bytes("late")).value();
+  truncate_all(std::array{column("queue")}).value();
+  put_back(extent);
+  const detail::Restored restored = restore();
+  for (const std::string name : {"audit", "orders", "ledger"}) EXPECT_TRUE(names(restored, name)) << name;
+  for (const std::string name : {"queue", "left", "right"}) EXPECT_FALSE(names(restored, name)) << name;
+  EXPECT_EQ(rows("orders"), (Texts{"synced", "late"}));
+}
+
+// The log's pages reach the disk, and the blocks' do not.
+TEST_F(UnwrittenPages, LogsNextLapOvertakesItsBlock) {
+  append_singly(events(), 0, 10);
+  const detail::Extent extent = entry("events").extent;
+  const Copy blocks = copy(extent.address + extent.size / 16, extent.size - extent.size / 16);
+  append_singly(events(), 1000, 1100);
+  put_back(blocks);
+  EXPECT_TRUE(names(restore(), "events"));
+  EXPECT_THAT(faults(), IsEmpty());
+  const Ids kept = ids_in(events());
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(std::ranges::count(kept, 0), 1) << "the first row is gone", "is gone");
 }
 
 TEST_F(UnwrittenPages, RestoreEmptiesPartnerOfTruncatedColumn) {
