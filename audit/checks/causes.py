@@ -55,6 +55,16 @@ def overlaps(spans: Iterable[Span], call: Call, aftermath: int) -> bool:
     return any(began <= call["end"] and start <= ended + aftermath for began, ended in spans)
 
 
+def repeats_a_loss(call: Call) -> bool:
+    """A flush reports what was lost since its thread's last one, however long ago that was. The cause is
+    judged at the submission."""
+    return call["op"] == "flush" and any(
+        each["result"].replace("fenced", "revoked") == call["result"]
+        for each in call.client.calls.values()
+        if ("submission" in each or each.get("submits")) and each["start"] < call["end"]
+    )
+
+
 def faults_of(history: History, host: str, kinds: Container[str] | None = None) -> list[Span]:
     return [
         (call["start"], call["end"])
@@ -96,6 +106,7 @@ def failures_have_causes(history: History, verdict: Verdict) -> None:
         silent = silences(history, client.host, [client])
         for call in client.calls.values():
             if call["result"] == "refused":
-                verdict.require(overlaps(disks, call, aftermath), "no server had a wrong disk", call)
+                explained = overlaps(disks, call, aftermath) or repeats_a_loss(call)
+                verdict.require(explained, "no server had a wrong disk", call)
             elif call["result"] == "unavailable" and verdict.quiet and history.has_every_fault():
                 verdict.require(overlaps(silent, call, AFTERMATH), "no fault or stall explains it", call)

@@ -3,6 +3,7 @@
 import time
 from collections import defaultdict
 
+from audit.checks.causes import repeats_a_loss
 from audit.checks.lives import lapses
 from audit.checks.verdict import Verdict
 from audit.record import NEVER, SECOND, Call, Client, History
@@ -31,7 +32,8 @@ def no_life_ends(history: History, verdict: Verdict) -> None:
     limits = {client: first_lapse(history, client) - client.booted for client in history.clients}
     calls = [call for call in history.calls() if call["end"] < limits[call.client]]
     for call in calls:
-        verdict.require(call["result"] != "revoked", "no fault struck this peer", call)
+        lives_on = call["result"] != "revoked" or repeats_a_loss(call)
+        verdict.require(lives_on, "no fault struck this peer", call)
         if call["op"] == "pulse":
             verdict.require(call["result"] != "unknown_outcome", "an append was left in doubt", call)
         if "submission" in call:

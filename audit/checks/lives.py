@@ -1,6 +1,6 @@
 """That no life ends without a cause. A server's fault alone is none, nor is anything that befalls another."""
 
-from audit.checks.causes import AFTERMATH, WRONG_DISKS, Span, faults_of, overlaps
+from audit.checks.causes import AFTERMATH, WRONG_DISKS, Span, faults_of, overlaps, repeats_a_loss
 from audit.checks.verdict import Verdict
 from audit.record import SECOND, Client, History
 from audit.workload import BEAT, LIMIT_WHEN_BUSY
@@ -47,6 +47,7 @@ def revocations_have_causes(history: History, verdict: Verdict) -> None:
         causes = lapses(history, client) + faults_of(history, client.host, REVOCATIONS)
         for call in client.calls.values():
             explained = call["result"] != "revoked" or overlaps(causes, call, aftermath)
+            explained = explained or repeats_a_loss(call)
             if judged:
                 verdict.require(explained, "nobody revoked it, and it was heard within its lease", call)
             elif not explained:

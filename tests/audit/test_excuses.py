@@ -3,7 +3,7 @@ import json
 
 import pytest
 
-from audit.checks import failover, lives, locks
+from audit.checks import causes, failover, lives, locks
 from audit.checks.verdict import Verdict
 from audit.record import SECOND, History
 
@@ -116,3 +116,16 @@ def test_any_other_refusal_is_the_guards_death(tmp_path, check, name):
 
 def test_so_is_one_after_which_the_guard_only_fails(tmp_path):
     assert judge(failover.no_life_ends, tmp_path, refusal_beside_an_unlock(then="revoked")) == 2
+
+
+@pytest.mark.parametrize("check, result", [(causes.failures_have_causes, "refused"),
+                                           (lives.revocations_have_causes, "revoked")])
+@pytest.mark.parametrize("row_was_lost", [False, True])
+def test_a_late_flush_may_fail_only_for_a_row_that_was_lost(tmp_path, check, result, row_was_lost):
+    records = {
+        "conductor": [*call(1, "scenario", (0, 0), dead_after_ms=2000),
+                      *call(2, "fault", LONG, kind="old_disk", hosts=["alpha"])],
+        "victim": [*call(1, "append", SHORT, result if row_was_lost else "ok", submission="row"),
+                   *call(2, "flush", (60 * SECOND, 60 * SECOND), result)],
+    }
+    assert judge(check, tmp_path, records) == (0 if row_was_lost else 1)
