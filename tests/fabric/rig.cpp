@@ -10,6 +10,7 @@
 #include "sim/world.hpp"
 #include "tests/server/interleaver.hpp"
 #include "tests/server/proxy.hpp"
+#include "tests/support/child.hpp"
 #include "tests/support/temporary.hpp"
 #include "wire/url.hpp"
 
@@ -97,16 +98,21 @@ class MirroredRig : public FileRig {
  private:
   std::string region() override {
     if (ports_) return ports_->url();
-    const std::string& url = ports_.emplace(word::count_stripes(FileRig::region())).url();
+    const std::uint32_t stripes = word::count_stripes(FileRig::region());
+    const std::string& url = ports_.emplace(stripes).url();
+    const auto note_lead = [this](std::uint32_t stripe, auto /*term*/) { led_ |= 1U << stripe; };
     for (mirror::Number number = 0; number < mirror::kMirrors; ++number) {
       const word::ServerOptions options{
           .region = mirror::local_file(FileRig::region(), number), .listen = "", .memory = true};
       mirror::await_file(options, {url, number}, [] { return false; });
-      mirrors_.emplace_back(options, mirror::Place{url, number});
+      mirrors_.emplace_back(options, mirror::Place{url, number}, note_lead);
     }
+    // An opener waits only seconds for a leader, and busy cores can make the founding take longer.
+    if (!eventually([&] { return led_ == (1U << stripes) - 1; })) fail(Errc::unavailable, "no mirror leads");
     return url;
   }
 
+  std::atomic<unsigned> led_ = 0;  // A bit for each stripe.
   std::optional<mirror::LocalPorts> ports_;
   std::deque<mirror::MirrorServers> mirrors_;
 };

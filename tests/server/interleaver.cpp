@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <random>
 
+#include "platform/system.hpp"
 #include "wire/url.hpp"
 
 namespace fablock::test {
@@ -16,6 +17,7 @@ namespace {
 // A longer access is cut into larger pieces, so that it does not take all day.
 constexpr std::size_t kMaxPiecesOfAccess = 64;
 // As a real server does, it shows signs of life in a long run. Else the client would leave and ask again.
+// Each says that the run has gone further, since on busy cores its pieces can outlast a guard's patience.
 constexpr std::size_t kPiecesPerSignOfLife = 16;
 
 struct Piece {
@@ -103,8 +105,11 @@ class Interleaver::Relay {
       if (!is_ok(reply)) return reply;
       std::ranges::copy(View(reply).subspan(kReplyHeadBytes),
                         found.begin() + static_cast<std::ptrdiff_t>(read_at));
-      if (chance_() % std::min(pieces.size(), kPiecesPerSignOfLife) != 0) continue;
-      const bool wanted = client_.send(message(Status::working, std::uint64_t{0}));
+      const Time now = system_platform().now();
+      const bool is_due = now - spoken_ >= kWorkingEvery;
+      if (!is_due && chance_() % std::min(pieces.size(), kPiecesPerSignOfLife) != 0) continue;
+      spoken_ = now;
+      const bool wanted = client_.send(message(Status::working, kPacing));
       if (!wanted && !is_recorded(accesses)) break;
     }
     Bytes reply = server_.ask(run_head());
@@ -121,6 +126,7 @@ class Interleaver::Relay {
   Interleaver& owner_;
   RawChannel client_, server_;
   Stream* stream_ = nullptr;
+  Time spoken_{};
   std::mt19937_64 chance_{std::random_device()()};
   std::jthread thread_{[this] { serve(); }};
 };
