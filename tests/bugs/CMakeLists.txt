@@ -38,6 +38,9 @@ foreach(module IN LISTS modules)
   cmake_path(GET module STEM name)
   add_test(NAME bugs.${name} COMMAND Python::Interpreter -B -m pytest -q -p no:cacheprovider ${module})
   set_tests_properties(bugs.${name} PROPERTIES PROCESSORS 2 TIMEOUT 900 ENVIRONMENT FABLOCK_BUILD=${PROJECT_BINARY_DIR})
+  if(name MATCHES "^test_call_table_")  # Each runs eight cells at once.
+    set_tests_properties(bugs.${name} PROPERTIES PROCESSORS 4)
+  endif()
 endforeach()
 # Its real-time thread would stall other tests' peers.
 set_tests_properties(bugs.test_neighbours PROPERTIES RUN_SERIAL ON)

@@ -1,7 +1,8 @@
 """Makes a test for each cell of one column, and runs them side by side."""
+import multiprocessing
 import os
 import pathlib
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ProcessPoolExecutor
 
 import pytest
 
@@ -28,7 +29,9 @@ def column(fault, *languages):
         with Scene() as shared, pytest.MonkeyPatch.context() as patch:
             shared.set_environment(patch)
             patch.setenv("PYTHONPATH", f"{BUILD / 'python'}:{pathlib.Path(__file__).parents[1]}")
-            pool = ThreadPoolExecutor(min(8, 2 * len(os.sched_getaffinity(0))))
+            # In one interpreter, each cell's relays would wait whenever another cell starts a process.
+            at_once = min(8, 2 * len(os.sched_getaffinity(0)))
+            pool = ProcessPoolExecutor(at_once, multiprocessing.get_context("fork"))
             yield {name: pool.submit(run_cell, fault, name) for name in names}
             pool.shutdown(cancel_futures=True)
 
