@@ -78,6 +78,33 @@ def test_a_restore_goes_on_from_a_mirror_that_never_saw_a_row(scene):
     assert scene.grant(mirrors.url, "c")[0] > 100
 
 
+@pytest.mark.parametrize("left", [[1, 2], [1]], ids=["two", "one"])
+def test_second_return_to_backup_is_undone(scene, left):
+    """Files of the first return are left beside the second's, until the operator empties those mirrors."""
+    mirrors = Mirrors(scene).init().start().settle()
+    scene.fablock("append", mirrors.url, "c", stdin="saved\n")
+    scene.fablock("backup", mirrors.url, backup := scene.folder / "backup")
+
+    def go_back(above, kept):
+        mirrors.stop()
+        for number in set(range(3)) - set(kept):
+            mirrors.files[number].unlink()
+        copy(backup, mirrors.files[0])
+        scene.fablock("restore", "--above", above, mirrors.files[0])
+        mirrors.start()
+
+    go_back(1000, [])
+    scene.fablock("append", mirrors.settle().url, "c", stdin="given up\n")
+    go_back(2000, left)
+    eventually(lambda: "another region" in mirrors.said(0) or "lost their data" in mirrors.said(1) or
+               mirrors.settled())
+    promised("another region" in mirrors.said(0), mirrors.look())
+    for number in 1, 2:
+        mirrors.stop(number)
+        mirrors.files[number].unlink(missing_ok=True)
+    assert scene.fablock("cat", mirrors.start(1, 2).settle().url, "c") == "saved\n"
+
+
 def test_old_mirror_undoes_backup_restore(scene):
     mirrors = Mirrors(scene).init().start().settle()
     backup, given_up = scene.folder / "backup", scene.folder / "given-up"

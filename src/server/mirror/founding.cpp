@@ -49,11 +49,25 @@ bool Founding::counts_as_empty(const GroupReports& all) const {
   return !used(self_) && std::ranges::any_of(others(self_), used);  // rule: an unused file
 }
 
+Term Founding::era_of_file() const {
+  const std::chrono::nanoseconds restore(replica_.store().machine().state().access.restore);
+  return restore / std::chrono::milliseconds(1);  // rule: a restored file's era
+}
+
 Term Founding::least_term(const GroupReports& all) const {
   if (founded_ || all[self_].lost) return 0;
-  const std::chrono::nanoseconds restore(replica_.store().machine().state().access.restore);
-  const Term era = restore / std::chrono::milliseconds(1);  // rule: a restored file's era
-  return era * kTermsInEra;
+  return era_of_file() * kTermsInEra;
+}
+
+bool Founding::replaces(const Report& other) const {
+  const Term era = era_of(other.remains.term);
+  return !founded_ && replica_.has_log() && era != 0 && era < era_of_file();
+}
+
+bool Founding::may_repeat_left_over(const Report& other) const {
+  const bool is_empty = other.remains.index == 0 && other.pledged == 0 && !other.vouches_for(self_);
+  return !founded_ && replica_.has_log() && era_of_file() != 0 && is_empty &&
+         !not_left_over_[third(self_, other.mirror)];
 }
 
 bool Founding::commits_alone(bool has_the_only_log, bool lost) const {

@@ -10,6 +10,8 @@
 //                mirrors wait until the operator has taken all but one away.
 //   4. Alone.    A lone server that takes on mirrors goes on serving while it fills them. It stops committing
 //                alone when the first copy ends, and that copy has all that it committed so.
+//   5. Left over. Restored copies of one backup are one region, and Raft would refill a new one from the logs
+//                of an earlier one. So it does not speak to their mirrors until they have been emptied.
 #pragma once
 
 #include "server/mirror/group_reports.hpp"
@@ -38,15 +40,24 @@ class Founding {
   // A file that was restored by its path outranks the disks of the stripe that it replaces.
   Term least_term(const GroupReports& all) const;
 
+  // Whether this file has been restored since that mirror's stripe was founded, and has founded none itself.
+  bool replaces(const Report& other) const;
+  // An empty mirror may only be repeating the starts that such a one recalls, by which this file would look
+  // old. So they count only once the third has reported, and is no such one.
+  bool may_repeat_left_over(const Report& other) const;
+  void note_not_left_over(Number other) { not_left_over_[other] = true; }
+
   // For a leader that has not stored the founding yet.
   bool commits_alone(bool has_the_only_log, bool lost) const;
 
  private:
+  Term era_of_file() const;
   bool offers_used_file(const GroupReports& all, Number mirror) const;
 
   const Number self_;
   const Replica& replica_;
   bool founded_;
+  std::array<bool, kMirrors> not_left_over_{};
   std::array<WriteId, kMirrors> last_writes_{};
 };
 

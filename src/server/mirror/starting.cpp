@@ -81,15 +81,19 @@ bool Mirror::has_forgotten_nothing() const {
 void Mirror::on_report(ConnectionId connection, const Report& report, View body) {
   const auto [last_write, address] = ReportBody::decode(report, body);
   const StoreOptions& store = replica_.store().options();
-  if (report.region != store.label.id || report.stripe != store.stripe || report.mirror >= kMirrors ||
+  const bool foreign = report.region != store.label.id;
+  const bool left_over = !raft_ && founding_.replaces(report);
+  if (foreign || left_over || report.stripe != store.stripe || report.mirror >= kMirrors ||
       report.mirror == self_) {
-    refused_ =
-        text("the server at ", address, " is mirror ", report.mirror, " of stripe ", report.stripe,
-             report.region != store.label.id ? " of another region, or only one of the two files is a backup"
-                                             : "");
+    refused_ = text("the server at ", address, " is mirror ", report.mirror, " of stripe ", report.stripe,
+                    foreign     ? " of another region, or only one of the two files is a backup"
+                    : left_over ? " of another region, which an earlier restore of this backup made"
+                                : "");
     links_.send_on(connection, this->report(), std::as_bytes(std::span(addresses_[self_])));
     fail(Errc::refused, refused_);
   }
+  founding_.note_not_left_over(report.mirror);
+  if (incarnations_.disputes(self_, report.starts[self_]) && founding_.may_repeat_left_over(report)) return;
   const Start& sender = report.starts[report.mirror];
   bool news = false;
   for (const Number other : others(self_)) {
