@@ -23,7 +23,14 @@ def types_each_batch(source: object) -> bool:
 
 
 def _is_a_copy(column: Any, index: Any) -> bool:
-    return column.ndim == 1 and bool(index.equals(column.to_frame("index").set_index("index").index))
+    if column.ndim != 1:
+        return False
+    values = column.to_frame("index").set_index("index").index
+    if values.dtype == index.dtype:
+        return bool(index.equals(values))
+    # Between two types, equals() may round, or call equal values different.
+    same_nulls = bool((index.isna() == values.isna()).all())
+    return same_nulls and bool(index.dropna().tolist() == values.dropna().tolist())
 
 
 def with_index(source: Any) -> object:

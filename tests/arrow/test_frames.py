@@ -133,3 +133,18 @@ def test_pandas_index_named_as_column_vanishes(table, users):
     with pytest.raises(errors.InvalidArgument, match="both a column and the index are named 'user'"):
         counts.append(pandas.DataFrame({"user": [2, 1, 1]}, index=users).rename_axis("user"))
     assert stored(counts) == {"user": []}
+
+
+def test_equal_pandas_index_is_refused(table):
+    users = table.dataset("users", {"user": "int64"})
+
+    def frame(column, index):
+        return pandas.DataFrame({"user": pandas.array(column, "Int64")}, pandas.Index(index, name="user"))
+
+    users.append(frame([0, 1, 2], [0, 1, 2]).convert_dtypes())
+    users.append(frame([0, 1], pandas.RangeIndex(2)))
+    users.append(frame([7, None], [7, float("nan")]))
+    for column, index in ([7, None], [7, 8]), ([None, 7], [7, None]), ([2**53 + 1, 1], [2.0**53, 1]):
+        with pytest.raises(errors.InvalidArgument, match="their values differ"):
+            users.append(frame(column, index))
+    assert stored(users) == {"user": [0, 1, 2, 0, 1, 7, None]}
