@@ -5,16 +5,11 @@
 namespace fablock::detail {
 namespace {
 
-// After a timeout, the next look for waiters starts where this one did. But the bell may have been cleared
+// After a timeout the next look for waiters starts at `cursor` again, but the bell may have been cleared
 // (I5).
-void keep_turns_at_a_timeout(DomainView& view, Record& record, const auto& look) {
-  const Seat cursor = record.cursor;
-  const Result<> looked = attempt(look);
-  if (looked.is(Errc::timeout)) {
-    record.cursor = cursor;
-    view.write_bell(Bell::knock(record.holder_epoch()));
-  }
-  looked.value();
+void undo_turns(DomainView& view, Record& record, Seat cursor) {
+  record.cursor = cursor;
+  view.write_bell(Bell::knock(record.holder_epoch()));
 }
 
 }  // namespace
@@ -62,8 +57,10 @@ bool HandoverLock::wanted() {
   if (rests && !bell.rung()) return false;
   splitter_.doubt_door();
   attempt_.turns_end = 0;
-  std::optional<Heir> waiter;
-  keep_turns_at_a_timeout(view_, record_, [&] { waiter = take_turns(/*new_round=*/rests); });
+  const Seat cursor = record_.cursor;
+  const auto taken = attempt([&] { return take_turns(/*new_round=*/rests); });
+  if (taken.is(Errc::timeout)) undo_turns(view_, record_, cursor);
+  const std::optional<Heir> waiter = taken.value();
   if (!waiter) return false;
   record_.cursor = waiter->seat;
   view_.write_bell({record_.holder_epoch(), *waiter});
@@ -83,11 +80,14 @@ void HandoverLock::unlock(const Grant& outcome, bool has_bell) {
   post_new_tail(outcome.cargo);
   // [outcome]
   Record next{.epoch = outcome.epoch, .seat = view_.me(), .dirty = outcome.dirty, .cargo = outcome.cargo};
+  const Seat cursor = record_.cursor;
   std::optional<Heir> heir;
-  keep_turns_at_a_timeout(view_, record_, [&] {
+  const Result<> chosen = attempt([&] {
     heir = choose_heir(has_bell);
     if (heir) view_.grant(next, *heir);
   });
+  if (chosen.is(Errc::timeout)) undo_turns(view_, record_, cursor);
+  chosen.value();
   next.cursor = record_.cursor;  // [cursor-moves]
   if (heir) {
     next.epoch += 1;  // [next-epoch]
