@@ -72,6 +72,7 @@ class Salvager {
     keep_sound_offers();
     keep_sound_offices();
     spare_reused_pages();
+    keep_free_leftovers();
     name_unread_stripes();
     return std::move(found_);
   }
@@ -274,6 +275,23 @@ class Salvager {
       if (!state.erasing) continue;
       const auto gone = decode_name(layout_, index, state.generation, view_.line(name_line(layout_, index)));
       if (gone && !take_pages(gone->extent, layout_.stripe_of(index))) state.erasing = false;
+    }
+  }
+
+  void keep_free_leftovers() {
+    const std::vector<Extent> leftovers = std::exchange(found_.leftovers, {});
+    if (leftovers.empty()) return;
+    std::vector<Extent> taken;
+    for (const auto& [end, start] : starts_by_end_) taken.push_back({start, end - start});
+    for (std::uint32_t stripe = 0; stripe < layout_.geometry().stripes; ++stripe) {
+      for (const Extent& run : pages_outside(layout_, stripe, taken)) {
+        for (const Extent& leftover : leftovers) {
+          const AddressRange pages = first_pages(leftover, leftover.size);
+          const Address begin = std::max(pages.begin, run.address);
+          const Address end = std::min(pages.end, run.address + run.size);
+          if (begin < end) found_.leftovers.push_back({begin, end - begin});
+        }
+      }
     }
   }
 

@@ -27,7 +27,7 @@ struct Salvage {
   std::optional<Root> root;
   std::vector<SalvagedDomain> domains;  // No two share a name or a page.
   std::vector<Vacancy> vacant;
-  std::vector<Extent> leftovers;  // A growth that was cut short may have left a copy in these.
+  std::vector<Extent> leftovers;  // Free pages in which a growth that was cut short may have left a copy.
   bool offers_intact = false;
   std::vector<std::uint32_t> stripes_without_offers;
   std::vector<OfficeSpace> offices;  // By stripe.

@@ -33,6 +33,7 @@
 #include "restore/margins.hpp"
 #include "restore/mend.hpp"
 #include "restore/records.hpp"
+#include "restore/rehearsal.hpp"
 #include "restore/restored_column.hpp"
 #include "restore/unowned.hpp"
 #include "retention/retention.hpp"
@@ -92,6 +93,7 @@ class Restorer {
 
   Restored run(RestoreNotes& notes) && {
     salvage(notes);
+    erase_needless_leftovers(notes);
     make_lines_sound();
     rebuild_table();
     pass([&](RestoredColumn& column) { column.deliver(); });
@@ -144,6 +146,16 @@ class Restorer {
     for (Vacancy& vacancy : salvage_.vacant) vacancy.tail = std::min(vacancy.tail, floors_.position);
     losses_.keep();
     post_foreign_jumps(*fabric_, layout_, found.position, floors_.position);
+  }
+
+  // Once the lines are sound, nothing tells a second run whose copy that was, and it would name a loss. But
+  // beside a real loss the copy stays for now, since it may have rows to save.
+  void erase_needless_leftovers(RestoreNotes& notes) {
+    if (salvage_.leftovers.empty() || options_.rehearsal) return;
+    fabric_->complete();
+    if (!options_.rehearsed && !rehearse_restore(platform_, pool_, notes, options_).losses.empty()) return;
+    for (const Extent& run : salvage_.leftovers) erase(pool_, *fabric_, first_pages(run, run.size));
+    make_durable(pool_, *fabric_);
   }
 
   // Afterwards every domain's lines can be read, and say what was made of them.

@@ -180,6 +180,21 @@ void lost_packing(Site& site) {
   site.put_back(synced, extent.address, extent.size);
 }
 
+// Shows second-restore-names-growths-copy-as-loss. The peer dies with its copy made, or before it erases the
+// extent that it has left.
+template <bool kHasMoved>
+void killed_growth(Site& site) {
+  site.restore();  // A new simulated region has garbage in its free pages, which counts as a loss.
+  Peer& ann = site.join();
+  const Column events = ann.column("events");
+  append_each(events, Texts(40, "dropped"));
+  truncate_all(events);
+  append_each(events, Texts(40, "row"));  // They wrap, and so must move.
+  if (!kHasMoved) ann.process.at_mark("catalogue.grows", [&] { ann.process.kill(sim::Fate::lost); });
+  site.crash_at(ann, site.entry("events").extent.address,
+                [&] { std::ignore = events.domain().grow(2 * kPage); });
+}
+
 const std::array kStories{
     Story{"CrashedWriters",
           crashed_writers,
@@ -205,6 +220,9 @@ const std::array kStories{
     Story{"LostBatches", lost_batches, {"(a at 60) (b at 30)"}, {}, kShapeWithAnnexes},
     Story{"DeletedBytes", deleted_bytes, {"y of 4096: new"}},
     Story{"LostPacking", lost_packing, {": 1* 2* 3* 4* 5* (a at 5)"}, {}, kShapeWithAnnexes},
+    Story{"GrowthKilledInItsCopy", killed_growth<false>, {"events of 4096: row row"}, {}, kShapeWithAnnexes},
+    Story{
+        "GrowthKilledInItsErasure", killed_growth<true>, {"events of 8192: row row"}, {}, kShapeWithAnnexes},
     Story{"DamagedDataset", damaged_dataset, {" 29 130 ", " 219 220 222*"}},
     Story{"FullDataset", full_dataset, {" 0 1 2 ", "* "}}};
 
