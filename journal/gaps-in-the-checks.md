@@ -71,7 +71,7 @@ A seed means something only for that code, which is lost. Eight of these seeds w
 | A sound column is called corrupt | `direct/52000326` | [The product's, and fixed](bugs/killed-steward-condemns-sound-column.md) |
 | No progress, of three kinds | Seven trials | The searches' own. The fixes were lost |
 | The simulator ends a dead thread inside a destructor | `stewards/53006749`, and three of `tables` | The simulator's. Its partial fix was lost |
-| A revoked `keep()` says that a block is damaged | `retention/52002344` | **The product's, and open.** It read the next owner's writes. `Holding::call` should ask whether its life has lasted before it passes on `corrupt` |
+| A revoked `keep()` says that a block is damaged | `retention/52002344` | [The product's](bugs/revoked-keep-says-corrupt.md). It read the next owner's writes |
 | A reclaim takes 310 ms | `stewards/52006043` | The product's, and [partly fixed](bugs/guarded-rows-reclaim-late-on-stripes.md) |
 | The office changes the cargo as it lets go | `direct/52010100`, `direct/52011067` | **Not fully traced.** The second fails at 9696fe52 too. Its timeline has the same cargo on both sides, so the checker has probably missed a landing |
 | A steward is revoked with no fault | `stewards/52009292`, `tables/53008244`, and four more | **Not traced.** The tree's search cannot see it |
@@ -81,10 +81,11 @@ A seed means something only for that code, which is lost. Eight of these seeds w
 
 ## The second long searches
 
-These had the tree's own checkers, and the mixes `direct`, `stewards`, `offers` and `datasets`. Their seeds began at 61,000,000, 62,000,000 and 63,000,000.
+These had the tree's own checkers, and the mixes `direct`, `stewards`, `offers` and `datasets`. Their seeds began at 61,000,000, 62,000,000 and 63,000,000. About 2,000 runs of each had no violation, and none of the untraced kinds above came again.
 
 | Violation | Trial | Verdict |
 |---|---|---|
 | A peer is revoked with no fault | `datasets/61000049` | [The product's, and fixed](bugs/drops-look-for-waiters-ends-life.md) |
 | A reclaim takes 271 ms | `stewards/63000189` | The product's, and [a known issue](bugs/guarded-rows-reclaim-late-on-stripes.md). A holder and the steward died together, at a round trip of 2 ms. Callers whose waits were interrupted seem to have got in the repair's way, and the steward's seat was revoked only after 195 ms |
 | No progress | `stewards/61000128` | The search's own, by its timeline, and not mended. Its lone steward outranks the senders, and leaves when it has had no parcel for a random time, often under a millisecond. At a round trip of 2 ms it kept deposing a sender that served, and leaving before it had read a parcel. No real steward is so impatient |
+| No progress | `stewards/63000669` | Probably the same. The steward's seat changed lives every 55 ms while senders waited for their tied rows. It was not followed further |

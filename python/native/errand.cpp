@@ -4,6 +4,7 @@
 
 #include "blocks.hpp"
 #include "calls.hpp"
+#include "dataset/held_rows.hpp"
 #include "platform/beacon.hpp"
 #include "platform/memory.hpp"
 #include "platform/system.hpp"
@@ -233,7 +234,11 @@ Owned taking_snapshot(const SharedCaller& caller, const Reader& reader, const Na
                       std::optional<double> hold) {
   const Selection selection = selection_of(columns, start, stop, hold);
   return with_value(
-      caller, [reader, selection](Deadline deadline) { return reader.snapshot(selection, deadline); },
+      caller,
+      [reader, selection](Deadline deadline) {
+        const detail::ForAnEventLoop for_a_loop(detail::system_platform());
+        return reader.snapshot(selection, deadline);
+      },
       [](const Snapshot& snapshot) { return py::cast(snapshot); });
 }
 

@@ -10,9 +10,9 @@ constexpr std::chrono::seconds kPatience{1};
 
 // False if it should be tried again. Without the lock, the line could go to a new dataset before the write
 // landed.
-bool try_to_clear(Holding& taken, const DomainEntry& entry, const PlacedHold& placed) {
+bool try_to_clear(Holding& taken, const DomainEntry& entry, const PlacedHold& placed, Duration patience) {
   Peer& peer = taken.peer();
-  const Time deadline = peer.platform().now() + kPatience;
+  const Time deadline = peer.platform().now() + patience;
   const ScopedDeadline bounded(taken.fabric(), deadline);
   const Result<bool> cleared = attempt([&] {
     return hold_for_chore(peer, taken.shared_tenure(), entry, deadline, [&](Holding& holding) {
@@ -25,6 +25,13 @@ bool try_to_clear(Holding& taken, const DomainEntry& entry, const PlacedHold& pl
 
 }  // namespace
 
+bool& ForAnEventLoop::is_active(Platform& platform) {
+  struct Flag {
+    bool raised = false;
+  };
+  return platform.locals().get<Flag>().raised;
+}
+
 HeldRows::HeldRows(Domain dataset)
     : dataset_(std::move(dataset)),
       progress_(std::make_shared<Progress>(Access::open(dataset_)->peer().platform())) {}
@@ -35,6 +42,7 @@ std::shared_ptr<HeldRows> HeldRows::take(const Domain& dataset, std::optional<Ro
   Platform& platform = peer.platform();
   std::shared_ptr<HeldRows> rows = Maker(platform).own(new HeldRows(dataset));
   rows->progress_->cleared = true;
+  const bool for_a_loop = ForAnEventLoop::is_active(platform);
   const auto place = [&](std::span<Guard> guards, Time) {
     const std::shared_ptr<Holding> holding = Access::shared_holding(guards.front());
     const Owner owner(*holding);
@@ -45,17 +53,20 @@ std::shared_ptr<HeldRows> HeldRows::take(const Domain& dataset, std::optional<Ro
         place_hold(*holding, std::max(from.value_or(0), load_heads(owner.ring).first_row), until);
     rows->placed_ = placed;
     const auto turn = [&platform, holding, entry = holding->entry(), placed, progress = rows->progress_,
-                       until] {
+                       until, for_a_loop] {
       const std::uint32_t ticket = progress->changed.ticket();
       if (!progress->released && platform.now() < until) {
         progress->changed.wait(ticket, std::min(until, platform.now() + kPatience));
         return true;
       }
       // A close need not wait, since the hold ends with the life.
-      if (!try_to_clear(*holding, entry, placed) && !holding->peer().chores.is_closing()) return true;
-      progress->cleared = true;
+      const bool at_once = for_a_loop && !progress->put_off;
+      const bool done = try_to_clear(*holding, entry, placed, at_once ? Duration{} : kPatience) ||
+                        holding->peer().chores.is_closing();
+      progress->cleared = done;
+      progress->put_off = for_a_loop;
       progress->changed.raise();
-      return false;
+      return !done;
     };
     rows->progress_->cleared = false;
     if (peer.chores.adopt(turn)) return;
@@ -79,7 +90,7 @@ void HeldRows::release() {
   if (!handed_over_) return;
   for (const Time until = peer.platform().now() + kPatience;;) {
     const std::uint32_t ticket = progress_->changed.ticket();
-    if (progress_->cleared || peer.platform().expired(until)) return;
+    if (progress_->cleared || progress_->put_off || peer.platform().expired(until)) return;
     progress_->changed.wait(ticket, until);
   }
 }

@@ -5,18 +5,34 @@
 
 namespace fablock::detail {
 
+// While it lives, the holds that the calling thread or task takes are for an event loop. Their release does
+// not wait for another holder of the dataset's lock.
+class ForAnEventLoop {
+ public:
+  explicit ForAnEventLoop(Platform& platform) : active_(is_active(platform)) { active_ = true; }
+  ForAnEventLoop(const ForAnEventLoop&) = delete;
+  ~ForAnEventLoop() { active_ = false; }
+
+  static bool& is_active(Platform& platform);
+
+ private:
+  bool& active_;
+};
+
 // Thread-safe.
 class HeldRows {
  public:
   // Takes the dataset's lock for a moment. By default it holds all the rows that there are.
   static std::shared_ptr<HeldRows> take(const Domain& dataset, std::optional<RowNumber> from, Duration length,
                                         Time deadline);
-  ~HeldRows() { release(); }
+  ~HeldRows() {
+    if (!progress_->released) release();
+  }
 
   // For once the snapshot has been taken. Until then a release does not wait, so a failing call keeps its
   // deadline.
   void hand_over() { handed_over_ = true; }
-  // It waits for the hold to be cleared, unless a server is silent. A task then goes on trying.
+  // It waits for the hold to be cleared, for at most a second. A task then goes on trying.
   void release();
 
  private:
@@ -26,6 +42,7 @@ class HeldRows {
 
     Signal changed;
     std::atomic<bool> released{false}, cleared{false};
+    std::atomic<bool> put_off{false};  // An event loop's release has met another holder.
   };
 
   explicit HeldRows(Domain dataset);

@@ -1,4 +1,5 @@
 // Datasets with limits, and held snapshots.
+#include "dataset/held_rows.hpp"
 #include "packed/holds.hpp"
 #include "tests/dataset/ids.hpp"
 #include "tests/retention/scene.hpp"
@@ -98,6 +99,30 @@ TEST_F(RetainedDataset, KeepsHeldRowsAndNamesTheHolderToWriters) {
     EXPECT_EQ(ids_in(held), ids);
     held.release();
     fill(rows).value();
+  }
+}
+
+TEST_F(RetainedDataset, HeldSnapshotsEndStopsEventLoop) {
+  const auto take_for_a_loop = [&] {
+    append_samples(dataset, next++, 1).value();
+    const detail::ForAnEventLoop for_a_loop(reader.process.platform());
+    return theirs.snapshot({.hold = 1h}).value();
+  };
+  std::optional<Snapshot> held = take_for_a_loop();
+  held->release();
+  EXPECT_TRUE(dataset.drop_before(next)) << "a free lock lets the release end the hold before it returns";
+
+  for (const bool released : {true, false}) {
+    held = take_for_a_loop();
+    Guard guard = dataset.domain().lock().value();
+    const detail::Time began = scene.world.now();
+    if (released) held->release();
+    held.reset();
+    EXPECT_LT(scene.world.now() - began, 5ms);
+    scene.world.run_for(1500ms);
+    guard.unlock().value();
+    scene.world.run_for(100ms);
+    EXPECT_TRUE(dataset.drop_before(next));
   }
 }
 
