@@ -12,7 +12,7 @@ std::uint64_t Owner::read_kept_lines() {
   const auto lines = had_limit ? RetentionLines(ring.layout, ring.entry, annex()) : retention_lines(ring);
   const std::optional<RetentionPolicy> policy = read_policy(ring.fabric, lines);
   // A brief program may end before its heartbeat has heard of any.
-  if (policy && !had_limit) holding_.peer().timekeeping.serve(holding_.shared_tenure());
+  if (policy && !had_limit) holding_.peer().timekeeping.start();
   return holding_.kept_lines = policy.value_or(RetentionPolicy{}).kept_lines();
 }
 

@@ -34,6 +34,8 @@ class Followed {
   bool needs_the_catalogue(const Record& record) const;
   // As the public calls read, in several round trips. It fails only if that may be tried again.
   std::optional<Update> read_slowly(std::size_t max_bytes, Time deadline);
+  // If so, read_slowly() may give what it read before `last_line`.
+  bool has_news_in_hand() const { return in_hand_.has_value(); }
   // Only this moves the cursor, and only once the update is in `news`. An error that leaves the cursor where
   // it is ends the following.
   void give(Update update, std::vector<Update>& news);

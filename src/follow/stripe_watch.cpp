@@ -210,10 +210,11 @@ void StripeWatch::read_slowly(std::vector<Update>& news, Time deadline) {
     const Time now = onlooker_.platform.now();
     if (domain != slow_.front() && now >= deadline) return void(look_again_ = true);
     domain->read_slowly_at = now;
+    const bool is_fresh = !domain->has_news_in_hand();
     std::optional<Update> found = domain->read_slowly(kBytesOfALook / slow_.size(), deadline);
-    // A snapshot has all the rows that there are, unless it stops at a restore's gap.
-    const bool has_all =
-        !found || (found->snapshot && !may_have_gaps(domain->entry().origin, domain->recorded_tail()));
+    // A fresh snapshot has all the rows that there are, unless it stops at a restore's gap.
+    const bool has_all = !found || (is_fresh && found->snapshot &&
+                                    !may_have_gaps(domain->entry().origin, domain->recorded_tail()));
     if (found) domain->give(*std::move(found), news);
     domain->settled = has_all;
     look_again_ |= !has_all;

@@ -105,7 +105,7 @@ class Keeping {
     holding.kept_lines = policy_.kept_lines();
     trim(holding, 0);
     fabric.complete();
-    peer_.timekeeping.serve(tenure_);
+    peer_.timekeeping.start();
     stored_ = true;
   }
 

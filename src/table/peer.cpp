@@ -136,10 +136,7 @@ void Peer::stop_keeper() {
 
 // On the closing thread, since this life must go on beating meanwhile.
 void Peer::take_last_look() {
-  std::unique_lock lock(mutex_);
-  const std::shared_ptr<Tenure> tenure = tenure_;
-  lock.unlock();
-  if (tenure) look_at_peers_in_the_way(tenure->locks);
+  if (const std::shared_ptr<Tenure> tenure = present_tenure()) look_at_peers_in_the_way(tenure->locks);
 }
 
 bool Peer::abandon() {
@@ -153,6 +150,11 @@ Identity Peer::identity() {
   if (forked()) return identity_;
   const std::lock_guard lock(mutex_);
   return identity_;
+}
+
+std::shared_ptr<Tenure> Peer::present_tenure() const {
+  const std::lock_guard lock(mutex_);
+  return tenure_;
 }
 
 std::shared_ptr<Tenure> Peer::await_tenure(Time deadline, bool tells) {
@@ -186,9 +188,7 @@ std::shared_ptr<Tenure> Peer::await_tenure(Time deadline, bool tells) {
 void Peer::end_order(bool independent) const {
   bool& loose_ends = has_loose_ends(platform_);
   if (!loose_ends || forked()) return;
-  std::unique_lock lock(mutex_);
-  const std::shared_ptr<Tenure> present = tenure_;
-  lock.unlock();
+  const std::shared_ptr<Tenure> present = present_tenure();
   const bool has_guards = !independent && present && present->guards->any_held();
   if (has_guards) present->guards->leftovers.note_writes(present->member->fabric);
   if (has_guards || LockTable::thread_holds_any(platform_)) return;
@@ -333,8 +333,8 @@ void Peer::beat_until_leaving(const std::shared_ptr<Tenure>& tenure, Heartbeat& 
     const Time began = platform_.now();
     answered = beat();
     if (answered) scribe->look(assistant);
-    if (in_service && member.hush.region_has_retention && !timekeeping.serves(*tenure))
-      assistant.post([this, tenure] { timekeeping.serve(tenure); });
+    if (in_service && member.hush.region_has_retention && !timekeeping.has_started())
+      assistant.post([this] { timekeeping.start(); });
     if (lacks_a_thread && lacks_a_thread.exchange(false)) assistant.post(start_again);
     next_beat = began + heartbeat.interval();
     if (answered && !in_service) {

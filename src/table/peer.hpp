@@ -49,6 +49,8 @@ class Peer : public std::enable_shared_from_this<Peer> {
   std::shared_ptr<Tenure> tenure(Time deadline) { return await_tenure(deadline, /*tells=*/true); }
   // For work that goes on across lives. It fails with Errc::revoked only if this peer does not rejoin.
   std::shared_ptr<Tenure> any_tenure(Time deadline) { return await_tenure(deadline, /*tells=*/!rejoin_); }
+  // Null between lives. It never waits, and tells no caller of an end.
+  std::shared_ptr<Tenure> present_tenure() const;
   // As tenure(), for calls that many threads make at once.
   std::shared_ptr<Tenure> shared_tenure(Time deadline) { return tenure_copies_.get(*this, deadline); }
   // After Errc::revoked, later calls wait for the next life. Errc::corrupt in a revoked life throws that.

@@ -1,7 +1,7 @@
 #include "table/timekeeping.hpp"
 
 #include "platform/interruption.hpp"
-#include "table/tenure.hpp"
+#include "table/peer.hpp"
 
 namespace fablock::detail {
 namespace {
@@ -11,20 +11,13 @@ constexpr Duration kBetweenLives = std::chrono::milliseconds(250);
 
 }  // namespace
 
-void Timekeeping::serve(const std::shared_ptr<Tenure>& tenure) {
-  {
-    const std::lock_guard lock(mutex_);
-    if (tenure->serial > served_) life_ = tenure;
-    served_ = std::max(served_.load(), tenure->serial);
-  }
+void Timekeeping::start() {
   ++starting_;
   if (closed_at_.load() == kNever && !has_thread_.exchange(true) &&
       !attempt([&] { thread_ = platform_.start_thread("fablock-retain", [this] { run(); }); }))
     has_thread_ = false;
   --starting_;
 }
-
-bool Timekeeping::serves(const Tenure& tenure) const { return has_thread_ && served_ == tenure.serial; }
 
 void Timekeeping::run() {
   std::shared_ptr<Tenure> tenure;
@@ -33,9 +26,7 @@ void Timekeeping::run() {
     const std::uint32_t ticket = changed_.ticket();
     const Time began = platform_.now();
     last = closed_at_.load() != kNever;
-    std::unique_lock lock(mutex_);
-    std::shared_ptr<Tenure> present = life_.lock();
-    lock.unlock();
+    std::shared_ptr<Tenure> present = peer_.present_tenure();
     if (present && present->member->over) present.reset();
     Duration pause = kBetweenLives;
     try {

@@ -1,8 +1,6 @@
 // The thread that a peer has for retention, once its region has a policy. See retention/timekeeper.cpp.
 #pragma once
 
-#include <mutex>
-
 #include "platform/signal.hpp"
 #include "table/known_holds.hpp"
 
@@ -20,9 +18,9 @@ class Timekeeping {
  public:
   Timekeeping(Platform& platform, Peer& peer) : platform_(platform), peer_(peer) {}
 
-  // Has the thread work for that life from now on. If none can start, a later call tries again.
-  void serve(const std::shared_ptr<Tenure>& tenure);
-  bool serves(const Tenure& tenure) const;
+  // The thread then works for each of this peer's lives. If none can start, a later call tries again.
+  void start();
+  bool has_started() const { return has_thread_; }
   // It has a short while for a last round, so that the rows of a brief program get their time.
   void close();
 
@@ -35,11 +33,8 @@ class Timekeeping {
   Peer& peer_;
   Signal changed_{platform_};
   std::atomic<Time> closed_at_{kNever};
-  std::atomic<std::uint64_t> served_{0};  // A tenure's serial.
   std::atomic<std::uint32_t> starting_{0};
   std::atomic<bool> has_thread_{false};
-  std::mutex mutex_;  // Guards the next.
-  std::weak_ptr<Tenure> life_;
   std::unique_ptr<Activity> thread_;
 };
 

@@ -6,6 +6,8 @@ import pytest
 
 from known import promised
 from links import Link
+from peers import STUCK
+from scene import PATIENCE
 from servers import Server
 
 
@@ -59,3 +61,20 @@ def test_cat_fails_beside_one_truncation(scene):
     promised(status == 0, said)
     numbers = list(map(int, said.split()))
     assert len(numbers) > 400 and numbers == list(range(numbers[0], numbers[-1] + 1))
+
+
+def test_overtaken_follower_misses_last_rows(scene):
+    region = scene.region()
+    events = scene.enter_context(fablock.Table(region)).dataset("events", {"n": "int64"})
+    follower = fablock.follow(region, {"events": 0})
+    for _ in range(2):
+        events.submit_many([(number,) for number in range(10)]).wait()
+        events.drop_before(events.bounds()[1] - 5)
+        with pytest.raises(fablock.errors.Truncated):
+            follower.read(PATIENCE)
+    events.append((99,))
+    reached = 0
+    while reached != events.bounds()[1]:
+        news = follower.read(STUCK)
+        promised(news, f"the follower is idle at row {reached}")
+        reached = news["events"].stop

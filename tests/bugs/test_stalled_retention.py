@@ -8,7 +8,7 @@ from fablock import aio
 from known import needs_namespaces, promised, promised_outcome
 from links import Link, serve_stripes
 from peers import CONTAINER, STUCK, Peer
-from scene import eventually, within
+from scene import PATIENCE, eventually, within
 from servers import Relay, Server, url_of
 
 
@@ -115,3 +115,26 @@ def test_dead_writers_row_drops_kept_rows(scene):
     eventually(lambda: link.is_cut)
     writer.process.end()
     promised(len(fablock.ColumnReader(server.url, "events").read()) == 8, "rows went for one that never came")
+
+
+def test_second_tables_guard_stops_expiry(scene):
+    region = scene.region()
+    events = scene.enter_context(fablock.Table(region)).column("events")
+    events.keep(seconds=1, bytes=1 << 20)
+    with fablock.Table(region) as brief, brief.lock("job"):
+        events.append(b"in the job")
+    for _ in range(2):  # The first may go in a round that had begun before.
+        events.append(b"later")
+        promised(within(PATIENCE, lambda: len(events.read()) == 0), "the rows no longer expire")
+
+
+def test_second_tables_guard_deadlocks_process(scene):
+    server = Server(scene, scene.region(), "--memory").start()
+    worker = Peer(scene, server.url)
+    worker.run("columns = [table.column(f'events{number}') for number in range(4)]")
+    worker.run("for column in columns: column.keep(bytes=1 << 20)")
+    for _ in range(5):
+        outcome = worker.attempt(f"with fablock.Table({server.url!r}) as brief, brief.lock('job'):\n"
+                                 "    for column in columns: column.submit(b'row')\n"
+                                 "    table.flush()")
+        promised_outcome(outcome, bug="hung")
