@@ -2,7 +2,7 @@
 
 State: fixed.
 
-**Who found it.** CI, which refused stages 1 to 3 for one run of `test_a_named_tuple_finds_a_column_that_another_peer_has_added`. That test had passed in every run of ours.
+**Who found it.** CI, which refused stages 1 to 3 for one run of `test_a_named_tuple_finds_a_column_that_another_peer_has_added`. That test had passed in every run of ours. A model that tested every interface then found it by itself, in 97 to 99 tries of 100.
 
 **How it showed.** A program appended `Row(user, country)` just after another had added `country`. The value was confirmed, and stored in `page`.
 
