@@ -16,6 +16,10 @@ inline void require_same_life(const Guard& one, const Guard& other) {
     fail(Errc::revoked, "this peer was revoked between two of the locks");
 }
 
+// A revocation can stop a commit after its decision, and before every holding has its new tail. A token that
+// was made from such a tail would name that commit's row. So a life that has met its end makes no more.
+inline void require_true_tails(const Holding& holding) { holding.tenure().member->require_alive(); }
+
 inline std::uint32_t stripe_of(const Guard& guard) {
   const Holding& holding = holding_of(guard);
   return holding.peer().layout().stripe_of(holding.entry().index);

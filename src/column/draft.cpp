@@ -28,7 +28,11 @@ std::optional<Error> call_with(std::span<Guard> guards, GuardsChange& change, Bo
   const Result<> result = attempt_call([&] {
     Holding& holding = common_holding(guards);
     change = GuardsChange(guards);
-    holding.call(body).value();
+    const Result<> done = holding.call([&] {
+      require_true_tails(holding);
+      body();
+    });
+    done.value();
   });
   return result ? std::nullopt : std::optional(result.error());
 }

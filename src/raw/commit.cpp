@@ -37,6 +37,7 @@ class Commit {
     const Result<> done = attempt_in_memory([&] {
       require_sound_guards();
       as_guard_call(*shares_.front().guard, [&](Holding& holding) {
+        require_true_tails(holding);
         plan();
         if (!parties_.empty()) does_without_redos() ? truncate() : write();
         holding.fabric().complete();

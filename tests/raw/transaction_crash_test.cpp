@@ -1,4 +1,5 @@
 // A transaction with every kind of party, whose writer is killed or stopped at every step.
+#include <map>
 #include <set>
 
 #include "tests/raw/plain.hpp"
@@ -30,7 +31,8 @@ struct Writer {
     }
   }
 
-  void commit() {
+  // `then` gets each column's guard afterwards.
+  void commit(const std::function<void(const std::string&, Guard&)>& then = {}) {
     auto guards = lock_all(domains);
     if (!guards) return;
     Transaction transaction;
@@ -42,6 +44,9 @@ struct Writer {
         transaction.append(guard, bytes("new")).append(guard, {});
     }
     receipt = transaction.commit();
+    for (std::size_t i = 0; then && i < names.size(); ++i) {
+      if (!is_plain(names[i])) then(names[i], (*guards)[i]);
+    }
   }
 
   Peer& peer;
@@ -193,6 +198,31 @@ TEST(TransactionCrash, ARevokedWriterIsNeverToldTheWrongOutcome) {
     expect_all(survivor, outcome == Outcome::committed);
     return struck;
   });
+}
+
+TEST(TransactionCrash, LostGuardsRowSettlesAsCommitted) {
+  for (const bool by_transaction : {false, true}) {
+    in_every_scene([&](Scene& scene, std::uint64_t step) {
+      Writer writer(scene, first_of(scene));
+      std::map<std::string, Receipt> receipts;
+      const auto add_a_row = [&](const std::string& name, Guard& guard) {
+        receipts[name] = by_transaction ? Transaction().append(guard, bytes("next")).commit()
+                                        : Draft(guard, bytes("next")).commit();
+      };
+      const bool struck = scene.interrupt(
+          writer.peer, step, [&] { scene.revoke(writer.peer); }, [&] { writer.commit(add_a_row); });
+      const Peer& survivor = scene.join();
+      for (const auto& [name, receipt] : receipts) {
+        const Outcome outcome = receipt.outcome == Outcome::unknown
+                                    ? settle(survivor.table, receipt.token).value()
+                                    : receipt.outcome;
+        Guard guard = survivor.table.find(name)->lock().value();
+        const Texts rows = read_to_the_end([&](const Range& range) { return read_rows(guard, range); });
+        EXPECT_EQ(std::ranges::count(rows, "next"), outcome == Outcome::committed ? 1 : 0) << name;
+      }
+      return struck;
+    });
+  }
 }
 
 TEST(TransactionCrash, AReaderThatHasSeenOnePartSeesTheOthersOrWaits) {
