@@ -81,7 +81,7 @@ A seed means something only for that code, which is lost. Eight of these seeds w
 
 ## The second long searches
 
-These had the tree's own checkers, and the mixes `direct`, `stewards`, `offers` and `datasets`. Their seeds began at 61,000,000, 62,000,000 and 63,000,000. About 2,000 runs of each had no violation, and none of the untraced kinds above came again.
+These had the tree's own checkers, for most of their time a fix of brief locks that was later taken out, and the mixes `direct`, `stewards`, `offers` and `datasets`. Their seeds began at 61,000,000, 62,000,000 and 63,000,000. About 2,000 runs of each had no violation, and none of the untraced kinds above came again.
 
 | Violation | Trial | Verdict |
 |---|---|---|
@@ -89,3 +89,4 @@ These had the tree's own checkers, and the mixes `direct`, `stewards`, `offers` 
 | A reclaim takes 271 ms | `stewards/63000189` | The product's, and [a known issue](bugs/guarded-rows-reclaim-late-on-stripes.md). A holder and the steward died together, at a round trip of 2 ms. Callers whose waits were interrupted seem to have got in the repair's way, and the steward's seat was revoked only after 195 ms |
 | No progress | `stewards/61000128` | The search's own, by its timeline, and not mended. Its lone steward outranks the senders, and leaves when it has had no parcel for a random time, often under a millisecond. At a round trip of 2 ms it kept deposing a sender that served, and leaving before it had read a parcel. No real steward is so impatient |
 | No progress | `stewards/63000669` | Probably the same. The steward's seat changed lives every 55 ms while senders waited for their tied rows. It was not followed further |
+| A reclaim takes 356 ms | `stewards/105`, of CI's own seeds | The product's, and the same known issue by its timeline. It shows only with [a fix that was taken out for it](bugs/brief-locks-still-miss-dead-leader.md) |

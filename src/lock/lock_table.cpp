@@ -158,10 +158,9 @@ namespace {
 bool queue_at(LocalLock& local, Member& member, const Call& call) {
   const QueuedThreads::Entry queued(member.queued_threads, member.platform.now(), local.index);
   Time deadline = call.deadline;
-  // Even a call with little or no time gets a dead holder's domain.
-  if (local.being_swept) {
-    const Duration a_repair = Tuning(member.pool.costs()).longest_repair(member.roster.live_count());
-    deadline = std::max(deadline, member.platform.now() + a_repair);
+  // Even a call with no time gets a dead holder's domain.
+  if (local.being_swept && member.platform.expired(deadline)) {
+    deadline = member.platform.now() + Tuning(member.pool.costs()).longest_repair(member.roster.live_count());
   }
   return local.gate.enter(member.platform, deadline, call.cancel);
 }
