@@ -371,7 +371,9 @@ void restore_file(const std::string& path, const OpenOptions& options,
     fail(Errc::invalid_argument, path, " is a DAX device, which cannot be restored");
   std::shared_ptr<FilePool> pool = open_alone(path, options, look);
   Marks(pool->file().medium(), pool->file().label().id).require_writable();
-  if (!pool->file().save() || pool->file().may_hide_refused_write()) {
+  const bool saved = pool->file().save() && !pool->file().may_hide_refused_write();
+  const bool has_all_writes = saved && writes_kept_by(*pool, {}).all;
+  if (!saved) {
     pool.reset();  // Its descriptors have yet to report that failure.
     pool = open_alone(path, options, look);
     // Or the restore would rest on pages that only the kernel's cache has.
@@ -379,7 +381,7 @@ void restore_file(const std::string& path, const OpenOptions& options,
   }
   const Medium& medium = pool->file().medium();
   if (is_copy(medium)) stage_marks(medium);  // From here on it looks like an original.
-  stamp_no_boot(medium);
+  stamp_no_boot(medium, has_all_writes);
   stamp_unsaved_pages(medium, false);
   pool->end_every_life();
   rewrite(*pool);
@@ -393,7 +395,8 @@ void restore_file(const std::string& path, const OpenOptions& options,
 WritesKept writes_kept_by(Pool& pool, const std::vector<std::string>& folders) {
   const PoolFile& file = dynamic_cast<FilePool&>(pool).file();
   const Medium& medium = file.medium();
-  if (is_backup(medium) || is_half_restored(medium)) return {};
+  if (is_backup(medium)) return {};
+  if (is_half_restored(medium)) return {had_all_writes(medium)};
   const Result<> vouched = attempt([&] {
     require_every_write(medium, file.closing()->closed());
     file.visits()->require_latest();

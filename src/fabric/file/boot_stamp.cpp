@@ -35,6 +35,9 @@ enum Word : std::uint8_t {
   kStart,
   kLossesName,
   kMountCount,  // Not every program of format 4 keeps it up.
+
+  // This is 0 in a stamp of format 4.
+  kWholeFile,  // As kFile, if the file had every write when its last restore began.
 };
 
 constexpr std::uint64_t kNoBoot = 0;
@@ -177,7 +180,14 @@ void stamp_backup_source(const Medium& medium, BackupSource source) {
   put(medium, kBackupSource, static_cast<std::uint64_t>(source));
 }
 
-void stamp_no_boot(const Medium& medium) { stamp(medium, kNoBoot); }
+void stamp_no_boot(const Medium& medium, bool has_all_writes) {
+  put(medium, kWholeFile, has_all_writes ? medium.identity() : 0);
+  stamp(medium, kNoBoot);
+}
+
+bool had_all_writes(const Medium& medium) {
+  return get(medium, kWholeFile) == medium.identity() && !has_unsaved_pages(medium);
+}
 
 bool has_unsaved_pages(const Medium& medium) { return get(medium, kUnsavedPages) != 0; }
 

@@ -50,7 +50,9 @@ void stamp_this_boot(const Medium& medium);
 // Has a new file refused until it is restored.
 void stamp_as_backup(const Medium& medium);
 // Has the file refused under every boot, until it is stamped again.
-void stamp_no_boot(const Medium& medium);
+void stamp_no_boot(const Medium& medium, bool has_all_writes);
+// For a file that is half restored. Its restore has synced those writes, so this holds under any boot.
+bool had_all_writes(const Medium& medium);
 
 // Whether the disk has refused a write since the file was last restored.
 bool has_unsaved_pages(const Medium& medium);
