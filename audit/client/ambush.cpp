@@ -25,6 +25,8 @@ void Ambush::listen() {
   std::signal(SIGUSR1, [](int) { ordered = true; });
 }
 
+bool Ambush::is_ordered() { return ordered; }
+
 Ambush::Ambush(Site& site) : site_(site) {
   const std::int64_t span = std::min(site.last_ns.load(), kSecond - 1);
   if (span == 0 || !one_in(site.odds) || !ordered.exchange(false)) return;

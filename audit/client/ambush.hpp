@@ -16,6 +16,7 @@ struct Site {
 class Ambush {
  public:
   static void listen();
+  static bool is_ordered();
 
   explicit Ambush(Site& site);
   Ambush(const Ambush&) = delete;

@@ -29,13 +29,19 @@ struct Settings {
 struct Action {
   std::size_t weight;
   std::function<void()> run;
+  bool has_site = false;  // See ambush.hpp.
 };
 
 // Bursts keep the locks contended, and the rests between them keep the record small.
+// An ambush that has been ordered is sought out, since on busy cores a site may not come up for a minute.
 void act(const std::vector<Action>& actions, int rest_ms) {
-  std::vector<const Action*> deck;
-  for (const Action& action : actions) deck.insert(deck.end(), action.weight, &action);
+  std::vector<const Action*> all, with_sites;
+  for (const Action& action : actions) {
+    all.insert(all.end(), action.weight, &action);
+    if (action.has_site) with_sites.insert(with_sites.end(), action.weight, &action);
+  }
   while (!stopping) {
+    const std::vector<const Action*>& deck = Ambush::is_ordered() && !with_sites.empty() ? with_sites : all;
     deck[below(deck.size())]->run();
     if (one_in(16)) std::this_thread::sleep_for(std::chrono::microseconds(below(rest_ms * 2000 + 1)));
   }
@@ -92,18 +98,18 @@ void run_cpp(const Settings& settings) {
        {3, with(sprint)},
        {2, with(note_life)},
        {40, with(append_to_one)},
-       {20, with(append_to_several)},
+       {20, with(append_to_several), true},
        {4, with(append_to_doomed_column)},
        {10, with(append_draft)},
        {15, with(follow_column)},
        {1, with(read_without_seat)},
        {30, with(peek_at_ledger)},
-       {10, with(transact)},
+       {10, with(transact), true},
        {4, with(sprint_through_accounts)},
-       {1, with(grow)},
+       {1, with(grow), true},
        {30, with(ingest)},
        {6, with(follow_dataset)},
-       {1, with(archive_dataset)},
+       {1, with(archive_dataset), true},
        {settings.streams ? 40U : 5U, with(archive_column)},
        {settings.streams ? 150U : 1U, with(submit_burst)},
        {settings.streams ? 30U : 4U, with(submit_under_guard)}},
