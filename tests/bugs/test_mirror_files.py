@@ -78,9 +78,8 @@ def test_a_restore_goes_on_from_a_mirror_that_never_saw_a_row(scene):
     assert scene.grant(mirrors.url, "c")[0] > 100
 
 
-@pytest.mark.parametrize("left", [[1, 2], [1]], ids=["two", "one"])
-def test_second_return_to_backup_is_undone(scene, left):
-    """Files of the first return are left beside the second's, until the operator empties those mirrors."""
+def return_to_a_backup_twice(scene, left):
+    """Files of the first return are left beside the second's."""
     mirrors = Mirrors(scene).init().start().settle()
     scene.fablock("append", mirrors.url, "c", stdin="saved\n")
     scene.fablock("backup", mirrors.url, backup := scene.folder / "backup")
@@ -99,10 +98,40 @@ def test_second_return_to_backup_is_undone(scene, left):
     eventually(lambda: "another region" in mirrors.said(0) or "lost their data" in mirrors.said(1) or
                mirrors.settled())
     promised("another region" in mirrors.said(0), mirrors.look())
+    return mirrors
+
+
+@pytest.mark.parametrize("left", [[1, 2], [1]], ids=["two", "one"])
+def test_second_return_to_backup_is_undone(scene, left):
+    mirrors = return_to_a_backup_twice(scene, left)
     for number in 1, 2:
         mirrors.stop(number)
         mirrors.files[number].unlink(missing_ok=True)
     assert scene.fablock("cat", mirrors.start(1, 2).settle().url, "c") == "saved\n"
+
+
+@pytest.mark.parametrize("left", [[1, 2], [2]], ids=["two", "one"])
+def test_emptying_left_over_mirrors_in_turn_reports_loss(scene, left):
+    """An empty mirror learns the old starts from one that is left over, and passes them on."""
+    mirrors = return_to_a_backup_twice(scene, left)
+
+    def mirror_1_has_heard_mirror_2():
+        lines = mirrors.said(1).splitlines()
+        return any("waits for mirror 0" in line and "mirror 2" not in line for line in lines)
+
+    for number in left:
+        if number == 2:
+            eventually(mirror_1_has_heard_mirror_2)
+        mirrors.stop(number)
+        mirrors.files[number].unlink()
+        mirrors.start(number)
+
+    def is_refused():
+        return any("lost their data" in mirrors.said(number) for number in range(3))
+
+    eventually(lambda: is_refused() or mirrors.settled())
+    promised(not is_refused(), mirrors.look())
+    assert scene.fablock("cat", mirrors.url, "c") == "saved\n"
 
 
 def test_old_mirror_undoes_backup_restore(scene):

@@ -64,10 +64,17 @@ bool Founding::replaces(const Report& other) const {
   return !founded_ && replica_.has_log() && era != 0 && era < era_of_file();
 }
 
-bool Founding::may_repeat_left_over(const Report& other) const {
+bool Founding::is_new_beside_empty(const Report& other) const {
   const bool is_empty = other.remains.index == 0 && other.pledged == 0 && !other.vouches_for(self_);
-  return !founded_ && replica_.has_log() && era_of_file() != 0 && is_empty &&
-         !not_left_over_[third(self_, other.mirror)];
+  return !founded_ && replica_.has_log() && era_of_file() != 0 && is_empty;
+}
+
+bool Founding::may_repeat_left_over(const Report& other) const {
+  return is_new_beside_empty(other) && !not_left_over_[third(self_, other.mirror)];
+}
+
+bool Founding::repeats_left_over(const Report& other) const {
+  return is_new_beside_empty(other) && std::ranges::count(left_over_starts_, other.starts[self_]) != 0;
 }
 
 bool Founding::commits_alone(bool has_the_only_log, bool lost) const {

@@ -46,18 +46,24 @@ class Founding {
   // old. So they count only once the third has reported, and is no such one.
   bool may_repeat_left_over(const Report& other) const;
   void note_not_left_over(Number other) { not_left_over_[other] = true; }
+  // Whether an empty mirror knows this one by the very start that such a one has been heard to recall. That
+  // start was the earlier file's, and says nothing of this one.
+  bool repeats_left_over(const Report& other) const;
+  void note_left_over(const Report& other) { left_over_starts_[other.mirror] = other.starts[self_]; }
 
   // For a leader that has not stored the founding yet.
   bool commits_alone(bool has_the_only_log, bool lost) const;
 
  private:
   Term era_of_file() const;
+  bool is_new_beside_empty(const Report& other) const;
   bool offers_used_file(const GroupReports& all, Number mirror) const;
 
   const Number self_;
   const Replica& replica_;
   bool founded_;
   std::array<bool, kMirrors> not_left_over_{};
+  std::array<std::optional<Start>, kMirrors> left_over_starts_{};  // Of this mirror, as each recalls it.
   std::array<WriteId, kMirrors> last_writes_{};
 };
 

@@ -45,7 +45,7 @@ bool Mirror::of_an_earlier_era(const Report& report) const {
 // Another mirror knows of a start that this disk does not. False if that has closed the connections.
 bool Mirror::outranked(const Report& by) {
   const Start& known = by.starts[self_];
-  if (!of_an_earlier_era(by)) {
+  if (!of_an_earlier_era(by) && (raft_ || !founding_.repeats_left_over(by))) {
     const bool took_part = raft_ || replica_.remains().term >= kFirstMirroredTerm;
     if (incarnations_.replaced_by(known) &&
         (took_part || incarnations_.began_here())) {  // rule: giving way unfilled
@@ -83,8 +83,9 @@ void Mirror::on_report(ConnectionId connection, const Report& report, View body)
   const StoreOptions& store = replica_.store().options();
   const bool foreign = report.region != store.label.id;
   const bool left_over = !raft_ && founding_.replaces(report);
-  if (foreign || left_over || report.stripe != store.stripe || report.mirror >= kMirrors ||
-      report.mirror == self_) {
+  const bool misplaced = report.stripe != store.stripe || report.mirror >= kMirrors || report.mirror == self_;
+  if (foreign || misplaced || left_over) {
+    if (!foreign && !misplaced) founding_.note_left_over(report);
     refused_ = text("the server at ", address, " is mirror ", report.mirror, " of stripe ", report.stripe,
                     foreign     ? " of another region, or only one of the two files is a backup"
                     : left_over ? " of another region, which an earlier restore of this backup made"
