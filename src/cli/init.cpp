@@ -4,10 +4,12 @@
 #include "cli/command.hpp"
 #include "cli/output.hpp"
 #include "fablock/table.hpp"
+#include "fabric/file/boot_stamp.hpp"
 #include "fabric/file/label.hpp"
 #include "fabric/locate.hpp"
 #include "fabric/word/client.hpp"
 #include "platform/fail.hpp"
+#include "platform/system.hpp"
 #include "restore/format.hpp"
 #include "restore/notes.hpp"
 #include "server/server.hpp"
@@ -33,11 +35,14 @@ void add_choice(CLI::App& command, const std::string& name, Value& value,
       ->type_name("");
 }
 
-// A stopped server's file is read through a server.
+// A stopped server's file is read through a server, which refuses a copy.
 detail::OldTable read_any_table(const std::string& region) {
   if (detail::word::is_remote(region) || detail::opens_by_path(region)) return detail::read_old_table(region);
   const detail::word::LocalServers servers({.region = region, .threads = 1});
-  return detail::read_old_table(servers.url());
+  detail::OldTable table = detail::read_old_table(servers.url());
+  if (!detail::is_snapshot(detail::Medium(region)))
+    table.jobs = detail::read_old_jobs(detail::system_platform(), *detail::open_pool(servers.url(), {}));
+  return table;
 }
 
 // Peers sync nothing, and the kernel tells only one program of a write that the disk has refused.

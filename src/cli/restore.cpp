@@ -133,14 +133,13 @@ class RestoreCommand {
   void restore_through_servers(const std::string& url) {
     const bool remote = word::is_remote(path_);
     const bool in_service = look_at_servers(url);
-    const bool original =
-        remote ? in_service : !is_copy_;  // Servers that are out of service may have a copy.
+    // Servers that are out of service may have a copy. A file that has only been served has no stamp to say.
+    const bool original = remote ? in_service : !is_copy_ || (in_service && !is_snapshot(Medium(path_)));
     if (original && in_service) refuse_if_in_own_job(*open_pool(url, open_));
     files_.note(pool_id_, pool_losses_);
     word::restore_pool(url, open_, [&](Pool& pool, auto...) {
       refuse_losses_in(pool, "Its data is unchanged, but its servers take no clients until a restore ends");
-      if (original || remote)
-        end_old_jobs(system_platform(), pool, original ? OldJobs::all : OldJobs::orphaned);
+      end_old_jobs(system_platform(), pool, original ? OldJobs::all : OldJobs::orphaned);
       rewrite_table(pool);
     });
   }

@@ -108,13 +108,16 @@ void format_region(const std::string& region, const FormatOptions& options,
   NoteFiles notes(region);
   Floors floors = past_live_table({}, options.epochs_above);
   std::uint64_t replaced = 0;
+  std::vector<OldJob> jobs_of_stopped_server;
   const auto look = [&] {
+    jobs_of_stopped_server.clear();
     if (options.overwrite && has_had_a_table(region)) {
       const Result<OldTable> old = attempt([&] { return read_old(region); });
       if (old.is(Errc::unavailable)) old.value();
       if (old && old->latest && old->own_job) refuse_own_job();
       floors = floors.raised_to(past_old_table(region, options, notes, old));
       replaced = old ? old->id : 0;
+      if (old) jobs_of_stopped_server = old->jobs;
     } else if (options.overwrite || is_half_formatted(region)) {
       floors = floors.raised_to(past_vanished_table(region, options, notes));
     }
@@ -143,6 +146,7 @@ void format_region(const std::string& region, const FormatOptions& options,
     note_table_in(pool, layout.salt(),
                   past_a_restore ? RestoredTo{floors.epoch, floors.position} : RestoredTo{});
     format_table(pool, layout, default_protocol(), floors);
+    end_old_jobs(jobs_of_stopped_server);
     if (!is_url(region)) return;
     const std::unique_ptr<Fabric> fabric = pool.administer();
     post_deeds(*fabric, layout, floors.epoch);

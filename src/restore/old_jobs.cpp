@@ -25,22 +25,15 @@ std::map<Seat, Occupant> unswept_occupants(Fabric& fabric, const Layout& layout)
   return unswept;
 }
 
-void end_jobs_in(Platform& platform, Fabric& fabric, const Layout& layout, OldJobs which) {
-  struct Doomed {
-    JobName job;
-    JobLine line;
-    JobInquiry inquiry;
-  };
-  std::vector<Doomed> doomed;
+std::vector<OldJob> jobs_in(Platform& platform, Fabric& fabric, const Layout& layout, OldJobs which) {
+  std::vector<OldJob> jobs;
   for (const auto& [seat, occupant] : unswept_occupants(fabric, layout)) {
     const std::optional<JobName> job = JobName::of_peer(occupant.name_in(layout));
     if (!job || job->kernel() != platform.process().kernel) continue;
     if (which == OldJobs::all || has_exited(job->keeper()))
-      doomed.push_back({*job, JobLine(layout.salt(), seat, occupant.life), JobInquiry(*job)});
+      jobs.push_back({*job, JobLine(layout.salt(), seat, occupant.life).read(fabric).record});
   }
-  for (auto& [job, line, inquiry] : doomed) {
-    if (!inquiry.is_of_another_region()) end_job(job, line.read(fabric).record);
-  }
+  return jobs;
 }
 
 }  // namespace
@@ -65,12 +58,28 @@ void refuse_own_job() {
       "this process is under a `fablock run` of that region, whose commands would be killed: run it outside");
 }
 
-void end_old_jobs(Platform& platform, Pool& pool, OldJobs which) {
-  const Result<> ended = attempt([&] {
+std::vector<OldJob> read_old_jobs(Platform& platform, Pool& pool, OldJobs which) {
+  const Result<std::vector<OldJob>> jobs = attempt([&] {
     const std::unique_ptr<Fabric> fabric = observe_as_current(platform, pool);
-    end_jobs_in(platform, *fabric, read_layout(*fabric, pool.spec()), which);
+    return jobs_in(platform, *fabric, read_layout(*fabric, pool.spec()), which);
+  });
+  return jobs || jobs.is(Errc::unavailable) ? jobs.value() : std::vector<OldJob>();
+}
+
+void end_old_jobs(std::span<const OldJob> jobs) {
+  const Result<> ended = attempt([&] {
+    std::vector<JobInquiry> inquiries;
+    inquiries.reserve(jobs.size());
+    for (const OldJob& job : jobs) inquiries.emplace_back(job.name);
+    for (std::size_t at = 0; at < jobs.size(); ++at) {
+      if (!inquiries[at].is_of_another_region()) end_job(jobs[at].name, jobs[at].record);
+    }
   });
   if (ended.is(Errc::unavailable)) ended.value();
+}
+
+void end_old_jobs(Platform& platform, Pool& pool, OldJobs which) {
+  end_old_jobs(read_old_jobs(platform, pool, which));
 }
 
 }  // namespace fablock::detail

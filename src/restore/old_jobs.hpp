@@ -3,6 +3,7 @@
 #pragma once
 
 #include "fabric/fabric.hpp"
+#include "platform/job_proof.hpp"
 
 namespace fablock::detail {
 
@@ -13,6 +14,15 @@ enum class OldJobs : std::uint8_t { all, orphaned };
 // Kills what it can of those of this kernel, and waits for that to end. Like `fablock revoke`, it takes the
 // operator's word for the rest. Call it once every life is revoked. A table that cannot be read names none.
 void end_old_jobs(Platform& platform, Pool& pool, OldJobs which = OldJobs::all);
+
+// The two halves of that, for the file of a stopped server. It can be read only before a format begins, and
+// no life can act in it meanwhile.
+struct OldJob {
+  JobName name;
+  std::optional<JobRecord> record;
+};
+std::vector<OldJob> read_old_jobs(Platform& platform, Pool& pool, OldJobs which = OldJobs::all);
+void end_old_jobs(std::span<const OldJob> jobs);
 
 // Such a process would be killed half way, so it is refused before anything has changed. Not for a copy.
 bool is_in_an_old_job(Platform& platform, Pool& pool);

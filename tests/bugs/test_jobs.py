@@ -104,6 +104,20 @@ def test_forced_format_overlaps_commands(scene, kind):
     promised(job.gone(), "the command outlives the format")
 
 
+@pytest.mark.parametrize("tool", [["restore"], ["init", "--force", *SHAPE]], ids=["restore", "format"])
+def test_restore_of_servers_file_spares_command(scene, tool):
+    """No peer has opened the file by its path. The same tool must leave the command alone, given a copy."""
+    server = Server(scene, region := scene.region()).start()
+    job = Job(scene, server.url)
+    job.stop_guardians()
+    server.process.end(signal.SIGTERM)
+    copy(region, twin := scene.folder / "copy")
+    scene.fablock(*tool, "--above", 9, *["--accept-loss"] * (tool == ["restore"]), twin)
+    assert not job.gone()
+    scene.fablock(*tool, region)
+    promised(job.gone(), "the command goes on")
+
+
 @pytest.mark.parametrize("served", [False, True])
 @pytest.mark.parametrize("tool", [["restore"], ["init", "--force", *SHAPE]], ids=["restore", "format"])
 def test_restore_under_run_kills_itself(scene, tool, served):

@@ -95,6 +95,8 @@ bool is_copy(const Medium& medium) {
   return volume != 0 && volume != medium.volume() && get(medium, kBoot) == boot_for(medium);
 }
 
+bool is_snapshot(const Medium& medium) { return is_copy(medium) && get(medium, kFile) == medium.identity(); }
+
 // kJoined is read first: whoever sets it has stamped this file before.
 bool may_be_backup(const Medium& medium) {
   return !medium.is_device() && get(medium, kJoined) != 0 && is_copy(medium);

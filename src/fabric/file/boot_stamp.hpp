@@ -15,6 +15,8 @@ namespace fablock::detail {
 
 // True if the stamp is another file's. Then nobody has joined through this one.
 bool is_copy(const Medium& medium);
+// True if it is this very file's, but was made on another volume.
+bool is_snapshot(const Medium& medium);
 // True for a copy of a file that a peer had joined.
 bool may_be_backup(const Medium& medium);
 // The same, and no flipped bit of the stamp explains it.
