@@ -42,24 +42,8 @@ Footings read_footings(Platform& platform, Pool& pool, std::span<const Loss> los
   return footings;
 }
 
-}  // namespace
-
-Restored rehearse_restore(Platform& platform, Pool& pool, RestoreNotes& notes,
-                          const RestoreOptions& options) {
-  OverlayPool overlay(pool);
-  ReadOnlyNotes unchanged(notes);
-  RestoreOptions quiet = options;
-  quiet.save = {};
-  quiet.note = {};
-  quiet.rehearsal = true;
-  quiet.rehearsed = false;
-  return restore_table(platform, overlay, unchanged, quiet);
-}
-
-Restored rehearse_restore_in_service(Platform& platform, Pool& pool, RestoreNotes& notes,
-                                     const RestoreOptions& options) {
-  RestoreOptions live = options;
-  live.in_service = true;
+Restored rehearse_until_agreed(Platform& platform, Pool& pool, RestoreNotes& notes,
+                               const RestoreOptions& live) {
   const auto rehearse = [&] {
     for (int tries = 1;; ++tries) {
       Result<Restored> made = attempt([&] { return rehearse_restore(platform, pool, notes, live); });
@@ -82,6 +66,30 @@ Restored rehearse_restore_in_service(Platform& platform, Pool& pool, RestoreNote
   }
   std::erase_if(agreed.losses, [&](const Loss& loss) { return !undisturbed.contains(loss.domain); });
   return agreed;
+}
+
+}  // namespace
+
+Restored rehearse_restore(Platform& platform, Pool& pool, RestoreNotes& notes,
+                          const RestoreOptions& options) {
+  OverlayPool overlay(pool);
+  ReadOnlyNotes unchanged(notes);
+  RestoreOptions quiet = options;
+  quiet.save = {};
+  quiet.note = {};
+  quiet.rehearsal = true;
+  quiet.rehearsed = false;
+  return restore_table(platform, overlay, unchanged, quiet);
+}
+
+Restored rehearse_restore_in_service(Platform& platform, Pool& pool, RestoreNotes& notes,
+                                     const RestoreOptions& options) {
+  RestoreOptions live = options;
+  live.in_service = true;
+  Restored agreed = rehearse_until_agreed(platform, pool, notes, live);
+  // A loss that lasts puts more rows in doubt.
+  if (agreed.losses.empty() || std::exchange(live.lacks_writes, true)) return agreed;
+  return rehearse_until_agreed(platform, pool, notes, live);
 }
 
 }  // namespace fablock::detail

@@ -238,7 +238,8 @@ class Restorer {
   void find_rows_to_take_out() {
     SplitRows split(bounds_by_index());
     find_split_rows(split);
-    if (options_.lacks_writes || losses_.any()) {
+    // In service the losses may be passing ones, and this doubt would not pass with them.
+    if (options_.lacks_writes || (losses_.any() && !options_.in_service)) {
       split.doubt_drops();
       find_split_rows(split);
     }

@@ -93,6 +93,36 @@ TEST_F(UnwrittenPages, RowsWithADroppedPartAreNamedOnlyBesideALoss) {
   EXPECT_EQ(rows("orders"), (Texts{"synced", "late"}));
 }
 
+TEST_F(UnwrittenPages, BusyRegionRestoreNamesFalseLoss) {
+  // Each rehearsal asks for the note, and then finds another row unreadable, as it may under a writer.
+  struct Writer final : detail::RestoreNotes {
+    std::function<void()> work;
+    detail::Recalled recall(std::uint64_t /*table_id*/) override {
+      return work(), detail::Recalled{{}, true};
+    }
+    void keep(std::uint64_t /*table_id*/, const detail::Floors& /*kept*/) override {}
+  } writer;
+  append_all(columns({"queue", "ledger"}), bytes("order")).value();
+  truncate_all(std::array{column("queue")}).value();
+  for (int row = 0; row < 40; ++row) append_all(columns({"busy"}), bytes("row")).value();
+  const Copy sound = copy_extent("busy");
+  const auto foresee = [&] {
+    return rehearse_restore_in_service(detail::system_platform(), *detail::open_pool(path(), {}), writer, {});
+  };
+  std::uint64_t row = 0;
+  writer.work = [&] {
+    put_back(sound);
+    zero(sound.first + ++row * kLineBytes);
+  };
+  EXPECT_THAT(foresee().losses, IsEmpty());
+  EXPECT_GT(row, 1U);
+
+  writer.work = [] {};
+  const detail::Restored lasting = foresee();
+  EXPECT_TRUE(names(lasting, "busy"));
+  EXPECT_TRUE(names(lasting, "ledger"));
+}
+
 // The log's pages reach the disk, and the blocks' do not.
 TEST_F(UnwrittenPages, LogsNextLapOvertakesItsBlock) {
   append_singly(events(), 0, 10);
