@@ -15,14 +15,14 @@ constexpr std::chrono::milliseconds kSlowHold{20};
 
 }  // namespace
 
-// Nobody can change a catalogue whose lock is damaged, or finish a change whose root is.
+// Nobody can change a catalogue whose lock is damaged, or finish a change past a damaged root or entry. Such
+// a change is copied half done, and the restore settles it.
 void with_still_catalogue(LockTable& locks, Time deadline, const std::function<void()>& body) {
   bool began = false;
   const Result<> done = attempt([&] {
     with_catalogue(locks, deadline, [&](Hold& catalogue) {
       Member& member = locks.member();
-      if (is_intact([&] { read_root(member.fabric, member.layout); }))
-        make_catalogue_whole(member, catalogue);
+      is_intact([&] { make_catalogue_whole(member, catalogue); });
       member.fabric.complete();
       began = true;
       body();

@@ -39,7 +39,7 @@ class LockedDomains {
   std::map<DomainIndex, std::shared_ptr<Holding>> held_;
 };
 
-// Runs `body` while no domain is being made or deleted, and no such change is half done.
+// Runs `body` while no domain is being made or deleted, and no such change that can be finished is half done.
 void with_still_catalogue(LockTable& locks, Time deadline, const std::function<void()>& body);
 
 }  // namespace fablock::detail
