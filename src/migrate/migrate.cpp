@@ -156,16 +156,22 @@ class Migration {
     // In a region of format 2, only the end of a second life tells the other stripes that stripe 0 has been
     // used. See WordPool::stage_of().
     const Life passed_over = layout_.geometry().stripes > 1 ? kLifeStep : 0;
+    std::vector<Seat> seats = every_seat(layout_);
     const auto first = static_cast<Seat>(platform_.random() % layout_.seats());
-    for (Seat step = 0; step < layout_.seats(); ++step) {
-      const Seat seat = (first + step) % layout_.seats();
+    std::rotate(seats.begin(), seats.begin() + first, seats.end());
+    // A seat's latest revocation is replaced before its door counts that, so a kill between would lose it.
+    std::stable_partition(seats.begin(), seats.end(), [&](Seat seat) {
+      return std::ranges::count(kCountedCauses, revocations[seat].cause) == 0;
+    });
+    for (const Seat seat : seats) {
       const std::optional<Life> life = next_life(std::max(revocations[seat].life, passed_over));
       std::unique_ptr<Fabric> fabric = life ? pool_.attach(seat, *life) : nullptr;
       if (!fabric) continue;
       // Or an old joiner's late write could open the door again.
       revoke({{seat, {*life - 1, kNoSeat, Cause::left}}});
-      return contend(applicant_, std::move(fabric), seat, *life,
-                     [&](const Door& door) { return door.unchecked != life; });
+      return contend(
+          applicant_, std::move(fabric), seat, *life,
+          [&](const Door& door) { return door.unchecked != life; }, revocations[seat]);
     }
     if (platform_.expired(deadline_))
       fail(Errc::no_seat, "none of the region's ", layout_.seats(), " seats is free for this process");

@@ -223,6 +223,47 @@ TEST(KilledMigrator, LosesUncountedRevocations) {
   EXPECT_EQ(revocations_after_a_migration(/*killed=*/true), 1U);
 }
 
+enum class KilledAt : std::uint8_t { no_time, its_door, the_header };
+
+// An operator has revoked a life in every seat from `first_seat` on, and no joiner has counted those.
+std::uint32_t revocations_of_all_seats(Seat first_seat, KilledAt moment, std::uint64_t seed = 1) {
+  OldWorld world(Image("v3"), seed);
+  for (Seat seat = 0; seat < world.old.seats(); ++seat) {
+    const Cause cause = seat < first_seat ? Cause::left : Cause::by_operator;
+    world.onlooker.pool()->revoke(seat, {next_life(world.revoked_through(seat)).value(), kNoSeat, cause});
+  }
+  world.run_for(1ms);
+  if (moment != KilledAt::no_time) {
+    sim::Process& first = world.start_process();
+    if (moment == KilledAt::the_header) first.before_write(0, [&] { first.kill(); });
+    for (Seat seat = 0; moment == KilledAt::its_door && seat < world.old.seats(); ++seat)
+      first.before_write(Layout::seat(seat).door(), [&] { first.kill(); });
+    const auto joining = first.async([&] { return first.open(); });
+    EXPECT_TRUE(world.run_until([&] { return !first.alive(); }));
+  }
+  const Table table = world.start_process().open().value();
+  std::uint32_t sum = 0;
+  for (const Door& door : read_doors(world.memory(), world.old, every_seat(world.old)))
+    sum += door.revocations.back().count;
+  return sum;
+}
+
+TEST(KilledMigrator, KilledUpgradeLosesOwnSeatsCount) {
+  const std::uint32_t all = revocations_of_all_seats(0, KilledAt::no_time);
+  ASSERT_GT(all, 1U);
+  EXPECT_EQ(revocations_of_all_seats(0, KilledAt::the_header), all);
+  for (std::uint64_t seed = 1; seed <= 4; ++seed)
+    EXPECT_EQ(revocations_of_all_seats(1, KilledAt::its_door, seed), all - 1);
+}
+
+// A known issue.
+TEST(KilledMigrator, LosesACountAsItJoinsIfEverySeatHasOne) {
+  const std::uint32_t all = revocations_of_all_seats(0, KilledAt::no_time);
+  const std::uint32_t kept = revocations_of_all_seats(0, KilledAt::its_door);
+  ASSERT_THAT(kept, testing::AnyOf(all - 1, all));
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(kept, all), "kept");
+}
+
 TEST_P(Migration, ShowsOlderProgramsNoHeaderThatTheyWouldOpen) {
   OldWorld world(image, 1);
   std::vector<Format> formats{image.format};
