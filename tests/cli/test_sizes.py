@@ -89,7 +89,9 @@ def appending(large):
     large.sizes[LAST] = 8 << 20
     follower = large.start("cat", LAST, "--follow", bufsize=-1)
     rows = [f"{number:030}" for number in range(20_000)]
-    large.run("append", LAST, "--lines", "--wait", 60, stdin="\n".join([*rows, ""]).encode())
+    for first in range(0, len(rows), 4000):  # Under a sanitizer, all of them could take a minute.
+        lines = "\n".join([*rows[first:][:4000], ""])
+        large.run("append", LAST, "--lines", "--wait", 60, stdin=lines.encode())
     large.rows[LAST] += rows
     assert [follower.stdout.readline().decode().strip() for _ in large.rows[LAST]] == large.rows[LAST]
     follower.kill()
