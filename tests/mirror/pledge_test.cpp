@@ -103,6 +103,44 @@ TEST_F(Pledged, StaleUrlKeepsPledgedMirrorsDown) {
   EXPECT_TRUE(all_whole());
 }
 
+TEST_F(Pledged, MovedMirrorDelaysPledge) {
+  begin();
+  stripe_->kill(2);
+  stripe_->replace(2);
+  run_until([&] { return all_whole(); });
+  world_.run_for(1s);
+  ASSERT_FALSE(host(0).report().pledged || host(1).report().pledged);
+  stripe_->kill(2);
+  world_.run_for(1s);
+  stripe_->kill(1);
+  stripe_->start(1);
+  EXPECT_TRUE(writes_within(3s));
+  expect_recovery();
+}
+
+TEST_F(Pledged, AMovedMirrorsShortSilenceBindsNobody) {
+  begin();
+  stripe_->kill(2);
+  stripe_->replace(2);
+  run_until([&] { return all_whole(); });
+  cut(0, 2), cut(1, 2);
+  world_.run_for(10s);
+  EXPECT_FALSE(host(0).report().pledged || host(1).report().pledged);
+  expect_recovery();
+}
+
+TEST_F(Pledged, RemarkKeepsAnOldCause) {
+  begin_without_the_third();
+  stripe_->kill(1);
+  world_.run_for(1s);
+  const auto cause_for_mirror_1 = testing::ContainsRegex("mirror 1 \\([^)]*\\) \\[");
+  ASSERT_THAT(host(0).mirror->status().note, cause_for_mirror_1);
+  restart_empty(1);
+  expect_that_it_waits(1);
+  EXPECT_THAT(host(0).mirror->status().note, testing::Not(cause_for_mirror_1));
+  expect_recovery();
+}
+
 TEST_F(Pledged, AShortSilenceBindsNobody) {
   begin_with_a_silent_third(mirror::Tuning{}.long_silence);
   stripe_->kill(1);

@@ -18,6 +18,13 @@ Number Mirror::only_companion() const {
   return kNobody;
 }
 
+// Only its new address can show that a mirror which has moved has ended.
+void Mirror::probe_the_absent() {
+  const Number companion = pledges_.holder() == kNobody ? only_companion() : kNobody;
+  const Number absent = companion == kNobody ? kNobody : third(self_, companion);
+  probe_.tick(absent != kNobody && has_moved(absent) ? addresses_[absent] : "");
+}
+
 void Mirror::consider_pledging() {
   const Number companion = only_companion();
   alone_with_one_for_ = companion == kNobody ? 0 : alone_with_one_for_ + 1;
@@ -25,7 +32,7 @@ void Mirror::consider_pledging() {
   const GroupReports all = group_reports();
   if (!all[companion].knows_format_4 || all[self_].unfounded || all.awaits_founding(self_)) return;
   const Number absent = third(self_, companion);
-  const bool has_ended = links_.is_refused_by(absent) && !has_moved(absent);
+  const bool has_ended = has_moved(absent) ? probe_.is_refused() : links_.is_refused_by(absent);
   const Ticks wait = has_ended ? options_.tuning.ended : options_.tuning.long_silence;
   if (!leaving_ && alone_with_one_for_ < wait) return;
   pledges_.bind_to(companion);

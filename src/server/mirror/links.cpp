@@ -79,6 +79,7 @@ void Links::on_closed(ConnectionId connection, const Error& why) {
 }
 
 void Links::identify(ConnectionId connection, Number mirror, std::uint64_t nonce) {
+  if (links_.at(connection).mirror != mirror) others_[mirror].trouble.clear();
   links_.at(connection) = {mirror, nonce};
   others_[mirror].refused = false;
   choose_routes();

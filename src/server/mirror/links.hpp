@@ -60,7 +60,7 @@ class Links : private Network::Handler {
   bool reaches(Number mirror) const { return route(mirror) != 0; }
   // Zero if there is none.
   ConnectionId route(Number mirror) const { return others_[mirror].route; }
-  // Why the last attempt to connect came to nothing.
+  // Why the last attempt to connect came to nothing, unless that mirror has connected since.
   const std::string& trouble(Number mirror) const { return others_[mirror].trouble; }
   bool has_room(Number mirror) { return network_.unsent_bytes(route(mirror)) < tuning_.unsent_bytes; }
 

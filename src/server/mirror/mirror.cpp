@@ -196,6 +196,7 @@ void Mirror::tick() {
     check_role();
   }
   tell_steward();
+  probe_the_absent();
   consider_pledging();
   recovery_.tick(fresh_reports());
   if (ticks_ % options_.tuning.scrub == 0) replica_.scrub_again();

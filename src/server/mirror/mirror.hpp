@@ -21,6 +21,7 @@
 #include "server/mirror/leader.hpp"
 #include "server/mirror/loss_recovery.hpp"
 #include "server/mirror/pledges.hpp"
+#include "server/mirror/probe.hpp"
 #include "server/mirror/seekers.hpp"
 #include "server/mirror/status.hpp"
 
@@ -127,6 +128,7 @@ class Mirror : public Consensus, private Committer, private Links::Listener, pri
   // absence.cpp
   std::optional<Progress> progress_if_whole(Position log) const;
   Number only_companion() const;
+  void probe_the_absent();
   void consider_pledging();
   void tend_pledges();
   void send_pledges();
@@ -135,7 +137,7 @@ class Mirror : public Consensus, private Committer, private Links::Listener, pri
 
   // outlook.cpp
   bool report_is_stale(Number other) const { return ticks_ > heard_at_[other] + 3 * options_.tuning.report; }
-  // A mirror that has moved since this one started is never called at its new address.
+  // Links never calls the new address of a mirror that has moved since this one started.
   bool has_moved(Number other) const { return addresses_[other] != options_.addresses[other]; }
   Report report() const;
   Sought sought() const;
@@ -159,6 +161,7 @@ class Mirror : public Consensus, private Committer, private Links::Listener, pri
   Replica replica_;
   Pipeline pipeline_{replica_.store(), *this};
   Links links_;
+  Probe probe_{network_, options_.tuning};
   Incarnations incarnations_;
   Addresses addresses_;  // As each last gave its own.
   Startup startup_;

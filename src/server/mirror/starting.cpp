@@ -21,6 +21,7 @@ void Mirror::stand_aside() {
   follower_.reset();
   raft_.reset();
   links_.close_all();
+  probe_.stop();
 }
 
 void Mirror::retire(std::string why) {
