@@ -167,3 +167,31 @@ Below, *run* means that the programs were tried, and *code* that the source was 
 | OV38 | `fuser` and `script` | Known |
 | OV39 | What a server needs | It stays. The pages now say that a log takes its space at once: 1,025 MiB for 2 TiB, and 129 MiB by default (run) |
 | OV40 | The audit's results are old | They have moved to the journal |
+
+## A second reading, on the real programs
+
+A model followed the recipes of 0.5.0, and found 18 sentences that the programs contradicted. Where the program gave a false answer or did harm, the program was fixed.
+
+| Row | What disagreed | Outcome |
+|---|---|---|
+| 1 | A restore that is run again gives the same result | Two bugs: [one](bugs/killed-restore-calls-uncommitted-rows-lost.md) and [the other](bugs/second-restore-names-growths-copy-as-loss.md) |
+| 2 | Old mirrors' files beside a backup | [Fixed](bugs/second-return-to-backup-is-undone.md) |
+| 3 | A pledge after 0.2 s | [Fixed](bugs/moved-mirror-delays-pledge.md) |
+| 4 | The first example of mirrors | [The example is fixed](bugs/mirror-recipe-cannot-listen.md) |
+| 5 | Root's backup in a service user's place | The recipes now change the owner first, and so does the error's advice |
+| 6 | A refused restore changes no note | [Fixed](bugs/refused-restore-replaces-service-users-note.md) |
+| 7 | `--above` restores a mirror's file | The page is corrected: that takes the URL |
+| 8 | The alert on the fullest column | [Fixed](bugs/kept-column-never-clears-the-alert-on-fill.md) |
+| 9 | The alert on mirrors | [Fixed](bugs/alert-on-mirrors-misses-refusing-stripe.md) |
+| 10 | A remark says why | [Fixed](bugs/remark-keeps-an-old-cause.md) |
+| 11 | Commands give up after 3 s | [Fixed](bugs/status-waits-twice-for-dead-mirrors.md) |
+| 12 | Every subcommand has the common options | The man page is corrected, and names the variable for the secret |
+| 13 | `--json` gives objects, wherever there is a report | The man page is corrected |
+| 14 | Status 70 for a peer that crashes | Fixed: `test_cluster_succeeds_though_a_peer_crashed` |
+| 15 | `cluster` keeps what the region has | [Fixed](bugs/cluster-serves-mirrors-backup-alone.md) |
+| 16 | Status 73 | The man page has the other two causes |
+| 17 | A backup names long holders | [Fixed](bugs/backup-with-no-locks-omits-a-long-holder.md) |
+| 18 | Moving a mirror back | The changelog now says to remove the old file, as the mirror does (code) |
+| OC4 | A refusing server changes nothing | [Still known](bugs/refused-unused-file-is-changed.md), and the promise stays |
+| OC7 | A reader holds nothing off | The sentence had already left the changelog |
+| OC8 | A counter never falls | The killed migrator is fixed but for one case, which is known. The promise stays |

@@ -7,7 +7,8 @@
 #include "cli/output.hpp"
 #include "cli/retry.hpp"
 #include "cli/signals.hpp"
-#include "inspect/region.hpp"
+#include "fabric/access.hpp"
+#include "inspect/holds.hpp"
 #include "platform/interruption.hpp"
 
 namespace fablock::cli {
@@ -28,6 +29,13 @@ struct BackupArguments {
   bool json = false;
 };
 
+// The copy goes by records, and is right without these. So damage that hides them must not stop it.
+inspect::Holds holds_by(Time deadline, const inspect::Region& region) {
+  const ScopedDeadline bounded(*region.fabric, deadline);
+  const Result<inspect::Holds> holds = attempt([&] { return inspect::read_holds(region); });
+  return holds ? *holds : inspect::Holds();
+}
+
 BackedUp back_up(const BackupArguments& arguments, Deadline deadline) {
   if (!arguments.no_locks) {
     const Table table = open_as_tool(arguments.region, deadline);
@@ -35,9 +43,16 @@ BackedUp back_up(const BackupArguments& arguments, Deadline deadline) {
   }
   const inspect::Region region(arguments.region.path, arguments.region.options);
   const Time until = deadline.from(system_platform().now());
-  return write_backup(arguments.file, *region.pool, region.layout, [&](Pool& target) {
+  const inspect::Holds before = holds_by(until, region);
+  BackedUp done = write_backup(arguments.file, *region.pool, region.layout, [&](Pool& target) {
     return back_up_unseated(system_platform(), *region.pool, region.layout, target, until);
   });
+  std::set<std::string> held(done.held.begin(), done.held.end());
+  for (const auto& hold : before.empty() ? before : holds_by(until, region)) {
+    if (before.contains(hold)) held.insert(hold.first);
+  }
+  done.held.assign(held.begin(), held.end());
+  return done;
 }
 
 // To die with every lock held would leave every domain dirty, so a signal first ends the backup.

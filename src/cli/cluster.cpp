@@ -17,6 +17,8 @@
 #include "cli/steward_process.hpp"
 #include "fablock/column.hpp"
 #include "fabric/file/boot_stamp.hpp"
+#include "fabric/file/latest.hpp"
+#include "fabric/locate.hpp"
 #include "platform/descriptor.hpp"
 #include "platform/fail.hpp"
 #include "restore/region_notes.hpp"
@@ -209,6 +211,16 @@ void start_mirrors(Processes& servers, const ClusterArguments& arguments, const 
   }
 }
 
+// A backup is made for no kind of server. So a restored file that has yet to be served goes by the marks that
+// the other mirrors have left beside it.
+bool replaces_a_mirror(const std::string& region) {
+  const auto has_left_mark = [&](mirror::Number number) {
+    return std::filesystem::exists(detail::Marks::path_for(mirror::local_file(region, number), 0));
+  };
+  return std::ranges::any_of(mirror::others(0), has_left_mark) && detail::opens_by_path(region) &&
+         detail::restored_to(detail::Medium(region)).epoch != 0;
+}
+
 // That of the first mirror that has a sound file. If none has any file, it formats one.
 detail::Label find_region(const ClusterArguments& arguments) {
   std::vector<std::string> files;
@@ -220,7 +232,7 @@ detail::Label find_region(const ClusterArguments& arguments) {
     const auto sound = std::ranges::find_if_not(files, mirror::needs_filling);
     detail::Label label =
         detail::read_ready_label(detail::Medium(sound != files.end() ? *sound : files.front()));
-    label.mirrored |= files.back() != arguments.region;
+    label.mirrored |= files.back() != arguments.region || replaces_a_mirror(arguments.region);
     return label;
   }
   // Processes that outnumber the cores can stand still for longer than the default.

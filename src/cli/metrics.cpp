@@ -35,7 +35,7 @@ std::map<DomainIndex, Duration> longest_waits(const Report& report) {
   return waits;
 }
 
-void add_totals(Metrics& metrics, const Report& report) {
+void add_totals(Metrics& metrics, const Report& report, double fullest_fill) {
   const Totals& totals = report.totals;
   Duration longest_hold{};
   Duration longest_wait{};
@@ -48,9 +48,10 @@ void add_totals(Metrics& metrics, const Report& report) {
   metrics.gauge("size_bytes", "The size of the region.").add({}, report.geometry.size);
   metrics.gauge("allocated_bytes", "The sizes of all domains.").add({}, totals.allocated_bytes);
   metrics.gauge("row_bytes", "What the rows of all columns take.").add({}, totals.row_bytes);
-  const auto full = fullest(report, 1);
-  metrics.gauge("fullest_column_ratio", "The fill of the fullest column, or 0 if none is half full.")
-      .add({}, full.empty() ? 0 : full.front()->fill());
+  metrics
+      .gauge("fullest_column_ratio",
+             "The fill of the fullest column that drops no rows to make room, or 0 if none is half full.")
+      .add({}, fullest_fill);
   metrics.gauge("offers", "Whether the region has space for offers.").add({}, report.has_offers ? 1 : 0);
   metrics.gauge("peers_max", "Seats.").add({}, report.geometry.seats);
   metrics.gauge("peers", "Seats with a life that is not revoked.").add({}, report.peers.size());
@@ -202,19 +203,32 @@ void add_contents(Metrics& metrics, const Sight& sight) {
   }
 }
 
+bool takes_part(const MirrorReport& mirror) {
+  return mirror.reachable() && mirror.role != "starting" && mirror.role != "stopped";
+}
+
+// If a stripe is not served though none of its mirrors is missing, they are all down.
+bool is_up(const MirrorReport& mirror, const MirrorReports& mirrors) {
+  const auto excuses_it = [&](const MirrorReport& other) {
+    return other.stripe == mirror.stripe && (other.serving || !takes_part(other));
+  };
+  return takes_part(mirror) && std::ranges::any_of(mirrors, excuses_it);
+}
+
 void add_mirrors(Metrics& metrics, const MirrorReports& mirrors) {
   Family& served = metrics.gauge("stripe_up", "1 if a mirror serves the stripe.");
   std::size_t stripe = 0;
   for (const bool up : stripes_in_service(mirrors)) served.add({{"stripe", std::to_string(stripe++)}}, up);
   Family& info = metrics.gauge("mirror_info", "The mirror's address and role.");
-  Family& up = metrics.gauge("mirror_up", "1 if the mirror answers, and is neither starting nor stopped.");
+  Family& up = metrics.gauge("mirror_up",
+                             "0 if it is unreachable, starting or stopped, or if all run and none serves.");
   Family& term = metrics.gauge("mirror_term", "The mirror's term, which each election raises.");
   Family& lag = metrics.gauge("mirror_lag_entries", "Entries that the mirror has yet to store.");
   Family& copied =
       metrics.gauge("mirror_copied_bytes", "How much of a copy has arrived, while one is under way.");
   for (const MirrorReport& mirror : mirrors) {
     Labels labels{{"stripe", std::to_string(mirror.stripe)}, {"mirror", std::to_string(mirror.mirror)}};
-    up.add(labels, mirror.reachable() && mirror.role != "starting" && mirror.role != "stopped");
+    up.add(labels, is_up(mirror, mirrors));
     if (mirror.reachable()) term.add(labels, mirror.term);
     if (mirror.lag) lag.add(labels, *mirror.lag);
     copied.add(labels, mirror.copied_bytes);
@@ -231,10 +245,11 @@ std::string label_for(const MetricsArguments& arguments) {
 }
 
 int print_metrics(const MetricsArguments& arguments) {
-  const Sight sight = look_once(arguments.region, kUsualWindow, !arguments.no_domains);
+  const Sight sight =
+      look_once(arguments.region, kUsualWindow, {.contents = !arguments.no_domains, .fullest_fill = true});
   Metrics metrics(printable(label_for(arguments)));
   if (sight.table) {
-    add_totals(metrics, *sight.table);
+    add_totals(metrics, *sight.table, sight.fullest_fill);
     add_space(metrics, sight.table->space);
     if (sight.table->counts) add_counts(metrics, *sight.table->counts);
     add_peers(metrics, *sight.table);

@@ -8,6 +8,7 @@
 #include "cli/restore_files.hpp"
 #include "fabric/file/boot_stamp.hpp"
 #include "fabric/file/label.hpp"
+#include "fabric/file/latest.hpp"
 #include "fabric/locate.hpp"
 #include "fabric/word/client.hpp"
 #include "platform/system.hpp"
@@ -110,6 +111,7 @@ class RestoreCommand {
             {{}, text("the file lacks writes, or may: the mark ", *mark, " remembers later state")}};
       options_.lacks_writes = !pool_losses_.empty();
       refuse_losses_in(pool);
+      require_writable_mark();
       refuse_early(pool, here_, options_);
       files_.note(pool_id_, pool_losses_);
     };
@@ -118,6 +120,12 @@ class RestoreCommand {
       rewrite_table(pool);
     };
     restore_file(path_, open_, rewrite, look);
+  }
+
+  // It must come before refuse_early(), which proves that the notes can be written by replacing them.
+  void require_writable_mark() const {
+    const Medium medium(path_);
+    Marks(medium, read_label(medium).id).require_writable();
   }
 
   void restore_servers_file() {

@@ -6,6 +6,7 @@
 #include <thread>
 
 #include "cli/report_json.hpp"
+#include "inspect/columns.hpp"
 #include "wire/url.hpp"
 
 namespace fablock::cli {
@@ -26,6 +27,18 @@ std::string stripes_down(const MirrorReports& mirrors) {
 
 bool any_reachable(const MirrorReports& mirrors) {
   return std::ranges::any_of(mirrors, &MirrorReport::reachable);
+}
+
+double fullest_fill(const inspect::Region& region, const inspect::Report& report) {
+  const auto is_live = [&](const detail::SeatedLife& one) {
+    return std::ranges::any_of(report.peers, [&](const inspect::PeerReport& peer) {
+      return peer.who.seat == one.seat && peer.who.life == one.life;
+    });
+  };
+  for (const inspect::DomainReport* column : fullest(report, report.domains.size())) {
+    if (!makes_its_own_room(region, column->entry, is_live)) return column->fill();
+  }
+  return 0;
 }
 
 // It names those who differ from the most.
@@ -70,7 +83,9 @@ Json Sight::to_json(bool all) const {
 Viewer::Viewer(RegionArguments region) : name_(region.path), arguments_(std::move(region)) {
   find_mirrors();
   const auto until = std::chrono::steady_clock::now() + kLongestFailover;
-  while (!stripes_down(mirrors_).empty() && std::chrono::steady_clock::now() < until) {
+  // If none answers, open() does the waiting.
+  while (any_reachable(mirrors_) && !stripes_down(mirrors_).empty() &&
+         std::chrono::steady_clock::now() < until) {
     std::this_thread::sleep_for(50ms);
     find_mirrors();
   }
@@ -112,25 +127,32 @@ void Viewer::listen(std::chrono::nanoseconds length) {
   watch_ ? watch([&] { watch_->listen(length); }) : std::this_thread::sleep_for(length);
 }
 
-Sight Viewer::look(bool with_contents) {
-  Sight sight{name_};
-  if (watch_) watch([&] { sight.table = watch_->report(); });
-  if (watch_ && with_contents) {
-    std::vector<detail::DomainEntry> entries;
-    for (const inspect::DomainReport& domain : sight.table->domains) entries.push_back(domain.entry);
-    watch([&] { sight.contents = read_contents(*region_, entries); });
-  }
-  find_mirrors();
-  sight.trouble = trouble_;
-  sight.mirrors = mirrors_;
+Sight Viewer::look() {
+  Sight sight = last_look({});
   if (!watch_) open();
   return sight;
 }
 
-Sight look_once(const RegionArguments& region, std::chrono::nanoseconds window, bool with_contents) {
+Sight Viewer::last_look(Extras extras) {
+  Sight sight{name_};
+  if (watch_) watch([&] { sight.table = watch_->report(); });
+  if (watch_ && extras.contents) {
+    std::vector<detail::DomainEntry> entries;
+    for (const inspect::DomainReport& domain : sight.table->domains) entries.push_back(domain.entry);
+    watch([&] { sight.contents = read_contents(*region_, entries); });
+  }
+  if (watch_ && extras.fullest_fill)
+    watch([&] { sight.fullest_fill = fullest_fill(*region_, *sight.table); });
+  find_mirrors();
+  sight.trouble = trouble_;
+  sight.mirrors = mirrors_;
+  return sight;
+}
+
+Sight look_once(const RegionArguments& region, std::chrono::nanoseconds window, Extras extras) {
   Viewer viewer(region);
   viewer.listen(window);
-  return viewer.look(with_contents);
+  return viewer.last_look(extras);
 }
 
 }  // namespace fablock::cli

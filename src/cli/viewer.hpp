@@ -8,12 +8,19 @@
 
 namespace fablock::cli {
 
+// What takes more reads, and is left out unless it is asked for.
+struct Extras {
+  bool contents = false;
+  bool fullest_fill = false;
+};
+
 struct Sight {
   std::string region;
   std::optional<inspect::Report> table{};
   std::string trouble{};  // Why there is no table.
   MirrorReports mirrors{};
-  inspect::Contents contents{};  // Of each of the table's domains, if they were asked for.
+  inspect::Contents contents{};  // Of each of the table's domains.
+  double fullest_fill = 0;       // Of the columns that can fill up.
 
   // Something has answered.
   bool reached() const;
@@ -28,7 +35,9 @@ class Viewer {
 
   void listen(std::chrono::nanoseconds length);
   // Rates are since the last look.
-  Sight look(bool with_contents = false);
+  Sight look();
+  // The same, but a table that cannot be read is not tried again for a next look.
+  Sight last_look(Extras extras);
 
  private:
   void find_mirrors();
@@ -44,6 +53,6 @@ class Viewer {
 };
 
 // One look, with rates and silences measured over `window`.
-Sight look_once(const RegionArguments& region, std::chrono::nanoseconds window, bool with_contents = false);
+Sight look_once(const RegionArguments& region, std::chrono::nanoseconds window, Extras extras = {});
 
 }  // namespace fablock::cli

@@ -4,9 +4,11 @@
 #include "column/annex.hpp"
 #include "column/gaps.hpp"
 #include "column/promise.hpp"
+#include "column/retention_lines.hpp"
 #include "column/scan.hpp"
 #include "column/source_table.hpp"
 #include "fabric/bulk.hpp"
+#include "packed/holds.hpp"
 #include "packed/upkeep.hpp"
 #include "platform/fail.hpp"
 #include "retention/retention.hpp"
@@ -137,6 +139,19 @@ std::vector<std::uint64_t> bytes_of_rows(const Region& region, std::span<const R
     bytes.push_back(lines.is(Errc::corrupt) ? 0 : *lines * kLineBytes);
   }
   return bytes;
+}
+
+bool makes_its_own_room(const Region& region, const DomainEntry& entry, const IsLive& is_live) {
+  const Result<bool> drops = attempt([&] {
+    return LatestEntry(entry).use(*region.fabric, region.layout, [&](const DomainEntry& now) {
+      const Ring ring{*region.fabric, region.layout, now};
+      const std::optional<RetentionLines> lines = retention_lines(ring);
+      if (read_policy(ring.fabric, lines).value_or(RetentionPolicy{}).bytes == 0) return false;
+      return !now.dataset || std::ranges::none_of(unreleased_holds(ring, *lines), is_live, &RowHold::holder);
+    });
+  });
+  if (drops.is(Errc::corrupt) || drops.is(Errc::out_of_range) || drops.is(Errc::no_space)) return false;
+  return drops.is(Errc::deleted) || *drops;
 }
 
 std::vector<const DomainEntry*> check_short_columns(const Region& region,

@@ -26,6 +26,13 @@ bool is_over(Peer& peer, const RetentionLines& lines, Address line, const Retent
   return now >= peer.timekeeping.holds.note_end(line, note.checksum, latest);
 }
 
+std::optional<RowHold> decode_hold(const Layout& layout, const RetentionLines& lines, Address line,
+                                   const RetentionLines::Note& note) {
+  const auto words = lines.unseal(line, note);
+  if (!words || (*words)[1] >= layout.seats()) return std::nullopt;
+  return RowHold{(*words)[0], {static_cast<Seat>((*words)[1]), static_cast<Life>((*words)[2])}};
+}
+
 // One for each line.
 std::vector<std::optional<RowHold>> read_holds(Holding& holding, const RetentionLines& lines) {
   Member& member = *holding.tenure().member;
@@ -33,12 +40,12 @@ std::vector<std::optional<RowHold>> read_holds(Holding& holding, const Retention
   std::vector<std::optional<RowHold>> holds(notes.size() / 2);
   for (std::size_t line = 0; line < holds.size(); ++line) {
     const Address address = lines.holds().begin + line * kLineBytes;
-    const auto words = lines.unseal(address, notes[2 * line]);
-    if (!words || (*words)[1] >= member.layout.seats()) continue;
-    const SeatedLife holder{static_cast<Seat>((*words)[1]), static_cast<Life>((*words)[2])};
+    const std::optional<RowHold> hold = decode_hold(member.layout, lines, address, notes[2 * line]);
+    if (!hold) continue;
+    const SeatedLife holder = hold->holder;
     if (member.roster.ask_revoked(holder.seat, holder.life)) continue;  // [dead-hold-nothing]
     if (is_over(holding.peer(), lines, address, notes[2 * line + 1])) continue;
-    holds[line] = RowHold{(*words)[0], holder};
+    holds[line] = hold;
   }
   return holds;
 }
@@ -76,6 +83,16 @@ PlacedHold place_hold(Holding& holding, RowNumber from, Time until) {
       std::bit_cast<Line>(NoteLine{lines.seal(address, {from, member.seat, member.life}), time});
   write_line(member.fabric, address, line);
   return {address, line};
+}
+
+std::vector<RowHold> unreleased_holds(const Ring& ring, const RetentionLines& lines) {
+  const std::vector<RetentionLines::Note> notes = read_notes(ring.fabric, lines.holds());
+  std::vector<RowHold> holds;
+  for (std::size_t line = 0; line < notes.size() / 2; ++line) {
+    const Address address = lines.holds().begin + line * kLineBytes;
+    if (const auto hold = decode_hold(ring.layout, lines, address, notes[2 * line])) holds.push_back(*hold);
+  }
+  return holds;
 }
 
 void note_release(Peer& peer, const PlacedHold& hold) {

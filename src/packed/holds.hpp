@@ -7,6 +7,7 @@
 #pragma once
 
 #include "column/owner.hpp"
+#include "column/retention_lines.hpp"
 #include "fablock/schema.hpp"
 
 namespace fablock::detail {
@@ -31,6 +32,9 @@ std::string describe(Holding& holding, const RowHold& hold);
 // Fails with Errc::busy if every line is in use.
 PlacedHold place_hold(Holding& holding, RowNumber from, Time until);
 void clear_hold(Fabric& fabric, const PlacedHold& hold);
+
+// For anybody, with no lock. It has those of revoked lives too, and those whose time is up.
+std::vector<RowHold> unreleased_holds(const Ring& ring, const RetentionLines& lines);
 
 // For the holder, with no lock. Its own drops pass over the hold from then on, before the line is cleared.
 void note_release(Peer& peer, const PlacedHold& hold);

@@ -144,7 +144,7 @@ Descriptor FileAccess::open_companion(const std::string& path, int flags) const 
     fail(Errc::system, path, " is not a regular file with one name: remove it");
   if (!may_have_left(found, path, (flags & O_ACCMODE) == O_RDONLY)) {
     fail(Errc::system, path, " belongs to user ", found.st_uid,
-         ", who may not write the region: remove it, or give it to the region's owner");
+         ", who may not write the region: give both the same owner, or remove it");
   }
   return file;
 }
