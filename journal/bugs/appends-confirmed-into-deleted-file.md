@@ -1,6 +1,6 @@
 # appends-confirmed-into-deleted-file
 
-State: fixed.
+State: partly fixed. A file that keeps a name is still noticed only within 250 ms, which is a known issue with an expected failure.
 
 **Who found it.** A model that checked the manual against the programs. It stood there as a caveat.
 

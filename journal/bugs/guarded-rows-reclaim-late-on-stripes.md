@@ -26,4 +26,4 @@ That slow round trips explain the 840 ms of the crowded machine is inferred. The
 
 Two runs of the search were late too, each after a second death: `stewards/63000189` took 271 ms, and `stewards/105` 356, with [a fix that was then taken out](brief-locks-still-miss-dead-leader.md). In both the steward's seat was revoked only about 200 ms after the deaths, while sweepers began the repair and put it off in turn. Why the 50 ms of patience did not end that sooner is not traced.
 
-**Tests.** `LateSteward.GuardedRowsReclaimLateOnStripes`. `LateSteward.GuardedRowsReclaimLateOverSlowRoundTrips` is an expected failure.
+**Tests.** `LateSteward.GuardedRowsReclaimLateOnStripes`. `LateSteward.GuardedRowsReclaimLateOverSlowRoundTrips` is an expected failure. **The late reclaim behind a second death has no test.**

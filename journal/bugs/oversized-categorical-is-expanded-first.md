@@ -13,4 +13,6 @@ State: fixed.
 **Tests.** `test_oversized_categorical_is_expanded_first` and `test_a_categorical_fits_a_dataset_that_another_peer_has_grown`.
 
 **Cost.** A refused batch still takes about twice the dataset's size. A `submit` of one now fails at once, and not in its receipt.
-If the server is silent, such a call waits up to a second longer, in `aio` too, and then expands the whole batch as before.
+If the server is silent, such a call waits for up to 2 s, in `aio` too, and then gives `unavailable`. That can refuse a batch which fits only because another peer has just grown the dataset.
+
+**What failed.** The first fix gave up on a silent server after a second, and then expanded the whole batch. The independent reader pointed that out. `test_a_silent_server_does_not_lift_the_limit_on_expansion` shows it.

@@ -13,7 +13,6 @@ namespace {
 // Fewer rows than this go through the log, since a scan would pay for each small block for as long as it is
 // kept.
 constexpr std::uint64_t kFewestBulkRows = 4096;
-constexpr std::chrono::seconds kPatienceForSize{1};
 
 OpenDomain& open_of(const Dataset& dataset) { return *Access::open(dataset.domain()); }
 
@@ -57,13 +56,15 @@ const Shape& DatasetInput::shape_for(const Dataset& dataset, Deadline deadline, 
   return names_a_stranger(known, schema) ? fresh_shape_of(dataset, deadline) : known;
 }
 
-// Another peer may have grown the dataset. If the region does not say soon, the commit will measure the rows.
+// Another peer may have grown the dataset. The look is bounded, since Python makes it with its lock held.
 Allowance DatasetInput::allowance_of(const Dataset& dataset, Deadline deadline) {
   const auto size = [&dataset] { return open_of(dataset).latest().get()->extent.size; };
   const auto raise = [&dataset, size, deadline](std::uint64_t needed) {
     const Time now = dataset.contents()->platform.now();
-    if (!attempt([&] { fresh_shape_of(dataset, std::min(deadline.from(now), now + kPatienceForSize)); }))
-      return std::numeric_limits<std::uint64_t>::max();
+    const Time until = std::min(deadline.from(now), now + kLongestSilence);
+    const Result<> asked = attempt([&] { fresh_shape_of(dataset, until); });
+    if (asked.is(Errc::timeout) && until != deadline.from(now)) fail(Errc::unavailable, asked.error().what());
+    asked.value();
     if (needed <= size()) return size();
     fail(Errc::invalid_argument, "the rows need at least ", needed, " bytes, and the dataset '",
          dataset.domain().name(), "' has only ", size(),

@@ -1,11 +1,18 @@
 """A batch that is small only because its values are in a dictionary."""
 
+import os
+import pathlib
+import re
 import resource
+import signal
+import subprocess
 
 import fablock
 import pyarrow as pa
 import pytest
 from fablock import errors
+
+FABLOCK = pathlib.Path(__file__).parents[2] / "build/bin/fablock"
 
 
 def peak_mib():
@@ -22,6 +29,25 @@ def test_oversized_categorical_is_expanded_first(tmp_path, form):
         before = peak_mib()
         with pytest.raises(errors.InvalidArgument):
             events.append(form({"text": texts}))
+    assert peak_mib() - before < 100
+
+
+def test_a_silent_server_does_not_lift_the_limit_on_expansion(tmp_path):
+    fablock.format(tmp_path / "region", peers=2, domains=4, size=2**26, dead_after=600)
+    texts = pa.DictionaryArray.from_arrays(pa.repeat(0, 400), pa.array(["x" * 2**20]))
+    command = [FABLOCK, "serve", tmp_path / "region", "--memory", "--listen", "127.0.0.1:0"]
+    with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as server:
+        try:
+            with fablock.Table(re.search(r"tcp://[\d.:]+\d", server.stdout.readline())[0]) as table:
+                events = table.dataset("events", {"text": "string"}, 16 << 20)
+                before = peak_mib()
+                server.send_signal(signal.SIGSTOP)
+                os.waitpid(server.pid, os.WUNTRACED)
+                with pytest.raises((errors.Timeout, errors.Unavailable)):
+                    events.append(pa.table({"text": texts}), timeout=0.5)
+                server.send_signal(signal.SIGCONT)
+        finally:
+            server.kill()
     assert peak_mib() - before < 100
 
 

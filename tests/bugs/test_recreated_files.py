@@ -4,7 +4,7 @@ import shutil
 
 import pytest
 
-from known import promised, promised_outcome
+from known import known_bug, promised, promised_outcome
 from peers import Peer
 
 SMALL = dict(name="live/region", peers=4, domains=8, size="16M")
@@ -36,7 +36,12 @@ def test_recreated_file_runs_two_commands(scene, way):
 
 @pytest.mark.parametrize("backend", ["shim", "direct"])
 @pytest.mark.parametrize("row", ["events.append(b'after')", "events.submit(b'after').wait()"])
-@pytest.mark.parametrize("way", ["os.unlink(region)", "os.rename(other, region)"])
+@pytest.mark.parametrize("way", [
+    "os.unlink(region)",
+    "os.rename(other, region)",
+    pytest.param("os.rename(region, region + '.old'); os.rename(other, region)",
+                 marks=known_bug(steady=False)),
+])
 def test_appends_confirmed_into_deleted_file(scene, way, row, backend):
     (scene.folder / "live").mkdir()
     region = scene.region("--fabric", backend, **SMALL)
