@@ -1,6 +1,6 @@
 # restore-of-servers-file-spares-command
 
-State: fixed.
+State: partly fixed.
 
 **Who found it.** A model that tested the fixes of the operator's tools.
 
@@ -15,4 +15,6 @@ Where the server refuses the file, a restore ends the jobs whose keepers have di
 
 **Test.** `test_restore_of_servers_file_spares_command`.
 
-**Cost.** Up to 5 s, while a keeper that is cut off is asked. As by URL, a command whose keeper lives is left to that keeper if the server refuses the file. A snapshot of a file that was never opened by path looks like the original, so only the keeper's answer spares its command.
+**Cost.** Up to 5 s, while a keeper that is cut off is asked. A snapshot of a file that was never opened by path looks like the original, so only the keeper's answer spares its command.
+
+**What is left.** If the server refuses the file, it may be a copy. So, as by URL, a command whose keeper lives is left to that keeper, and can go on for its lease if that one is paused. `test_restore_of_refused_file_spares_command` is an expected failure.

@@ -1,6 +1,6 @@
 # second-restore-names-growths-copy-as-loss
 
-State: fixed, for a restore that loses nothing.
+State: partly fixed.
 
 **Who found it.** A model that followed the manual's recipes.
 
@@ -16,4 +16,4 @@ State: fixed, for a restore that loses nothing.
 
 **Not chosen.** Always erasing first. After a loss of power in a growth, those pages may have the only copy of some rows, which the restore saves only once it has read the columns.
 
-**What is left.** If a restore has a real loss too and is interrupted, the next may list the copy beside that loss.
+**What is left.** If a restore has a real loss too and is interrupted, the next may list the copy beside that loss. `KilledGrowth.SecondRestoreNamesGrowthsCopyBesideARealLoss` is an expected failure.

@@ -1,6 +1,6 @@
 # second-return-to-backup-is-undone
 
-State: fixed.
+State: partly fixed.
 
 **Who found it.** A model that followed the manual's recipes.
 
@@ -17,4 +17,10 @@ The first try left one old file and one empty mirror stuck after the operator ha
 
 **Test.** `test_second_return_to_backup_is_undone`.
 
-**Cost.** None. An era is the restore's date, or else above the last that the place's marks remember. So a restore on a new machine whose clock is behind the earlier restore is not told apart.
+**Cost.** None.
+
+**What is left.** An era is the restore's date, or else above the last that the place's marks remember. So a restore on a new machine whose clock is behind the earlier restore is not told apart.
+`test_second_return_to_backup_is_undone_by_a_clock_that_is_behind` is an expected failure.
+
+Refusing every other era, and not only earlier ones, would need no clock. It was weighed, and not tried. A restore through the URL also begins a later era, so a mirror that comes back with its file from before the founding would then be refused, and its message would point at the two good files.
+Telling those two cases apart seems to need the founding restore's number in each report, which changes the protocol.

@@ -1,6 +1,7 @@
 """`fablock run` lets no two commands overlap, and nothing kills a healthy one."""
 import fcntl
 import os
+import shutil
 import signal
 import time
 
@@ -9,6 +10,7 @@ import pytest
 from cgroups import needs_cgroups
 from files import copy
 from known import known_bug, needs_namespaces, needs_root, promised
+from machines import empty_the_memory
 from peers import CONTAINER, STUCK, Peer
 from scene import FABLOCK, PATIENCE, eventually, within
 from servers import Server
@@ -115,6 +117,23 @@ def test_restore_of_servers_file_spares_command(scene, tool):
     scene.fablock(*tool, "--above", 9, *["--accept-loss"] * (tool == ["restore"]), twin)
     assert not job.gone()
     scene.fablock(*tool, region)
+    promised(job.gone(), "the command goes on")
+
+
+@known_bug
+@pytest.mark.parametrize("tool", [["restore", "--accept-loss"], ["init", "--force", *SHAPE]],
+                         ids=["restore", "format"])
+def test_restore_of_refused_file_spares_command(scene, tool):
+    """A server refuses the file since its marks are gone, though it is the one that the job used."""
+    server = Server(scene, region := scene.region()).start()
+    job = Job(scene, server.url)
+    job.stop_guardians()
+    server.process.end(signal.SIGTERM)
+    for mark in scene.folder.glob("region.fablock-mark*"):
+        mark.unlink()
+    shutil.rmtree(scene.folder / "state")
+    empty_the_memory(region)
+    scene.fablock(*tool, "--above", 2**32, region)
     promised(job.gone(), "the command goes on")
 
 

@@ -5,7 +5,8 @@ import socket
 import pytest
 
 from files import copy, overwrite, watching_departures
-from known import promised
+from known import known_bug, promised
+from machines import Machine
 from mirrors import Mirrors, unpack
 from scene import FABLOCK, eventually
 from servers import Server
@@ -108,6 +109,31 @@ def test_second_return_to_backup_is_undone(scene, left):
         mirrors.stop(number)
         mirrors.files[number].unlink(missing_ok=True)
     assert scene.fablock("cat", mirrors.start(1, 2).settle().url, "c") == "saved\n"
+
+
+@known_bug
+def test_second_return_to_backup_is_undone_by_a_clock_that_is_behind(scene):
+    """The second restore runs on a new machine, where no mark remembers the first."""
+    mirrors = Mirrors(scene).init().start().settle()
+    scene.fablock("append", mirrors.url, "c", stdin="saved\n")
+    scene.fablock("backup", mirrors.url, backup := scene.folder / "backup")
+    mirrors.stop()
+    for file in mirrors.files:
+        file.unlink()
+    copy(backup, mirrors.files[0])
+    scene.fablock("restore", "--above", 1000, mirrors.files[0])
+    scene.fablock("append", mirrors.start().settle().url, "c", stdin="given up\n")
+    mirrors.stop()
+
+    machine = Machine(scene)
+    mirrors.files[0] = machine.folder / "mirror0"
+    copy(backup, mirrors.files[0])
+    behind = dict(LD_PRELOAD=str(scene.program("wrong_date")), DATE_ERROR="-86400")
+    scene.fablock("restore", "--above", 2000, mirrors.files[0], env=machine.own["env"] | behind)
+    mirrors.start()
+    eventually(lambda: "another region" in mirrors.said(0) or mirrors.settled())
+    if "another region" not in mirrors.said(0):
+        promised(scene.fablock("cat", mirrors.url, "c") == "saved\n", "the restored file was refilled")
 
 
 @pytest.mark.parametrize("left", [[1, 2], [2]], ids=["two", "one"])

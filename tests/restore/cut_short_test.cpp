@@ -1,5 +1,7 @@
 // Restores that are cut short in the simulator, by a kill or a power loss, and run again. Each must end as an
 // unbroken one does, having saved the same rows and named the same losses.
+#include <gtest/gtest-spi.h>
+
 #include <random>
 
 #include "tests/restore/site.hpp"
@@ -346,6 +348,34 @@ TEST_P(CutShort, PowerLossInRestoreLosesNothingWhicheverLinesLand) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Restore, CutShort, testing::ValuesIn(kStories), testing::PrintToStringParamName());
+
+// A known issue. The kill comes when the entry no longer tells of the copy, which is about to be erased.
+TEST(KilledGrowth, SecondRestoreNamesGrowthsCopyBesideARealLoss) {
+  const auto losses = [](bool interrupted) {
+    Site site(kShapeWithAnnexes);
+    killed_growth<true>(site);
+    site.end_every_life();
+    site.outside.losses.clear();
+    const detail::Extent extent = site.entry("events").extent;
+    const std::size_t row = as_text(site.copy(extent.address, extent.size)).find("row");
+    site.zero(extent.address + row / kLineBytes * kLineBytes);
+    const auto kill_at_the_copy = [&](sim::Process& process, Address line) {
+      const bool is_outside = line < extent.address || line >= extent.address + extent.size;
+      if (is_outside && as_text(site.copy(line, kLineBytes)).find("row") != std::string::npos)
+        process.kill(sim::Fate::lost);
+    };
+    if (interrupted) {
+      EXPECT_FALSE(site.restore(kill_at_the_copy));
+      site.end_every_life();
+    }
+    site.restore();
+    return site.outside.losses;
+  };
+  const std::set<std::string> real = losses(false), listed = losses(true);
+  EXPECT_FALSE(real.empty());
+  EXPECT_THAT(listed, IsSupersetOf(real));
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(listed, real), "no domain");
+}
 
 }  // namespace
 }  // namespace fablock::test
