@@ -17,10 +17,18 @@ bool try_to_clear(Holding& taken, const DomainEntry& entry, const PlacedHold& pl
   const Result<bool> cleared = attempt([&] {
     return hold_for_chore(peer, taken.shared_tenure(), entry, deadline, [&](Holding& holding) {
       clear_hold(holding.fabric(), placed);
+      clear_ended_holds(holding);
       Packer().drop_surplus(holding);
     });
   });
   return cleared ? *cleared : !cleared.is(Errc::timeout);
+}
+
+// Another call of its life may have cleared it. It must be known to have landed.
+bool is_gone(Holding& taken, const PlacedHold& placed) {
+  const ScopedDeadline bounded(taken.fabric(), taken.peer().platform().now() + kPatience);
+  const Result<Line> line = attempt([&] { return read_line(taken.fabric(), placed.address); });
+  return line && *line != placed.line;
 }
 
 }  // namespace
@@ -61,7 +69,9 @@ std::shared_ptr<HeldRows> HeldRows::take(const Domain& dataset, std::optional<Ro
       }
       // A close need not wait, since the hold ends with the life.
       const bool at_once = for_a_loop && !progress->put_off;
-      const bool done = try_to_clear(*holding, entry, placed, at_once ? Duration{} : kPatience) ||
+      const bool looks_first = progress->put_off && progress->landed && !holding->peer().chores.is_closing();
+      const bool done = (looks_first && is_gone(*holding, placed)) ||
+                        try_to_clear(*holding, entry, placed, at_once ? Duration{} : kPatience) ||
                         holding->peer().chores.is_closing();
       progress->cleared = done;
       progress->put_off = for_a_loop;
@@ -78,6 +88,7 @@ std::shared_ptr<HeldRows> HeldRows::take(const Domain& dataset, std::optional<Ro
   // An unlock that outlasts the deadline leaves nothing in doubt, since the hold ends with `rows`.
   if (placed.is(Errc::unavailable) && platform.now() >= deadline) fail(Errc::timeout, placed.error().what());
   placed.value();
+  rows->progress_->landed = true;
   return rows;
 }
 

@@ -41,7 +41,7 @@ class HeldRows {
     explicit Progress(Platform& platform) : changed(platform) {}
 
     Signal changed;
-    std::atomic<bool> released{false}, cleared{false};
+    std::atomic<bool> landed{false}, released{false}, cleared{false};
     std::atomic<bool> put_off{false};  // An event loop's release has met another holder.
   };
 

@@ -33,8 +33,9 @@ std::optional<RowHold> decode_hold(const Layout& layout, const RetentionLines& l
   return RowHold{(*words)[0], {static_cast<Seat>((*words)[1]), static_cast<Life>((*words)[2])}};
 }
 
-// One for each line.
-std::vector<std::optional<RowHold>> read_holds(Holding& holding, const RetentionLines& lines) {
+// One for each line. It adds the lines of this life's holds that are over to `own_ended`, if that is given.
+std::vector<std::optional<RowHold>> read_holds(Holding& holding, const RetentionLines& lines,
+                                               std::vector<Address>* own_ended = nullptr) {
   Member& member = *holding.tenure().member;
   const std::vector<RetentionLines::Note> notes = read_notes(member.fabric, lines.holds());
   std::vector<std::optional<RowHold>> holds(notes.size() / 2);
@@ -44,8 +45,10 @@ std::vector<std::optional<RowHold>> read_holds(Holding& holding, const Retention
     if (!hold) continue;
     const SeatedLife holder = hold->holder;
     if (member.roster.ask_revoked(holder.seat, holder.life)) continue;  // [dead-hold-nothing]
-    if (is_over(holding.peer(), lines, address, notes[2 * line + 1])) continue;
-    holds[line] = hold;
+    if (!is_over(holding.peer(), lines, address, notes[2 * line + 1]))
+      holds[line] = hold;
+    else if (own_ended != nullptr && holder.seat == member.seat && holder.life == member.life)
+      own_ended->push_back(address);
   }
   return holds;
 }
@@ -70,13 +73,17 @@ std::string describe(Holding& holding, const RowHold& hold) {
 PlacedHold place_hold(Holding& holding, RowNumber from, Time until) {
   Member& member = *holding.tenure().member;
   const RetentionLines lines(member.layout, holding.entry(), Owner(holding).make_annex());
-  const std::vector<std::optional<RowHold>> holds = read_holds(holding, lines);
+  std::vector<Address> ended;
+  const std::vector<std::optional<RowHold>> holds = read_holds(holding, lines, &ended);
   const auto free = std::ranges::find_if(holds, [](const auto& hold) { return !hold; });
   if (free == holds.end()) {
     fail(Errc::busy, "the dataset '", holding.entry().name, "' has all its ", holds.size(),
          " held snapshots: release one, or try again later");
   }
   const Address address = lines.holds().begin + (free - holds.begin()) * kLineBytes;
+  for (const Address other : ended) {
+    if (other != address) write_line(member.fabric, other, {});
+  }
   const RetentionLines::Note time = note_of_time(member.platform, lines, address, until);
   holding.peer().timekeeping.holds.note_end(address, time.checksum, until);
   const auto line =
@@ -93,6 +100,14 @@ std::vector<RowHold> unreleased_holds(const Ring& ring, const RetentionLines& li
     if (const auto hold = decode_hold(ring.layout, lines, address, notes[2 * line])) holds.push_back(*hold);
   }
   return holds;
+}
+
+void clear_ended_holds(Holding& holding) {
+  const std::optional<RetentionLines> lines = retention_lines(Owner(holding).ring);
+  std::vector<Address> ended;
+  if (lines) read_holds(holding, *lines, &ended);
+  for (const Address address : ended) write_line(holding.fabric(), address, {});
+  holding.fabric().complete();
 }
 
 void note_release(Peer& peer, const PlacedHold& hold) {

@@ -29,9 +29,11 @@ struct PlacedHold {
 std::optional<RowHold> earliest_hold(Holding& holding);
 // Such as "pid 7 on ann, in seat 2, holds a snapshot of the dataset 'events' from row 40".
 std::string describe(Holding& holding, const RowHold& hold);
-// Fails with Errc::busy if every line is in use.
+// It also clears the ended holds of this life. Fails with Errc::busy if every line is in use.
 PlacedHold place_hold(Holding& holding, RowNumber from, Time until);
 void clear_hold(Fabric& fabric, const PlacedHold& hold);
+// Those of this life that have been released, or whose time is up.
+void clear_ended_holds(Holding& holding);
 
 // For anybody, with no lock. It has those of revoked lives too, and those whose time is up.
 std::vector<RowHold> unreleased_holds(const Ring& ring, const RetentionLines& lines);

@@ -126,6 +126,19 @@ TEST_F(RetainedDataset, HeldSnapshotsEndStopsEventLoop) {
   }
 }
 
+TEST_F(RetainedDataset, LoopsReleasedHoldsPileUp) {
+  append_samples(dataset, next++, 1).value();
+  const detail::ForAnEventLoop for_a_loop(reader.process.platform());
+  std::vector<Snapshot> held;
+  while (held.size() < 20) held.push_back(theirs.snapshot({.hold = 1h}).value());
+  Guard obstacle = dataset.domain().lock().value();
+  held.clear();
+  scene.world.run_for(10ms);
+  obstacle.unlock().value();
+  Guard after_one_turn = dataset.domain().lock().value();
+  EXPECT_FALSE(detail::earliest_hold(*detail::Access::shared_holding(after_one_turn)).has_value());
+}
+
 TEST_F(RetainedDataset, DropsTheRowsBeforeAHoldAndTheRestOnceItsTimeIsUp) {
   dataset.keep({.age = 1s}).value();
   append_singly(dataset, 0, 100);
