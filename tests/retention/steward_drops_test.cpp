@@ -83,6 +83,33 @@ TEST_P(StewardsDrops, KilledSubmitterEmptiesColumnWithNoRoomToSpare) {
   expect_backlog_spares_rows(kLimit, kLimit);
 }
 
+TEST_P(StewardsDrops, SenderKeepsToALiftedLimit) {
+  scene.column("tight", kLimit);
+  const Column theirs = scene.owner.column("tight");
+  theirs.keep({.bytes = kLimit - detail::kLineBytes}).value();
+  scene.start_steward();
+  const auto new_sender = [&] {
+    Table table = scene.world.start_process().open().value();
+    detail::Submitter::of(detail::Access::peer(table)).offices.use_for_every_row();
+    return table;
+  };
+  const auto time_for = [&](const Table& table, int rows) {
+    const Column mine(table.find("tight").value());
+    const detail::Time began = scene.world.now();
+    for (int row = 0; row < rows; ++row) mine.submit(bytes("new")).value();
+    flush(table).value();
+    return scene.world.now() - began;
+  };
+  const Table old = new_sender(), fresh = new_sender();
+  time_for(old, 400);
+  theirs.domain().grow(128 * kPage).value();
+  theirs.keep({}).value();
+  time_for(old, 1500);
+  time_for(fresh, 100);
+  const detail::Duration usual = time_for(fresh, 1000);
+  EXPECT_LT(time_for(old, 1000).count(), 2 * usual.count());
+}
+
 TEST_P(StewardsDrops, LeaveTheHeadsThatAGuardsDo) {
   const Column twin = scene.owner.column("twin", 64 * kPage);
   twin.keep({.bytes = kLimit}).value();

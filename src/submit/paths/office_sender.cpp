@@ -7,6 +7,10 @@ namespace {
 
 constexpr std::size_t kFetchedAhead = 8;  // Columns.
 
+// Nothing tells a sender that a column has grown, or lost its limit. So it forgets the spare room each time
+// that the column has taken so many runs of that size. If the room is still tight, that costs one bounce.
+constexpr std::uint64_t kRunsToASpareRoom = 1024;
+
 }  // namespace
 
 bool OfficeSender::carries(const Job& job) const {
@@ -121,6 +125,8 @@ RunAnswer OfficeSender::answer_for(UndecidedRun& run, const RunVerdict& verdict,
   if (verdict.kind == RunVerdict::committed) {
     run.jobs.place({outbox.map().salt(), column.index, column.generation, verdict.epoch}, verdict.position,
                    verdict.dirty);
+    const std::uint64_t period = kRunsToASpareRoom * column.spare_lines;
+    if (period != 0 && verdict.position / period != column.last_tail.tail / period) column.spare_lines = 0;
     column.last_tail = {.tail = verdict.position};
     column.queued_for = {};
     column.patient_turns = pacing::kPatientTurns;
