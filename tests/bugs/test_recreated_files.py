@@ -6,6 +6,7 @@ import pytest
 
 from known import known_bug, promised, promised_outcome
 from peers import Peer
+from servers import Server
 
 SMALL = dict(name="live/region", peers=4, domains=8, size="16M")
 
@@ -51,6 +52,17 @@ def test_appends_confirmed_into_deleted_file(scene, way, row, backend):
     peer.run("events = table.column('events'); events.append(b'before')")
     outcome = peer.attempt(f"{way}; {row}")
     promised_outcome(outcome, "Revoked", "UnknownOutcome", "BadRegion", bug="done")
+
+
+@pytest.mark.parametrize("options", [(), ("--memory",)], ids=["durable", "memory"])
+def test_server_confirms_into_deleted_file(scene, options):
+    (scene.folder / "live").mkdir()
+    region = scene.region(**SMALL)
+    peer = Peer(scene, Server(scene, region, *options).start().url)
+    peer.run("events = table.column('events'); events.append(b'before')")
+    outcome = peer.attempt(f"os.unlink({region!r}); events.append(b'after', timeout=2)")
+    failures = "Revoked", "UnknownOutcome", "Refused", "Unavailable", "Timeout", "BadRegion"
+    promised_outcome(outcome, *failures, bug="done")
 
 
 def test_a_deleted_files_guards_are_lost_once_the_name_is_formatted_again(scene):

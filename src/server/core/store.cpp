@@ -53,9 +53,16 @@ void Store::Parts::make_mark() {
 void Store::Parts::keep_watching() {
   loop.post_at(loop.now() + kWatchEvery, [this] {
     pages_left();  // So that the other stripes hear of what an idle one has written since.
-    const Result<> watched = attempt(options.watch);
-    watched ? keep_watching() : raise({Kind::disk_failed, watched.error().what()});
+    if (look_at_disk()) keep_watching();
   });
+}
+
+bool Store::Parts::look_at_disk() {
+  if (!options.watch) return true;
+  const Result<> watched = attempt(options.watch);
+  if (!watched && !(fault && fault->kind == Kind::disk_failed))
+    raise({Kind::disk_failed, watched.error().what()});
+  return bool(watched);
 }
 
 std::uint64_t Store::Parts::pages_left() {

@@ -172,6 +172,7 @@ void Store::Parts::rebase(Kind fault_midway, std::optional<Kind> fault_after, St
 }
 
 void Store::Parts::on_flushed(std::optional<Position> last) {
+  if (last && !look_at_disk()) return;
   if (last && !(fault && fault->kind == Kind::empty)) listener.on_durable(*last);
   go_on();
 }

@@ -43,6 +43,8 @@ class Store::Parts : public Log::Listener {
   void discard_log_beyond_ring();
   void make_mark();
   void keep_watching();
+  // False, with a fault raised, if the disk may no longer be used.
+  bool look_at_disk();
   std::uint64_t pages_left();
   void raise(Fault found_now);
   void tidy();
