@@ -11,6 +11,21 @@ struct ValueView {
 // The buffers are the validity, the views, any number with values, and the sizes of those.
 constexpr std::int64_t kBuffersWithNoValues = 3;
 
+// Visits each row's index, which is missing for a null. False if one is out of range, or a visit is false.
+template <class Visit>
+bool for_each_index(const Type& type, const ArrayView& indices, std::size_t rows, std::size_t entries,
+                    Visit visit) {
+  const bool has_sign = type.kind == Type::signed_integer;
+  for (std::size_t row = 0; row < rows; ++row) {
+    const std::optional<Bytes> bytes = indices.at(type, row);
+    std::uint64_t index = 0;
+    if (bytes) std::memcpy(&index, bytes->data(), bytes->size());
+    if (bytes && (index >= entries || (has_sign && bytes->back() >= std::byte{0x80}))) return false;
+    if (!visit(bytes ? std::optional(index) : std::nullopt)) return false;
+  }
+  return true;
+}
+
 }  // namespace
 
 GatheredArray::GatheredArray(const Type& type, Allowance* allowance)
@@ -55,15 +70,18 @@ bool GatheredArray::add_views(const ArrowArray& views, std::size_t from, std::si
 
 bool GatheredArray::add_entries(const Type& index_type, const ArrayView& indices, std::size_t rows,
                                 const ArrayView& dictionary, std::size_t entries) {
-  const bool has_sign = index_type.kind == Type::signed_integer;
-  for (std::size_t row = 0; row < rows; ++row) {
-    const std::optional<Bytes> bytes = indices.at(index_type, row);
-    std::uint64_t index = 0;
-    if (bytes) std::memcpy(&index, bytes->data(), bytes->size());
-    if (bytes && (index >= entries || (has_sign && bytes->back() >= std::byte{0x80}))) return false;
-    add(bytes ? dictionary.at(*array_.type, index) : std::nullopt);
-  }
-  return true;
+  return for_each_index(index_type, indices, rows, entries, [&](std::optional<std::uint64_t> index) {
+    add(index ? dictionary.at(*array_.type, *index) : std::nullopt);
+    return true;
+  });
+}
+
+bool GatheredArray::add_entries(const Type& index_type, const ArrayView& indices, std::size_t rows,
+                                const ArrowArray& views) {
+  return for_each_index(index_type, indices, rows, views.length, [&](std::optional<std::uint64_t> index) {
+    if (!index) add({});
+    return !index || add_views(views, *index, 1);
+  });
 }
 
 ArrayView GatheredArray::view() const {

@@ -36,6 +36,9 @@ class GatheredArray {
   [[nodiscard]] bool add_views(const ArrowArray& views, std::size_t from, std::size_t rows);
   [[nodiscard]] bool add_entries(const Type& index_type, const ArrayView& indices, std::size_t rows,
                                  const ArrayView& dictionary, std::size_t entries);
+  // For a dictionary of views.
+  [[nodiscard]] bool add_entries(const Type& index_type, const ArrayView& indices, std::size_t rows,
+                                 const ArrowArray& views);
 
   ArrayView view() const;
 

@@ -183,7 +183,7 @@ class Importer::Reading {
     if (given_.child) require_match(child != nullptr && child->length >= batch.offset + batch.length);
     const ArrayView view = child == nullptr    ? nulls(slice_.rows)
                            : given_.index_type ? looked_up(*child, batch.offset)
-                                               : values(*child, batch.offset, slice_.rows, &allowance_);
+                                               : values(*child, batch.offset, slice_.rows);
     check(view, slice_.rows);
     return view;
   }
@@ -192,20 +192,26 @@ class Importer::Reading {
   ArrayView looked_up(ArrowArray indices, std::size_t from) {
     const ArrowArray* const dictionary = std::exchange(indices.dictionary, nullptr);
     require_match(dictionary != nullptr && dictionary->length >= 0);
-    const ArrayView entries =
-        dictionary->length == 0 ? ArrayView() : values(*dictionary, 0, dictionary->length, nullptr);
+    const Type& index_type = *given_.index_type;
+    const ArrayView chosen = plain(index_type, indices, from, slice_.rows);
     GatheredArray& gathered = new_array(&allowance_);
-    require_sound(gathered.add_entries(*given_.index_type,
-                                       plain(*given_.index_type, indices, from, slice_.rows), slice_.rows,
-                                       entries, dictionary->length));
+    if (dictionary->length == 0) {
+      require_sound(gathered.add_entries(index_type, chosen, slice_.rows, ArrayView(), 0));
+    } else if (given_.as_views) {
+      require_views(*dictionary);
+      require_sound(gathered.add_entries(index_type, chosen, slice_.rows, *dictionary));
+    } else {
+      const ArrayView entries = values(*dictionary, 0, dictionary->length);
+      require_sound(gathered.add_entries(index_type, chosen, slice_.rows, entries, dictionary->length));
+    }
     return gathered.view();
   }
 
-  ArrayView values(const ArrowArray& array, std::size_t from, std::size_t rows, Allowance* allowance) {
+  ArrayView values(const ArrowArray& array, std::size_t from, std::size_t rows) {
     if (given_.only_nulls) return require_match(is_laid_out_as_nulls(array)), nulls(rows);
     if (!given_.as_views) return plain(type_, array, from, rows);
-    require_match(array.n_buffers > 0 && is_laid_out(array, array.n_buffers, 0));
-    GatheredArray& gathered = new_array(allowance);
+    require_views(array);
+    GatheredArray& gathered = new_array(&allowance_);
     require_sound(gathered.add_views(array, from, rows));
     return gathered.view();
   }
@@ -254,6 +260,9 @@ class Importer::Reading {
     }
   }
 
+  void require_views(const ArrowArray& array) const {
+    require_match(array.n_buffers > 0 && is_laid_out(array, array.n_buffers, 0));
+  }
   void require_match(bool matches) const {
     if (!matches) refuse("has an array that does not match its batch or its type");
   }

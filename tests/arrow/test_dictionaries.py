@@ -51,6 +51,24 @@ def test_a_silent_server_does_not_lift_the_limit_on_expansion(tmp_path):
     assert peak_mib() - before < 100
 
 
+def test_dictionary_of_views_is_expanded_first(tmp_path):
+    fablock.format(tmp_path / "region", peers=2, domains=4, size=2**26, dead_after=600, profile="free")
+    _, view, values = pa.array(["x" * 100_000], pa.string_view()).buffers()
+    buffers = [None, pa.py_buffer(view.to_pybytes() * 5000), values]
+    views = pa.Array.from_buffers(pa.string_view(), 5000, buffers)
+    with fablock.Table(tmp_path / "region") as table:
+        events = table.dataset("events", {"text": "string"}, 1 << 20)
+        before = peak_mib()
+        with pytest.raises(errors.InvalidArgument):
+            events.append(pa.table({"text": pa.DictionaryArray.from_arrays(pa.array(range(5000)), views)}))
+        events.append(pa.table({"text": pa.DictionaryArray.from_arrays(pa.array([4999, None]), views)}))
+        assert peak_mib() - before < 100
+        words = pa.array(["skipped", "short", None, "over twelve bytes"], pa.string_view())[1:]
+        events.append(pa.table({"text": pa.DictionaryArray.from_arrays(pa.array([2, 1, 0]), words)}))
+        stored = pa.table(events.snapshot())["text"].to_pylist()
+        assert stored == ["x" * 100_000, None, "over twelve bytes", None, "short"]
+
+
 def test_a_categorical_fits_a_dataset_that_another_peer_has_grown(tmp_path):
     fablock.format(tmp_path / "region", peers=2, domains=4, size=2**26, dead_after=600, profile="free")
     texts = pa.DictionaryArray.from_arrays(pa.repeat(0, 400), pa.array(["x" * 2**13]))
