@@ -33,14 +33,44 @@ def _is_a_copy(column: Any, index: Any) -> bool:
     return same_nulls and bool(index.dropna().tolist() == values.dropna().tolist())
 
 
+def _differing_index(name: object) -> InvalidArgument:
+    return InvalidArgument(f"both a column and the index are named '{name}', and their values differ")
+
+
+def _check_exported_index(rows: Any) -> None:
+    """For a table or a batch of pyarrow's. Only its metadata names an index that is named as a column."""
+    try:
+        frame = rows.schema.pandas_metadata or {}
+        indexes = list(frame.get("index_columns", ()))
+        names = {column.get("field_name"): column.get("name") for column in frame.get("columns", ())}
+    except (AttributeError, TypeError, ValueError):  # That is not the metadata of a frame.
+        return
+    for index in indexes:
+        name = index.get("name") if isinstance(index, dict) else names.get(index)
+        if name is None or name == index or rows.schema.names.count(str(name)) != 1:
+            continue
+        column = rows.column(str(name))
+        if isinstance(index, dict):
+            # With another length it is no longer these rows' index, and pyarrow ignores it too.
+            values = range(index["start"], index["stop"], index["step"])
+            same = len(values) != len(column) or column.to_pylist() == list(values)
+        else:
+            copy = rows.column(index) if index in rows.schema.names else column
+            same = column.equals(copy) or column.to_pylist() == copy.to_pylist()
+        if not same:
+            raise _differing_index(name)
+
+
 def with_index(source: Any) -> object:
     """pandas exports no values for an evenly spaced index, and no name for one that is named as a column."""
+    if "pyarrow" in _makers(source) and hasattr(source, "column"):
+        _check_exported_index(source)
     index = getattr(source, "index", None) if "pandas" in _makers(source) else None
     if index is None:
         return source
     for name in index.names:
         if name is not None and name in source and not _is_a_copy(source[name], index.get_level_values(name)):
-            raise InvalidArgument(f"both a column and the index are named '{name}', and their values differ")
+            raise _differing_index(name)
     if type(index).__name__ != "RangeIndex":
         return source
     return source.reset_index() if index.name is not None and index.name not in source else source
@@ -52,6 +82,8 @@ def next_batch(reader: Any) -> object:
         batch = reader.read_next_batch()
     except StopIteration:
         return None
+    if "pyarrow" in _makers(batch):
+        _check_exported_index(batch)
     return batch.__arrow_c_array__()
 
 

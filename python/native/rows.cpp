@@ -211,7 +211,7 @@ PreparedRows::PreparedRows(const Dataset& dataset, py::handle rows, SchemaLook l
     const detail::Shape& shape = detail::DatasetInput::shape_of(dataset);
     with_values(shape, *row, [&](std::span<const Value> values) { input_.emplace(dataset, shape, values); });
   } else if (py::hasattr(rows, "__arrow_c_array__")) {
-    capsules_ = call_python(rows.attr("__arrow_c_array__"));
+    capsules_ = call_python(call_python(with_index, py::make_tuple(rows)).attr("__arrow_c_array__"));
     const auto [schema, batch] = schema_and_batch(capsules_);
     const detail::Importer importer = importer_for(dataset, look, schema);
     const Deadline deadline = deadline_for(look.timeout);

@@ -135,6 +135,25 @@ def test_pandas_index_named_as_column_vanishes(table, users):
     assert stored(counts) == {"user": []}
 
 
+@pytest.mark.parametrize("users", [[70, 81, 95], pandas.RangeIndex(7, 10)], ids=["listed", "evenly spaced"])
+@pytest.mark.parametrize("form", [pa.table, pa.record_batch, lambda rows: pa.table(rows).to_reader()],
+                         ids=["table", "batch", "reader"])
+def test_named_index_vanishes_through_pyarrow(table, form, users):
+    counts = table.dataset("counts", {"user": "int64"})
+    with pytest.raises(errors.InvalidArgument, match="both a column and the index are named 'user'"):
+        counts.append(form(pandas.DataFrame({"user": [2, 1, 1]}, index=users).rename_axis("user")))
+    counts.append(form(pandas.DataFrame({"user": list(users)}, index=users).rename_axis("user")))
+    assert stored(counts) == {"user": list(users)}
+
+
+@pytest.mark.xfail(reason="a known issue", strict=True, raises=pytest.fail.Exception)
+def test_evenly_spaced_index_vanishes_from_part_of_a_table(table):
+    counts = table.dataset("counts", {"user": "int64"})
+    frame = pandas.DataFrame({"user": [2, 1, 1]}, index=pandas.RangeIndex(7, 10, name="user"))
+    with pytest.raises(errors.InvalidArgument):
+        counts.append(pa.table(frame).to_reader(max_chunksize=2))
+
+
 def test_equal_pandas_index_is_refused(table):
     users = table.dataset("users", {"user": "int64"})
 
