@@ -1,6 +1,6 @@
 # held-snapshots-end-stops-event-loop
 
-State: fixed, unless the server is silent.
+State: partly fixed. It still happens if the server is silent.
 
 Found by a model that tested every interface.
 
@@ -15,6 +15,6 @@ Found by a model that tested every interface.
 | No release waits for a busy lock | A blocking caller that then tells another peer to drop the rows would more often see that refused |
 | An event loop's release waits for nothing | The same, even with the lock free |
 
-**Test.** `RetainedDataset.HeldSnapshotsEndStopsEventLoop`, in simulated time. No test covers its use by `fablock.aio`, but the tester's script now gives 4 ms.
+**Test.** `RetainedDataset.HeldSnapshotsEndStopsEventLoop`, in simulated time. No test covers its use by `fablock.aio`, but the tester's script now gives 4 ms. `test_held_snapshots_end_stops_event_loop_at_a_silent_server` is an expected failure, in which one release took 0.11 s.
 
 **Cost.** After such a release has met a busy lock, other peers' drops give `busy` until the task has had its turn. That try still blocks the loop for its round trips, and for up to a second at a silent server.
