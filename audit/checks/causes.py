@@ -56,12 +56,17 @@ def overlaps(spans: Iterable[Span], call: Call, aftermath: int) -> bool:
 
 
 def repeats_a_loss(call: Call) -> bool:
-    """A flush reports what was lost since its thread's last one, however long ago that was. The cause is
-    judged at the submission."""
-    return call["op"] == "flush" and any(
-        each["result"].replace("fenced", "revoked") == call["result"]
-        for each in call.client.calls.values()
-        if ("submission" in each or each.get("submits")) and each["start"] < call["end"]
+    """A flush reports what was lost since its thread's last one, however long ago that was, and losses whose
+    receipts are unread. A submission's call ends as its receipt is read, and its cause is judged there."""
+    if call["op"] != "flush":
+        return False
+    earlier = [each for each in call.client.calls.values() if each["start"] < call["end"]]
+    flushes = (each for each in earlier if each["op"] == "flush" and each.get("thread") == call.get("thread"))
+    since = max((each["start"] for each in flushes if each is not call), default=0)
+    return any(
+        each["result"].replace("fenced", "revoked") == call["result"] and each["end"] > since
+        for each in earlier
+        if "submission" in each or each.get("submits")
     )
 
 

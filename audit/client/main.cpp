@@ -33,12 +33,12 @@ struct Action {
 };
 
 // Bursts keep the locks contended, and the rests between them keep the record small.
-// An ambush that has been ordered is sought out, since on busy cores a site may not come up for a minute.
-void act(const std::vector<Action>& actions, int rest_ms) {
+// On busy cores a site may not come up for a minute, so one thread seeks out an ambush that has been ordered.
+void act(const std::vector<Action>& actions, int rest_ms, bool seeks_ambushes) {
   std::vector<const Action*> all, with_sites;
   for (const Action& action : actions) {
     all.insert(all.end(), action.weight, &action);
-    if (action.has_site) with_sites.insert(with_sites.end(), action.weight, &action);
+    if (action.has_site && seeks_ambushes) with_sites.insert(with_sites.end(), action.weight, &action);
   }
   while (!stopping) {
     const std::vector<const Action*>& deck = Ambush::is_ordered() && !with_sites.empty() ? with_sites : all;
@@ -55,10 +55,10 @@ void run(const Settings& settings, const std::vector<Action>& actions, const std
   std::latch all_shown(settings.threads);
   std::vector<std::jthread> threads(settings.threads);
   for (auto& thread : threads) {
-    thread = std::jthread([&] {
+    thread = std::jthread([&, is_first = &thread == threads.data()] {
       show_own_work();
       all_shown.arrive_and_wait();
-      act(actions, settings.rest_ms);
+      act(actions, settings.rest_ms, /*seeks_ambushes=*/is_first);
     });
   }
   threads.clear();

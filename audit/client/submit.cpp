@@ -1,4 +1,6 @@
 // Every way to submit rows and to collect their receipts in C++.
+#include <unistd.h>
+
 #include <algorithm>
 #include <fablock/submit.hpp>
 #include <thread>
@@ -72,7 +74,7 @@ void take_receipts(const Handles& handles, const fablock::Receipts& receipts,
 }
 
 void flush(const Handles& handles, const std::vector<Sent>& burst) {
-  const Call call("flush", Json::object());
+  const Call call("flush", {{"thread", ::gettid()}});
   const auto flushed = fablock::flush(handles.table);
   const auto pending =
       std::ranges::count_if(burst, [](const Sent& sent) { return !sent.submission->done(); });

@@ -120,12 +120,15 @@ def test_so_is_one_after_which_the_guard_only_fails(tmp_path):
 
 @pytest.mark.parametrize("check, result", [(causes.failures_have_causes, "refused"),
                                            (lives.revocations_have_causes, "revoked")])
-@pytest.mark.parametrize("row_was_lost", [False, True])
-def test_a_late_flush_may_fail_only_for_a_row_that_was_lost(tmp_path, check, result, row_was_lost):
+@pytest.mark.parametrize("row_was_lost, threads, expected",
+                         [(False, [1], 1), (True, [1], 0), (True, [1, 2], 0), (True, [1, 1], 1)])
+def test_a_lost_row_explains_one_late_flush_of_each_thread(tmp_path, check, result, row_was_lost, threads,
+                                                           expected):
     records = {
         "conductor": [*call(1, "scenario", (0, 0), dead_after_ms=2000),
                       *call(2, "fault", LONG, kind="old_disk", hosts=["alpha"])],
-        "victim": [*call(1, "append", SHORT, result if row_was_lost else "ok", submission="row"),
-                   *call(2, "flush", (60 * SECOND, 60 * SECOND), result)],
+        "victim": call(1, "append", SHORT, result if row_was_lost else "ok", submission="row"),
     }
-    assert judge(check, tmp_path, records) == (0 if row_was_lost else 1)
+    for number, thread in enumerate(threads, 60):
+        records["victim"] += call(number, "flush", (number * SECOND, number * SECOND), result, thread=thread)
+    assert judge(check, tmp_path, records) == expected
