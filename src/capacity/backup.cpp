@@ -183,8 +183,7 @@ class Backup {
     if (wanted.empty()) return nullptr;
     const Time began = platform_.now();
     const DomainEntry* busy = locks.take(wanted.first(1), long_hold_);
-    // If another is as slow, less patience would only waste rounds.
-    lock_patience_ = std::clamp<Duration>(2 * (platform_.now() - began), lock_patience_, long_hold_);
+    lock_patience_ = std::clamp(locks.patience_after(platform_.now() - began), lock_patience_, long_hold_);
     if (busy != nullptr) return busy;
     busy = locks.take(wanted.subspan(1), lock_patience_);
     if (busy != nullptr) lock_patience_ = std::min(2 * lock_patience_, long_hold_);
@@ -284,14 +283,15 @@ class Backup {
     for_each(those([&](const DomainEntry& one) { return !delegated.has(one); }), try_lock);
     patience = long_hold_ / 32;  // A free lock may need a repair first, for which a mere try has no time.
     const auto suspects = [&] { return those([&](const DomainEntry& one) { return holders[one.index]; }); };
-    for (const Time until = platform_.now() + long_hold_; !suspects().empty() && platform_.now() < until;) {
+    const Time began = platform_.now();
+    for (Time now = began; !suspects().empty() && now < began + long_hold_; now = platform_.now()) {
       for_each(suspects(), try_lock);
+      if (rounds_ > 1 && suspects().empty()) locks.expect_holds_of(now - began);
     }
     long_held_.clear();
     // A try also fails for a server that stalls.
-    for (const DomainEntry* entry : suspects()) {
+    for (const DomainEntry* entry : suspects())
       if (!name_holder(member, entry->index).empty()) long_held_.insert(entry->index);
-    }
     return grants;
   }
 

@@ -80,7 +80,7 @@ bool LockedDomains::take_within(const DomainEntry& entry, Duration patience) {
   };
   const Call call{.deadline = std::min(deadline_, began + patience), .renewed_deadline = std::cref(renew)};
   const auto holding = attempt([&] { return take_one(entry, call); });
-  usual_hold_ = std::max(usual_hold_, hold);
+  expect_holds_of(hold);
   return holding.is(Errc::deleted) || (held_.at(entry.index) = *holding) != nullptr;
 }
 

@@ -21,6 +21,11 @@ class LockedDomains {
   // Takes them in that order, passing over any that has been deleted. Gives the first that it has waited
   // for in vain. `patience` is for each holder, so it keeps its place in a queue that moves.
   const DomainEntry* take(std::span<const DomainEntry* const> entries, Duration patience);
+  // The first lock may come at once, by luck, and show nothing of the holds. This is not for a backup's
+  // first round, or one slow holder would keep every writer waiting.
+  void expect_holds_of(Duration hold) { usual_hold_ = std::max(usual_hold_, hold); }
+  // For the other locks, once the first has taken so long. If one is as slow, less would only waste rounds.
+  Duration patience_after(Duration wait) const { return std::max(2 * wait, 4 * usual_hold_); }
   bool has(const DomainEntry& entry) const;
 
   // Calls `last_use` for each, in order, and unlocks it.
@@ -35,7 +40,7 @@ class LockedDomains {
   Peer& peer_;
   std::shared_ptr<Tenure> tenure_;
   const Time deadline_;
-  Duration usual_hold_{};  // In the slowest queue that it has stood in.
+  Duration usual_hold_{};  // In the slowest queue that it has stood in, or been told of.
   std::map<DomainIndex, std::shared_ptr<Holding>> held_;
 };
 

@@ -37,5 +37,10 @@ TEST(LongQueues, LetABackupThroughOnMemory) { expect_a_backup_within_a_few_queue
 
 TEST(LongQueues, LetABackupThroughAServer) { expect_a_backup_within_a_few_queues({.servers = {{}}}); }
 
+// With this seed the first round is in vain, and the second must know how long the holds are.
+TEST(LongQueues, LuckyFirstLockSlowsBackupAgain) {
+  expect_a_backup_within_a_few_queues({.seed = 7012, .servers = {{}}});
+}
+
 }  // namespace
 }  // namespace fablock::test
