@@ -61,22 +61,21 @@ TEST(Life, ThatEndsFailsAThreadThatWaitsBehindAnIdleGuard) {
 
 TEST(Life, ThatHasNotBegunYetMakesATryBusy) {
   const TemporaryRegion region;
-  const Shared<std::atomic<bool>> joined;
-  Child neighbour([&]() -> int {
-    const Table table = region.open();
-    *joined = true;
-    wait_to_be_killed();
-  });
-  ASSERT_TRUE(eventually([&] { return joined->load(); }));
-  const Table table = region.open();
+  std::atomic<bool> may_begin = true;
+  Rig rig;
+  rig.on_mark = [&](std::string_view branch) {
+    if (branch == "join.won_seat") may_begin.wait(false);
+  };
+  const Table table = rig.open(region.path()).value();
   const Domain domain = table.domain("orders").value();
-  neighbour.pause();  // A joiner waits for its beats.
+  may_begin = false;
 
   revoke(region.path(), table.identity());
   EXPECT_TRUE(domain.try_lock().is(Errc::revoked));
   EXPECT_TRUE(domain.try_lock().is(Errc::busy));
   EXPECT_TRUE(domain.lock(0s).is(Errc::timeout));
-  neighbour.resume();
+  may_begin = true;
+  may_begin.notify_all();
   EXPECT_TRUE(domain.lock());
 }
 
