@@ -5,6 +5,7 @@
 #include <map>
 #include <thread>
 
+#include "catalogue/side_by_side.hpp"
 #include "cli/report_json.hpp"
 #include "inspect/columns.hpp"
 #include "wire/url.hpp"
@@ -35,10 +36,14 @@ double fullest_fill(const inspect::Region& region, const inspect::Report& report
       return peer.who.seat == one.seat && peer.who.life == one.life;
     });
   };
-  for (const inspect::DomainReport* column : fullest(report, report.domains.size())) {
-    if (!makes_its_own_room(region, column->entry, is_live)) return column->fill();
-  }
-  return 0;
+  const auto columns = fullest(report, report.domains.size());
+  double highest = 0;
+  side_by_side(detail::system_platform(), *region.pool, columns.size(), [&](std::size_t i) {
+    const double fill = columns[i]->fill();
+    if (fill > highest && !makes_its_own_room(region, columns[i]->entry, is_live))
+      highest = std::max(highest, fill);
+  });
+  return highest;
 }
 
 // It names those who differ from the most.

@@ -6,11 +6,13 @@ import pathlib
 import re
 import signal
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 import fablock
 import pytest
 
 from known import needs_root, promised
+from links import Link
 from mirrors import Mirrors
 from scene import FABLOCK, PATIENCE, eventually, within
 from servers import Server
@@ -88,6 +90,24 @@ def test_kept_dataset_can_fill_up_while_it_is_held(scene):
         with events.snapshot(hold=600):
             assert series(scene, region, "fablock_fullest_column_ratio")[0] > 0.5
         eventually(lambda: series(scene, region, "fablock_fullest_column_ratio") == [0])
+
+
+def test_metrics_reads_kept_columns_one_by_one(scene):
+    """One column can fill up, and all that are fuller make their own room."""
+    count = 200
+    server = Server(scene, scene.region(domains=256)).start()
+    with fablock.Table(server.url) as table, ThreadPoolExecutor(16) as threads:
+        def fill(number):
+            column = table.column(f"kept{number}", size=1 << 16)
+            column.keep(bytes=60_000)
+            column.append(bytes(50_000))
+
+        list(threads.map(fill, range(count)))
+        table.column("filling", size=1 << 16).append(bytes(38_000))
+    link, sends = Link(scene, server), []
+    link.on_request = lambda connection, data: sends.append(len(data))
+    assert 0.5 < series(scene, link.url, "fablock_fullest_column_ratio")[0] < 0.7
+    promised(len(sends) < 2 * count, f"{len(sends)} sends")
 
 
 def test_alert_on_mirrors_misses_refusing_stripe(scene):
