@@ -18,3 +18,4 @@ Where the server refuses the file, a restore ends the jobs whose keepers have di
 **Cost.** Up to 5 s, while a keeper that is cut off is asked. A snapshot of a file that was never opened by path looks like the original, so only the keeper's answer spares its command.
 
 **What is left.** If the server refuses the file, it may be a copy. So, as by URL, a command whose keeper lives is left to that keeper, and can go on for its lease if that one is paused. `test_restore_of_refused_file_spares_command` is an expected failure.
+The fix also brought [restored-copy-kills-originals-command](restored-copy-kills-originals-command.md).

@@ -121,6 +121,20 @@ def test_restore_of_servers_file_spares_command(scene, tool):
 
 
 @known_bug
+@pytest.mark.parametrize("tool", [["restore"], ["init", "--force", *SHAPE]], ids=["restore", "format"])
+def test_restored_copy_kills_originals_command(scene, tool):
+    """Its keeper has no server, and so cannot answer that its seat is in another region."""
+    server = Server(scene, region := scene.region()).start()
+    job = Job(scene, server.url)
+    server.process.end(signal.SIGTERM)
+    copy(region, twin := scene.folder / "copy")
+    scene.fablock("restore", "--accept-loss", "--above", 9, twin)
+    assert not job.gone()
+    scene.fablock(*tool, twin)
+    promised(not job.gone(), "the original's command was killed")
+
+
+@known_bug
 @pytest.mark.parametrize("tool", [["restore", "--accept-loss"], ["init", "--force", *SHAPE]],
                          ids=["restore", "format"])
 def test_restore_of_refused_file_spares_command(scene, tool):
