@@ -1,15 +1,17 @@
 # The plan
 
-This round only fixes bugs, in four stages. **Stages 1 to 3 are done, apart from what is listed below, and stage 4 comes next.** CI refused the first two for [one run of the audit](flaky-tests.md#the-audit-after-stage-2), so all three were handed in together. [The plan of format 4](plan-of-format-4.md) has the round before.
+This round only fixes bugs, in four stages. **All four are done, apart from what is listed below. What comes next is [those leftovers](#left-over-in-order), in order.** CI refused the first two stages for [one run of the audit](flaky-tests.md#the-audit-after-stage-2), and the first three for [a real bug that one test met by luck](bugs/closed-handle-sends-named-tuple-to-wrong-column.md). So all four were handed in together. [The plan of format 4](plan-of-format-4.md) has the round before.
+
+After the second refusal the files of stages 1 to 3 came back without their commits. They are now the three commits that follow 82d99659. So a commit that the journal names for those stages is not in this history.
 
 | Stage | What | State |
 |---|---|---|
 | 1 | A suite that passes every time. The losses, and the wrong answers and holes in security that need only plain use or an ordinary fault. An expected failure for each open bug | Done, with leftovers |
 | 2 | The other wrong answers and holes. Hangs and crashes, and overload that ends. The three tables of tests: Ways, Calls and Sizes | Done, with leftovers |
 | 3 | Late reclaims and calls. The gaps in the searches and the audit, and long searches. The manual | Done, with many leftovers |
-| 4 | What is left, the minor bugs, and the last check | Next |
+| 4 | What is left, the minor bugs, and the last check | Done, with leftovers |
 
-The round began by [setting aside the work that CI had refused](not-landed/README.md). Commit b1eb5b1f has it, and reverting 43cdf27f takes it up again.
+The round began by [setting aside the work that CI had refused](not-landed/README.md). Its code went with those commits, and only its journal is left.
 
 ## What was decided
 
@@ -29,6 +31,8 @@ The round began by [setting aside the work that CI had refused](not-landed/READM
 | The tables of tests | [Ways](table-of-ways.md), [Calls](table-of-calls.md) and [Sizes](table-of-sizes.md) |
 | The tests and promises that stage 2 changed, by an independent reader | [changed-tests-for-format-5.md](changed-tests-for-format-5.md) |
 | What stage 3 changed in the tests and the manual, by an independent reader | [changed-tests-in-stage-3.md](changed-tests-in-stage-3.md) |
+| What stage 4 changed in the tests, by an independent reader | [changed-tests-in-stage-4.md](changed-tests-in-stage-4.md) |
+| The tests that failed by luck in stage 4 | [In Python](flaky-tests-in-python.md), and [in C++ and the audit](flaky-tests-in-cpp.md) |
 | What no reclaim can avoid | [bounds-of-a-reclaim.md](bounds-of-a-reclaim.md) |
 | The gaps in the checks, and the long searches | [gaps-in-the-checks.md](gaps-in-the-checks.md) |
 | The manual's contradictions and caveats | [the-manual-after-format-4.md](the-manual-after-format-4.md) |
@@ -37,31 +41,32 @@ The round began by [setting aside the work that CI had refused](not-landed/READM
 
 The README's known issues are the whole list. These come first:
 
-1. **Losses and wrong answers with a fix left to try.** [hot-domain-repeats-epochs-after-rollback](bugs/hot-domain-repeats-epochs-after-rollback.md) has a proof that no whole fix exists, but its partial fix is not built. Nor is anything built for [restore-halves-row-past-truncated-column](bugs/restore-halves-row-past-truncated-column.md), [failed-small-allocation-breaks-calls](bugs/failed-small-allocation-breaks-calls.md) or [an operator's kill through a copied seat](bugs/reader-has-another-regions-job-killed.md). [The index](bugs/README.md#the-round-after-format-4) marks the partial fixes.
-2. **Overload.** [Four causes are fixed](bugs/overload-fills-senders-memory.md), but on starved cores leaders still fall and healthy peers are revoked. Its case has never been run whole: it needs all 32 cores quiet, so run it before anything else starts. [A mirror is at its gigabyte](bugs/mirror-outgrows-its-gigabyte.md), and the silence in `mirrors-moves` is untraced.
-3. **Late cases that still fail:** [dead-holder-waits-for-stripe](bugs/dead-holder-waits-for-stripe.md) and [unrelated-guard-keeps-rows-from-steward](bugs/unrelated-guard-keeps-rows-from-steward.md) each have a design that is not built. `guarded-rows-reclaim-late-on-stripes`, `lost-replies-stall-stripe` and `one-lock-leaves-column-in-a-queue` need quiet cores.
-4. **The checks.** Commits 0d060d99 and 5a3c5280 have a new mix for the search and stricter tables. They are in the history, and not in the tree. [Their entry](gaps-in-the-checks.md) also lists the long searches' violations that nobody has traced, and the gaps that are untouched.
+1. **Losses and wrong answers with a fix left to try.** Nothing is built for [logs-next-lap-overtakes-its-block](bugs/logs-next-lap-overtakes-its-block.md), [power-loss-brings-back-abandoned-draft](bugs/power-loss-brings-back-abandoned-draft.md), [failed-small-allocation-breaks-calls](bugs/failed-small-allocation-breaks-calls.md) or the partial fix of [hot-domain-repeats-epochs-after-rollback](bugs/hot-domain-repeats-epochs-after-rollback.md). [The index](bugs/README.md#the-round-after-format-4) marks the partial fixes.
+2. **Overload.** Its case passes on 32 quiet cores, but [on starved cores](bugs/overload-fills-senders-memory.md) leaders still fall and healthy peers are revoked. [A mirror is at its gigabyte](bugs/mirror-outgrows-its-gigabyte.md), and the silence in `mirrors-moves` is untraced.
+3. **Late cases that still fail:** [dead-holder-waits-for-stripe](bugs/dead-holder-waits-for-stripe.md) and [unrelated-guard-keeps-rows-from-steward](bugs/unrelated-guard-keeps-rows-from-steward.md) each have a design that is not built. [brief-locks-still-miss-dead-leader](bugs/brief-locks-still-miss-dead-leader.md) has a fix that works. It was taken out because it led one of CI's seeds into [a late reclaim behind a second death](bugs/guarded-rows-reclaim-late-on-stripes.md), which is real, untraced and has no test.
+4. **The checks.** [Their entry](gaps-in-the-checks.md) lists the gaps, and the searches' violations that nobody has traced. The search's clients drop a guard at its first error, which is how it missed [a loss](bugs/lost-guards-row-settles-as-committed.md).
 5. **Bugs that fixes brought,** and that were kept because the old bug was worse: [guards-append-spreads-outage-to-healthy-stripe](bugs/guards-append-spreads-outage-to-healthy-stripe.md), [paused-writer-keeps-column-for-leaders-lease](bugs/paused-writer-keeps-column-for-leaders-lease.md), and the rest of [drop-syncs-whole-dataset-under-lock](bugs/drop-syncs-whole-dataset-under-lock.md) and of [crashed-job-in-namespace-blocks-next-run](bugs/crashed-job-in-namespace-blocks-next-run.md).
-6. **The README's rows that say "None yet",** and the caveats that [the manual's entry](the-manual-after-format-4.md) marks as unlisted.
-7. **The soak** of the whole suite beside a busy disk. Only the audit has been soaked.
+6. **The README's rows that say "None yet",** which need an overloaded machine, and the caveats that [the manual's entry](the-manual-after-format-4.md) marks as unlisted.
 
 ## Leads that nobody has run
 
 - A record on stripes once found 189 dropped rows not erased, with seed 73319 at a load of 125.
 - After some losses of power, `sources()` showed nothing for a source that still opened at its old offset.
-- A `source()` that a full disk refuses can still make the source. An oversized row once closed its source.
-- By reading, `OpenSource::expect` races with `end()` after an `unknown` append.
 - After an emulated loss of power, `settle` confirms a column's row that the restore left damaged. That emulation also reports lost rows of datasets, but it knows nothing of a drop's syncs.
-- By reading, an ordinary packing by path syncs nothing, so the log's next lap can reach the disk before the block does.
 - By reading, `grow` and `remove` keep their domain while a change of the catalogue is unsettled, and `check` then skips the catalogue.
 - By reading, a thread that holds a domain through one `Table` waits for itself through a second.
 - By reading, a leader's own thread is no longer fenced once `on_loss` has dropped its guard.
-- Closing a table takes 2 s while a second table's bound append waits. `cluster` exits with 0 when a peer crashes.
+- Closing a table takes 2 s while a second table's bound append waits.
 - `aio.lock` slows sharply with tens of thousands of waiters on one domain.
 - A dataset's row numbers jump with no restore when its log passes a multiple of 2^39. Very small datasets sometimes keep far less than their limit of bytes.
-- By reading, a steward drops the first rows of a committed submission that is larger than the limit, where a guard keeps it whole.
-- "Go back to a backup" in the manual of mirrors once failed for root, because the servers ran as another user.
 - By reading, a waiter that is cut off from its domain's stripe, and holds a lock on another, keeps a grant until a peer has stayed for its lease.
+- Through a server, a `source()` that a full disk refuses may still make the source. By path, 17 refusals made none. An oversized row once closed its source.
+- With 494 short cuts of stripes, a `lock` with a deadline of 18 ms returned after 6.5 s (`lone-silences-stops`, seed 901).
+- `lock_all` of 40 dead holders' domains with a timeout of 5 ms succeeded after 0.87 s, at a round trip of 2 ms.
+- Writers stalled for up to 2.8 s on busy cores when one mirror was cut off or its disk froze, and once for 5 s in a rolling upgrade.
+- A dataset's row was once still there 3.3 s after a limit of 0.3 s, while tables were being replaced.
+- Python keeps about 176 bytes for each `Table` that it has opened. A follower keeps 840 for each `add` and `remove`, until it reads.
+- A frame whose `float16` column is also its index raises `NotImplementedError`.
 
 ## Testers
 
@@ -89,8 +94,13 @@ Each was a model that had written none of the code. The first three tested 82d99
 | 3 | The fixes of drops, restores, transactions and `top` | 30 | 1 | 1 | | 2 | 1 | 2 | 775,000 submissions, 12,160 sparse batches and 299 restores |
 | 3 | The fixes of the lock | 24 | | | | 1 | | 2 | 6,400 changes under outages, and 355,000 peeks beside 3,724 faults |
 | 3 | The fixes of stewards | 26 | 1 | | | 1 | 2 | | 54 recorded mixes on four layouts |
+| 4 | The core, with a record, on every back end | 60 | 1 | | | | | | 10 M confirmed rows under 4,500 faults, in 121 runs. Each of 30 rules rejected a forgery |
+| 4 | Every interface | 59 | | 3 | | 1 | 1 | 1 | 51 M rows of sources under 470 faults. All 33 programs of the release's manual ran with no upgrade step |
+| 4 | Every recipe in the manual | 57 | | 3 | | 1 | | 1 | 160 backups, 900 restores, 190 changes of mirrors and 9 upgrades under load. It also listed 18 false sentences |
+| 4 | The fixes of the tools | 25 | | 2 | | | | 3 | 588 revocations and restores under jobs, 829 backups and 28,000 removals |
+| 4 | The fixes of rows | 22 | | | | | 2 | 2 | 521 tokens settled rightly over 5,100 pauses, and 8,600 timeouts of sources |
 
-Most finds of the later testers were made by the fixes themselves. A rule for fences that guesses whom a thread works for had the most: ten finds in 13 minutes.
+The finds are not running out: every tester of stage 4 made at least one. Most finds of the later testers were made by the fixes themselves. A rule for fences that guesses whom a thread works for had the most: ten finds in 13 minutes.
 No tester has run stage 1's fixes of dates, cold pages, readers' limits, `cluster` and `direct`. In stage 2 none ran the fixes of damaged tags, stalled backups, SIGBUS or shortages of memory, or the fixes of the later testers' own finds. In stage 3 none ran the fixes of the servers or of older records, or again those of the later testers' finds.
 
 The shared recorders ran at the start of stage 2, and not after its fixes. `pipeline` held on four layouts with seed 90417, and lost a client to a stray SIGHUP on the fifth. `ten-minutes` with seed 90418 held in 62 scenes of 67. One failure became a find, and three fit rules that the changelog has changed. In `lone-power` a server once said that its list of revocations was lost, which 1,500 more losses of power did not repeat.
@@ -166,6 +176,12 @@ Commits 82d99659 and a03380b1, which lacks the last few fixes. No run had a viol
 
 Only the first pair was quiet. The second load has now been worse in five pairs of six, by up to 30%, so that is a real cost. Most of it came with 26c0216f, which writes each tail twice: over ten pairs, the median fell from 391 to 322 thousand a second against its parent. That fix stays, since it saves a confirmed row. The last run of `lock` also had 22 revocations. The 66.7 ms at 4 M/s came in the quiet pair, and is untraced.
 
+## What the whole round cost
+
+Commits 82d99659 and bcfb797f, which lacks the last few fixes. [The manual](../docs/performance.md#what-the-fixes-of-050-cost) has the ranges. Neither waited more than 2.7 s for its host, and no run had a violation or a timeout.
+
+`lock` beside busy programs made 328, 398 and 370 thousand a second before, and 256, 256 and 294 after. That is 31% less at the median, where stage 3 had 18 to 30%. The light loads' p99s rose by 0.03 to 0.25 ms. The first suspect for both is [the `fstat` before each receipt](bugs/appends-confirmed-into-deleted-file.md), which was timed alone only from Python. Stage 3's bad p99 at 4 M/s did not come back.
+
 ## How the work went
 
 Processor time for builds was the limit. A whole build takes 110 core-minutes, so six lanes that each changed a common header waited ten minutes for one. A full run of the tests beside them finished two tests in ten minutes, and was stopped.
@@ -174,3 +190,5 @@ Next time, have the lanes build only what they run from the start, and stop them
 In stage 2 the lanes built with little optimisation, precompiled headers and one cache, which halved that time. Their fixes then broke each other five times, in ways that only a run of the whole suite showed. One of those lost a row. Run it as soon as the first fixes have met.
 
 In stage 3 the fixes were landed late, so their testers' finds came after the authors had stopped. Have each fix landed as soon as its own tests pass. The independent reader found two bugs that were called fixed only because their tests had changed, and a dozen promises that the shorter manual had lost.
+
+In stage 4 two helpers did nothing but repeat the tests on real processes, since one test's luck had twice refused everything. Several of those failures were bugs of the product.

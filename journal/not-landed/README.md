@@ -1,8 +1,8 @@
 # Work that did not land
 
 CI refused the last stage of the round that built format 4. That stage added shared holds, seats that open as needed, `restore --to`, a reshaped manual and much speed work.
-The round after it only fixes bugs, so the work was set aside. Its own commits (bc21b877 among them) were no longer in the repository, but its files were. Commit b1eb5b1f holds all of it, and 43cdf27f puts the tree back to 82d99659.
-**To take the work up again, revert 43cdf27f.** No independent tester has seen its last commits.
+The round after it only fixes bugs, so the work was set aside. Its own commits (bc21b877 among them) were no longer in the repository, but its files were. They were committed and then reverted.
+**Those two commits were lost when CI refused this round's stages, so this repository no longer has that code.** No independent tester had seen its last commits.
 
 This folder has that stage's journal entries, and what it added to older entries, with their links taken out. Their figures are not those of today's code.
 
