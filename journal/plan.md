@@ -41,7 +41,7 @@ The round began by [setting aside the work that CI had refused](not-landed/READM
 
 The README's known issues are the whole list. These come first:
 
-1. **Losses and wrong answers with a fix left to try.** Nothing is built for [logs-next-lap-overtakes-its-block](bugs/logs-next-lap-overtakes-its-block.md), [power-loss-brings-back-abandoned-draft](bugs/power-loss-brings-back-abandoned-draft.md), [failed-small-allocation-breaks-calls](bugs/failed-small-allocation-breaks-calls.md) or the partial fix of [hot-domain-repeats-epochs-after-rollback](bugs/hot-domain-repeats-epochs-after-rollback.md). [The index](bugs/README.md#the-round-after-format-4) marks the partial fixes.
+1. **Losses and wrong answers with a fix left to try.** Nothing is built for [logs-next-lap-overtakes-its-block](bugs/logs-next-lap-overtakes-its-block.md), [power-loss-brings-back-dead-writers-row](bugs/power-loss-brings-back-dead-writers-row.md), [failed-small-allocation-breaks-calls](bugs/failed-small-allocation-breaks-calls.md) or the partial fix of [hot-domain-repeats-epochs-after-rollback](bugs/hot-domain-repeats-epochs-after-rollback.md). [The index](bugs/README.md#the-round-after-format-4) marks the partial fixes.
 2. **Overload.** Its case passes on 32 quiet cores, but [on starved cores](bugs/overload-fills-senders-memory.md) leaders still fall and healthy peers are revoked. [A mirror is at its gigabyte](bugs/mirror-outgrows-its-gigabyte.md), and the silence in `mirrors-moves` is untraced.
 3. **Late cases that still fail:** [dead-holder-waits-for-stripe](bugs/dead-holder-waits-for-stripe.md) and [unrelated-guard-keeps-rows-from-steward](bugs/unrelated-guard-keeps-rows-from-steward.md) each have a design that is not built. [brief-locks-still-miss-dead-leader](bugs/brief-locks-still-miss-dead-leader.md) has a fix that works. It was taken out because it led one of CI's seeds into [a late reclaim behind a second death](bugs/guarded-rows-reclaim-late-on-stripes.md), which is real, untraced and has no test.
 4. **The checks.** [Their entry](gaps-in-the-checks.md) lists the gaps, and the searches' violations that nobody has traced. The search's clients drop a guard at its first error, which is how it missed [a loss](bugs/lost-guards-row-settles-as-committed.md).
