@@ -802,33 +802,27 @@ The first is only partly fixed.
 
 ### Open
 
-- [appends-confirmed-into-deleted-file](appends-confirmed-into-deleted-file.md)
 - [brief-locks-still-miss-dead-leader](brief-locks-still-miss-dead-leader.md)
 - [crowd-of-waiters-stalls-column](crowd-of-waiters-stalls-column.md)
 - [dead-guard-fences-restored-copy](dead-guard-fences-restored-copy.md)
 - [dead-holder-waits-for-stripe](dead-holder-waits-for-stripe.md)
 - [failed-small-allocation-breaks-calls](failed-small-allocation-breaks-calls.md)
-- [flipped-catalogue-lock-blocks-backups](flipped-catalogue-lock-blocks-backups.md)
 - [flipped-plain-byte-passes-check](flipped-plain-byte-passes-check.md)
 - [guards-append-spreads-outage-to-healthy-stripe](guards-append-spreads-outage-to-healthy-stripe.md)
 - [hot-domain-repeats-epochs-after-rollback](hot-domain-repeats-epochs-after-rollback.md)
 - [hundreds-of-peers-reclaim-late](hundreds-of-peers-reclaim-late.md)
 - [interrupted-restore-lists-replaced-files-losses](interrupted-restore-lists-replaced-files-losses.md)
-- [killed-migrator-loses-uncounted-revocations](killed-migrator-loses-uncounted-revocations.md)
 - [killed-tries-never-free-silent-holder](killed-tries-never-free-silent-holder.md)
+- [logs-next-lap-overtakes-its-block](logs-next-lap-overtakes-its-block.md)
 - [machine-snapshot-loses-rows-silently](machine-snapshot-loses-rows-silently.md)
 - [offset-stored-ahead-of-a-drop-stays-too-high](offset-stored-ahead-of-a-drop-stays-too-high.md)
-- [old-death-and-ruined-origin-block-backups](old-death-and-ruined-origin-block-backups.md)
 - [other-host-takes-over-from-stopped-keeper](other-host-takes-over-from-stopped-keeper.md)
-- [oversized-categorical-is-expanded-first](oversized-categorical-is-expanded-first.md)
 - [paused-writer-keeps-column-for-leaders-lease](paused-writer-keeps-column-for-leaders-lease.md)
 - [peek-calls-revoked-holders-domain-clean-after-a-rival](peek-calls-revoked-holders-domain-clean-after-a-rival.md)
-- [readers-lock-blocks-restore-of-an-earlier-format](readers-lock-blocks-restore-of-an-earlier-format.md)
 - [refused-dataset-leaves-its-name](refused-dataset-leaves-its-name.md)
-- [refused-live-restore-revokes-peers](refused-live-restore-revokes-peers.md)
 - [refused-unused-file-is-changed](refused-unused-file-is-changed.md)
 - [restarted-container-misses-disks-rollback](restarted-container-misses-disks-rollback.md)
-- [restore-halves-row-past-truncated-column](restore-halves-row-past-truncated-column.md)
+- [restored-copy-kills-originals-command](restored-copy-kills-originals-command.md)
 - [returning-unlock-refuses-rows](returning-unlock-refuses-rows.md)
 - [submit-all-deadlocks-lock-all](submit-all-deadlocks-lock-all.md)
 - [unrelated-guard-keeps-rows-from-steward](unrelated-guard-keeps-rows-from-steward.md)
@@ -841,10 +835,10 @@ The first is only partly fixed.
 - [append-after-death-reads-every-record](append-after-death-reads-every-record.md)
 - [append-passed-more-than-n-times](append-passed-more-than-n-times.md)
 - [append-resent-to-steward-loses-its-turn](append-resent-to-steward-loses-its-turn.md)
+- [appends-confirmed-into-deleted-file](appends-confirmed-into-deleted-file.md)
 - [backup-copies-plain-bytes-under-others-locks](backup-copies-plain-bytes-under-others-locks.md)
 - [backup-drops-rows-past-old-record](backup-drops-rows-past-old-record.md)
 - [brief-callers-never-reclaim-dead-leader](brief-callers-never-reclaim-dead-leader.md)
-- [change-across-stripes-keeps-locks-in-outage](change-across-stripes-keeps-locks-in-outage.md)
 - [change-in-outage-keeps-locks](change-in-outage-keeps-locks.md)
 - [cloned-machine-takes-paused-holder-for-dead](cloned-machine-takes-paused-holder-for-dead.md)
 - [crashed-job-in-namespace-blocks-next-run](crashed-job-in-namespace-blocks-next-run.md)
@@ -853,14 +847,18 @@ The first is only partly fixed.
 - [drop-syncs-whole-dataset-under-lock](drop-syncs-whole-dataset-under-lock.md)
 - [exec-on-direct-keeps-lock](exec-on-direct-keeps-lock.md)
 - [full-disk-withholds-receipts-of-committed-rows](full-disk-withholds-receipts-of-committed-rows.md)
+- [guarded-rows-reclaim-late-on-stripes](guarded-rows-reclaim-late-on-stripes.md)
 - [half-written-disk-loses-rows-unnoticed](half-written-disk-loses-rows-unnoticed.md)
+- [held-snapshots-end-stops-event-loop](held-snapshots-end-stops-event-loop.md)
 - [killed-jobs-row-lands-under-next-run](killed-jobs-row-lands-under-next-run.md)
-- [killed-serving-holder-drops-kept-rows](killed-serving-holder-drops-kept-rows.md)
-- [killed-submitter-drops-kept-rows](killed-submitter-drops-kept-rows.md)
+- [killed-upgrade-loses-own-seats-count](killed-upgrade-loses-own-seats-count.md)
+- [large-cluster-stalls-after-deaths](large-cluster-stalls-after-deaths.md)
 - [later-faulthandler-dies-of-sigbus](later-faulthandler-dies-of-sigbus.md)
 - [lone-survivor-frees-200000-late](lone-survivor-frees-200000-late.md)
 - [lone-survivor-reclaims-late](lone-survivor-reclaims-late.md)
 - [mirror-outgrows-its-gigabyte](mirror-outgrows-its-gigabyte.md)
+- [named-index-vanishes-through-pyarrow](named-index-vanishes-through-pyarrow.md)
+- [old-death-and-ruined-origin-block-backups](old-death-and-ruined-origin-block-backups.md)
 - [overload-fills-senders-memory](overload-fills-senders-memory.md)
 - [page-that-went-back-repeats-epochs](page-that-went-back-repeats-epochs.md)
 - [paused-bystander-locks-expiring-column](paused-bystander-locks-expiring-column.md)
@@ -870,12 +868,16 @@ The first is only partly fixed.
 - [power-loss-halves-row-for-two-columns](power-loss-halves-row-for-two-columns.md)
 - [read-all-aborts-on-memory-shortage](read-all-aborts-on-memory-shortage.md)
 - [reader-has-another-regions-job-killed](reader-has-another-regions-job-killed.md)
+- [readers-lock-blocks-restore-of-an-earlier-format](readers-lock-blocks-restore-of-an-earlier-format.md)
+- [restore-halves-row-past-truncated-column](restore-halves-row-past-truncated-column.md)
+- [restore-of-servers-file-spares-command](restore-of-servers-file-spares-command.md)
 - [ruined-name-blocks-every-backup](ruined-name-blocks-every-backup.md)
+- [second-restore-names-growths-copy-as-loss](second-restore-names-growths-copy-as-loss.md)
+- [second-return-to-backup-is-undone](second-return-to-backup-is-undone.md)
 - [second-tables-row-lands-after-takeover](second-tables-row-lands-after-takeover.md)
 - [senders-close-outwaits-silent-server](senders-close-outwaits-silent-server.md)
 - [server-refuses-service-in-its-group](server-refuses-service-in-its-group.md)
 - [stalling-leader-of-busy-stripe-keeps-lead](stalling-leader-of-busy-stripe-keeps-lead.md)
-- [status-takes-stray-mirror-for-region](status-takes-stray-mirror-for-region.md)
 - [thousands-held-reclaim-late-on-gigabit](thousands-held-reclaim-late-on-gigabit.md)
 - [unseen-disk-error-loses-confirmed-row](unseen-disk-error-loses-confirmed-row.md)
 - [with-many-locks-takes-quadratic-time](with-many-locks-takes-quadratic-time.md)
@@ -903,6 +905,7 @@ The first is only partly fixed.
 - [aio-holder-hangs-in-its-own-calls](aio-holder-hangs-in-its-own-calls.md)
 - [aio-row-behind-schema-look-is-read-late](aio-row-behind-schema-look-is-read-late.md)
 - [aio-schema-look-uses-up-stream](aio-schema-look-uses-up-stream.md)
+- [alert-on-mirrors-misses-refusing-stripe](alert-on-mirrors-misses-refusing-stripe.md)
 - [append-after-death-keeps-lock-for-minutes](append-after-death-keeps-lock-for-minutes.md)
 - [append-behind-submit-ends-unknown](append-behind-submit-ends-unknown.md)
 - [append-keeps-lock-through-outage](append-keeps-lock-through-outage.md)
@@ -913,6 +916,7 @@ The first is only partly fixed.
 - [backup-keeps-locks-through-outage](backup-keeps-locks-through-outage.md)
 - [backup-misses-source-removed-after-its-moment](backup-misses-source-removed-after-its-moment.md)
 - [backup-to-stalled-disk-keeps-every-lock](backup-to-stalled-disk-keeps-every-lock.md)
+- [backup-with-no-locks-omits-a-long-holder](backup-with-no-locks-omits-a-long-holder.md)
 - [bare-locks-task-refused-for-good](bare-locks-task-refused-for-good.md)
 - [batch-begun-under-guard-lands-after-takeover](batch-begun-under-guard-lands-after-takeover.md)
 - [better-backup-passes-lost-cursor](better-backup-passes-lost-cursor.md)
@@ -920,11 +924,13 @@ The first is only partly fixed.
 - [bound-append-passes-earlier-submission](bound-append-passes-earlier-submission.md)
 - [burst-into-small-kept-column-stalls-it](burst-into-small-kept-column-stalls-it.md)
 - [busy-limited-dataset-starves-distant-reader](busy-limited-dataset-starves-distant-reader.md)
+- [busy-region-restore-names-false-loss](busy-region-restore-names-false-loss.md)
 - [busy-server-aborts-without-descriptors](busy-server-aborts-without-descriptors.md)
 - [c-source-skips-refused-row](c-source-skips-refused-row.md)
 - [c-truncation-outlives-its-leader](c-truncation-outlives-its-leader.md)
 - [cancelled-snapshot-keeps-its-hold](cancelled-snapshot-keeps-its-hold.md)
 - [cat-fails-beside-one-truncation](cat-fails-beside-one-truncation.md)
+- [change-across-stripes-keeps-locks-in-outage](change-across-stripes-keeps-locks-in-outage.md)
 - [changing-workers-never-expire-rows](changing-workers-never-expire-rows.md)
 - [check-passes-page-that-went-back](check-passes-page-that-went-back.md)
 - [check-passes-wiped-sources](check-passes-wiped-sources.md)
@@ -934,11 +940,14 @@ The first is only partly fixed.
 - [clean-mark-hides-dead-droppers-rows](clean-mark-hides-dead-droppers-rows.md)
 - [close-aborts-on-memory-shortage](close-aborts-on-memory-shortage.md)
 - [close-releases-lock-ahead-of-tied-row](close-releases-lock-ahead-of-tied-row.md)
+- [closed-handle-sends-named-tuple-to-wrong-column](closed-handle-sends-named-tuple-to-wrong-column.md)
 - [closed-table-frees-leaders-thread](closed-table-frees-leaders-thread.md)
 - [closed-table-stops-retention-for-all](closed-table-stops-retention-for-all.md)
 - [cluster-forgets-mirrors-with-one-file](cluster-forgets-mirrors-with-one-file.md)
 - [cluster-never-stops-beside-deaf-peer](cluster-never-stops-beside-deaf-peer.md)
 - [cluster-refuses-damaged-first-mirror](cluster-refuses-damaged-first-mirror.md)
+- [cluster-serves-mirrors-backup-alone](cluster-serves-mirrors-backup-alone.md)
+- [cluster-succeeds-though-a-peer-crashed](cluster-succeeds-though-a-peer-crashed.md)
 - [cold-check-deposes-leaders](cold-check-deposes-leaders.md)
 - [committed-row-settles-as-lost](committed-row-settles-as-lost.md)
 - [continued-frozen-job-runs-when-keeper-is-killed](continued-frozen-job-runs-when-keeper-is-killed.md)
@@ -956,6 +965,7 @@ The first is only partly fixed.
 - [dead-steward-leaves-dropped-rows](dead-steward-leaves-dropped-rows.md)
 - [dead-table-says-it-carries-on](dead-table-says-it-carries-on.md)
 - [deaf-leader-gets-leeway-twice](deaf-leader-gets-leeway-twice.md)
+- [dictionary-of-views-is-expanded-first](dictionary-of-views-is-expanded-first.md)
 - [disk-snapshot-passes-for-another-user](disk-snapshot-passes-for-another-user.md)
 - [disk-snapshot-passes-with-no-state-folder](disk-snapshot-passes-with-no-state-folder.md)
 - [distant-run-keeps-lock-and-never-starts](distant-run-keeps-lock-and-never-starts.md)
@@ -963,8 +973,11 @@ The first is only partly fixed.
 - [distant-timekeeper-stops-all-expiry](distant-timekeeper-stops-all-expiry.md)
 - [drop-and-power-loss-erase-synced-rows](drop-and-power-loss-erase-synced-rows.md)
 - [drop-starts-its-timeout-twice](drop-starts-its-timeout-twice.md)
+- [drops-look-for-waiters-ends-life](drops-look-for-waiters-ends-life.md)
+- [emptying-left-over-mirrors-in-turn-reports-loss](emptying-left-over-mirrors-in-turn-reports-loss.md)
 - [ended-workers-loss-refuses-threads-for-good](ended-workers-loss-refuses-threads-for-good.md)
 - [ending-hold-makes-retention-drop-all](ending-hold-makes-retention-drop-all.md)
+- [equal-pandas-index-is-refused](equal-pandas-index-is-refused.md)
 - [errors-name-false-causes](errors-name-false-causes.md)
 - [expiry-after-restore-fails-caught-up-reader](expiry-after-restore-fails-caught-up-reader.md)
 - [failed-allocation-leaves-dead-submitter](failed-allocation-leaves-dead-submitter.md)
@@ -974,6 +987,8 @@ The first is only partly fixed.
 - [first-row-after-restore-is-skipped-as-damage](first-row-after-restore-is-skipped-as-damage.md)
 - [first-serve-with-waiting-worker-condemns-stripe](first-serve-with-waiting-worker-condemns-stripe.md)
 - [first-takeover-needs-every-stripe](first-takeover-needs-every-stripe.md)
+- [flipped-bit-ruins-torn-record](flipped-bit-ruins-torn-record.md)
+- [flipped-catalogue-lock-blocks-backups](flipped-catalogue-lock-blocks-backups.md)
 - [flipped-term-gives-two-stewards](flipped-term-gives-two-stewards.md)
 - [follow-overruns-its-timeout](follow-overruns-its-timeout.md)
 - [follower-misses-dead-writers-committed-row](follower-misses-dead-writers-committed-row.md)
@@ -986,7 +1001,6 @@ The first is only partly fixed.
 - [garbled-first-sector-keeps-mirror-down](garbled-first-sector-keeps-mirror-down.md)
 - [growth-past-flipped-name-loses-row](growth-past-flipped-name-loses-row.md)
 - [guarded-appenders-keep-steward-out](guarded-appenders-keep-steward-out.md)
-- [guarded-rows-reclaim-late-on-stripes](guarded-rows-reclaim-late-on-stripes.md)
 - [guards-row-outlives-failed-unlock](guards-row-outlives-failed-unlock.md)
 - [hand-over-refuses-rows-for-one-full-disk](hand-over-refuses-rows-for-one-full-disk.md)
 - [handler-of-second-table-keeps-catalogue](handler-of-second-table-keeps-catalogue.md)
@@ -1002,12 +1016,18 @@ The first is only partly fixed.
 - [keep-stalls-expiry-in-large-region](keep-stalls-expiry-in-large-region.md)
 - [keep-walks-every-block-under-lock](keep-walks-every-block-under-lock.md)
 - [kept-batch-overruns-its-deadline](kept-batch-overruns-its-deadline.md)
+- [kept-column-never-clears-the-alert-on-fill](kept-column-never-clears-the-alert-on-fill.md)
 - [killed-growth-bars-steward](killed-growth-bars-steward.md)
+- [killed-migrator-loses-uncounted-revocations](killed-migrator-loses-uncounted-revocations.md)
 - [killed-reaper-and-keeper-leave-job-running](killed-reaper-and-keeper-leave-job-running.md)
+- [killed-restore-calls-uncommitted-rows-lost](killed-restore-calls-uncommitted-rows-lost.md)
 - [killed-restore-shows-deleted-bytes](killed-restore-shows-deleted-bytes.md)
 - [killed-restores-note-repeats-epochs](killed-restores-note-repeats-epochs.md)
 - [killed-run-with-no-cgroup-keeps-lock](killed-run-with-no-cgroup-keeps-lock.md)
+- [killed-serving-holder-drops-kept-rows](killed-serving-holder-drops-kept-rows.md)
 - [killed-steward-condemns-sound-column](killed-steward-condemns-sound-column.md)
+- [killed-submitter-drops-kept-rows](killed-submitter-drops-kept-rows.md)
+- [killed-submitter-empties-tight-column](killed-submitter-empties-tight-column.md)
 - [lagging-follower-outwaits-silent-stripe](lagging-follower-outwaits-silent-stripe.md)
 - [lapsed-watch-leaves-office-vacant](lapsed-watch-leaves-office-vacant.md)
 - [large-append-outwaits-silent-server](large-append-outwaits-silent-server.md)
@@ -1019,15 +1039,21 @@ The first is only partly fixed.
 - [listing-races-past-1024-domains](listing-races-past-1024-domains.md)
 - [live-restore-names-false-losses](live-restore-names-false-losses.md)
 - [long-queues-fail-backup](long-queues-fail-backup.md)
+- [loops-released-holds-pile-up](loops-released-holds-pile-up.md)
 - [lost-cursor-reads-whole-column-and-fills-memory](lost-cursor-reads-whole-column-and-fills-memory.md)
+- [lost-guards-row-settles-as-committed](lost-guards-row-settles-as-committed.md)
 - [lost-replies-stall-stripe](lost-replies-stall-stripe.md)
 - [ls-calls-growing-dataset-damaged](ls-calls-growing-dataset-damaged.md)
+- [lucky-first-lock-slows-backup-again](lucky-first-lock-slows-backup-again.md)
 - [memory-shortage-aborts-link](memory-shortage-aborts-link.md)
 - [memory-shortage-hides-finished-change](memory-shortage-hides-finished-change.md)
 - [memory-shortage-tears-requests](memory-shortage-tears-requests.md)
 - [metrics-fails-beside-removal](metrics-fails-beside-removal.md)
+- [metrics-reads-kept-columns-one-by-one](metrics-reads-kept-columns-one-by-one.md)
+- [mirror-recipe-cannot-listen](mirror-recipe-cannot-listen.md)
 - [mirrors-never-try-second-address](mirrors-never-try-second-address.md)
 - [move-to-other-stripes-old-port-closes-region](move-to-other-stripes-old-port-closes-region.md)
+- [moved-mirror-delays-pledge](moved-mirror-delays-pledge.md)
 - [nested-job-blocks-unrelated-dirty-run](nested-job-blocks-unrelated-dirty-run.md)
 - [ninth-restore-loses-idle-cursor](ninth-restore-loses-idle-cursor.md)
 - [old-copy-restored-aside-hides-lost-rows](old-copy-restored-aside-hides-lost-rows.md)
@@ -1036,6 +1062,8 @@ The first is only partly fixed.
 - [one-lock-leaves-column-in-a-queue](one-lock-leaves-column-in-a-queue.md)
 - [other-host-takes-over-beside-orphans](other-host-takes-over-beside-orphans.md)
 - [overlay-hides-refused-write](overlay-hides-refused-write.md)
+- [oversized-categorical-is-expanded-first](oversized-categorical-is-expanded-first.md)
+- [overtaken-follower-misses-last-rows](overtaken-follower-misses-last-rows.md)
 - [overtaken-follower-never-gets-a-row](overtaken-follower-never-gets-a-row.md)
 - [own-unlock-ignores-calls-deadline](own-unlock-ignores-calls-deadline.md)
 - [pandas-index-is-stored-as-nulls](pandas-index-is-stored-as-nulls.md)
@@ -1064,9 +1092,11 @@ The first is only partly fixed.
 - [recreated-file-runs-two-commands](recreated-file-runs-two-commands.md)
 - [refill-after-lost-ledger-keeps-deleted-rows](refill-after-lost-ledger-keeps-deleted-rows.md)
 - [refused-batch-drops-kept-rows](refused-batch-drops-kept-rows.md)
+- [refused-live-restore-revokes-peers](refused-live-restore-revokes-peers.md)
 - [refused-offer-drops-kept-rows](refused-offer-drops-kept-rows.md)
 - [refused-pass-puts-head-inside-a-row](refused-pass-puts-head-inside-a-row.md)
 - [refused-rejoin-ends-submission-as-revoked](refused-rejoin-ends-submission-as-revoked.md)
+- [refused-restore-replaces-service-users-note](refused-restore-replaces-service-users-note.md)
 - [refused-restore-shuts-healthy-stripe](refused-restore-shuts-healthy-stripe.md)
 - [refused-submit-many-fills-disk](refused-submit-many-fills-disk.md)
 - [rejoined-run-kills-its-own-job](rejoined-run-kills-its-own-job.md)
@@ -1075,6 +1105,7 @@ The first is only partly fixed.
 - [release-probes-silent-stripe](release-probes-silent-stripe.md)
 - [released-hold-leaves-dataset-over-limit](released-hold-leaves-dataset-over-limit.md)
 - [released-hold-refuses-own-drop](released-hold-refuses-own-drop.md)
+- [remark-keeps-an-old-cause](remark-keeps-an-old-cause.md)
 - [removal-outlives-failed-unlock](removal-outlives-failed-unlock.md)
 - [renamed-old-copy-passes-for-the-latest](renamed-old-copy-passes-for-the-latest.md)
 - [replaced-holder-vouches-for-empty-mirror](replaced-holder-vouches-for-empty-mirror.md)
@@ -1100,17 +1131,23 @@ The first is only partly fixed.
 - [retried-transaction-commits-nothing](retried-transaction-commits-nothing.md)
 - [retry-with-under-commits-nothing](retry-with-under-commits-nothing.md)
 - [reused-addresses-end-running-peers](reused-addresses-end-running-peers.md)
+- [revoked-keep-says-corrupt](revoked-keep-says-corrupt.md)
 - [rollback-and-many-restarts-pass-client](rollback-and-many-restarts-pass-client.md)
 - [rollback-at-new-address-passes-client](rollback-at-new-address-passes-client.md)
 - [row-of-job-with-clean-environment-lands-late](row-of-job-with-clean-environment-lands-late.md)
 - [row-outlives-failed-unlock](row-outlives-failed-unlock.md)
+- [ruined-origin-and-killed-creator-block-backup](ruined-origin-and-killed-creator-block-backup.md)
 - [sandboxed-client-behind-relay-never-reconnects](sandboxed-client-behind-relay-never-reconnects.md)
 - [scattered-reader-deposes-every-leader](scattered-reader-deposes-every-leader.md)
 - [second-cluster-from-template-refuses-client](second-cluster-from-template-refuses-client.md)
 - [second-table-opened-in-outage-is-not-fenced](second-table-opened-in-outage-is-not-fenced.md)
+- [second-tables-guard-deadlocks-process](second-tables-guard-deadlocks-process.md)
 - [second-tables-guard-row-outlives-unlock](second-tables-guard-row-outlives-unlock.md)
+- [second-tables-guard-stops-expiry](second-tables-guard-stops-expiry.md)
 - [seldom-locker-keeps-lock-through-outage](seldom-locker-keeps-lock-through-outage.md)
+- [sender-keeps-to-a-lifted-limit](sender-keeps-to-a-lifted-limit.md)
 - [served-region-never-gets-steward](served-region-never-gets-steward.md)
+- [server-confirms-into-deleted-file](server-confirms-into-deleted-file.md)
 - [session-work-outlives-killed-run](session-work-outlives-killed-run.md)
 - [settle-calls-restored-stewards-row-corrupt](settle-calls-restored-stewards-row-corrupt.md)
 - [settle-confirms-append-that-restore-took-out](settle-confirms-append-that-restore-took-out.md)
@@ -1120,13 +1157,16 @@ The first is only partly fixed.
 - [slow-repairer-fenced-in-outage](slow-repairer-fenced-in-outage.md)
 - [slow-timekeepers-date-skips-rows](slow-timekeepers-date-skips-rows.md)
 - [small-stack-crashes-over-tls](small-stack-crashes-over-tls.md)
+- [source-skips-row-that-timed-out](source-skips-row-that-timed-out.md)
 - [sourced-column-stays-over-limit](sourced-column-stays-over-limit.md)
 - [sparse-added-column-jams-kept-dataset](sparse-added-column-jams-kept-dataset.md)
 - [stale-stripe-restored-by-path-drops-rows](stale-stripe-restored-by-path-drops-rows.md)
 - [stale-url-keeps-pledged-mirrors-down](stale-url-keeps-pledged-mirrors-down.md)
 - [stalling-leader-keeps-lead-for-ever](stalling-leader-keeps-lead-for-ever.md)
 - [status-takes-stranger-for-dead-mirror](status-takes-stranger-for-dead-mirror.md)
+- [status-takes-stray-mirror-for-region](status-takes-stray-mirror-for-region.md)
 - [status-vouches-for-unwritten-second-mark](status-vouches-for-unwritten-second-mark.md)
+- [status-waits-twice-for-dead-mirrors](status-waits-twice-for-dead-mirrors.md)
 - [steady-rows-starve-distant-follower](steady-rows-starve-distant-follower.md)
 - [steward-cannot-map-large-region](steward-cannot-map-large-region.md)
 - [steward-drops-rows-within-limit](steward-drops-rows-within-limit.md)
@@ -1134,6 +1174,7 @@ The first is only partly fixed.
 - [stop-cancels-holders-last-write](stop-cancels-holders-last-write.md)
 - [stop-gives-timeout-beside-an-unlock](stop-gives-timeout-beside-an-unlock.md)
 - [stop-never-ends-followers-aio-read](stop-never-ends-followers-aio-read.md)
+- [stopped-mirrors-claim-a-restore](stopped-mirrors-claim-a-restore.md)
 - [stranger-fills-servers-memory](stranger-fills-servers-memory.md)
 - [stranger-on-dead-mirrors-port-takes-writes](stranger-on-dead-mirrors-port-takes-writes.md)
 - [submit-all-deadlocks-guard-again](submit-all-deadlocks-guard-again.md)
