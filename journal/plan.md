@@ -33,6 +33,7 @@ The round began by [setting aside the work that CI had refused](not-landed/READM
 | What stage 3 changed in the tests and the manual, by an independent reader | [changed-tests-in-stage-3.md](changed-tests-in-stage-3.md) |
 | What stage 4 changed in the tests, by an independent reader | [changed-tests-in-stage-4.md](changed-tests-in-stage-4.md) |
 | The tests that failed by luck in stage 4 | [In Python](flaky-tests-in-python.md), and [in C++ and the audit](flaky-tests-in-cpp.md) |
+| What held and what was missed at the end | [last-check-of-format-5.md](last-check-of-format-5.md) |
 | What no reclaim can avoid | [bounds-of-a-reclaim.md](bounds-of-a-reclaim.md) |
 | The gaps in the checks, and the long searches | [gaps-in-the-checks.md](gaps-in-the-checks.md) |
 | The manual's contradictions and caveats | [the-manual-after-format-4.md](the-manual-after-format-4.md) |
