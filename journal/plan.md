@@ -68,6 +68,8 @@ The README's known issues are the whole list. These come first:
 - A dataset's row was once still there 3.3 s after a limit of 0.3 s, while tables were being replaced.
 - Python keeps about 176 bytes for each `Table` that it has opened. A follower keeps 840 for each `add` and `remove`, until it reads.
 - A frame whose `float16` column is also its index raises `NotImplementedError`.
+- A refused restore of a damaged, busy region also named healthy busy columns, in 12 runs of 27.
+- `cluster` once mirrored a freshly formatted file that had old mirrors' marks beside it.
 
 ## Testers
 
@@ -100,7 +102,7 @@ Each was a model that had written none of the code. The first three tested 82d99
 | 4 | Every recipe in the manual | 57 | | 3 | | 1 | | 1 | 160 backups, 900 restores, 190 changes of mirrors and 9 upgrades under load. It also listed 18 false sentences |
 | 4 | The fixes of the tools | 25 | | 2 | | | | 3 | 588 revocations and restores under jobs, 829 backups and 28,000 removals |
 | 4 | The fixes of rows | 22 | | | | | 2 | 2 | 521 tokens settled rightly over 5,100 pauses, and 8,600 timeouts of sources |
-| 4 | The later fixes of restores, mirrors and tools | 24 | | 1 | | | 1 | | Both finds were made by those fixes |
+| 4 | The later fixes of restores, mirrors and tools | 19 | | 1 | | | 1 | | 228 restores with 287 kills, 195 killed upgrades and 220 backups of damaged regions |
 
 The finds are not running out: every tester of stage 4 made at least one. Most finds of the later testers were made by the fixes themselves. A rule for fences that guesses whom a thread works for had the most: ten finds in 13 minutes.
 No tester has run stage 1's fixes of dates, cold pages, readers' limits, `cluster` and `direct`. In stage 2 none ran the fixes of damaged tags, stalled backups, SIGBUS or shortages of memory, or the fixes of the later testers' own finds. In stage 3 none ran the fixes of the servers or of older records, or again those of the later testers' finds.

@@ -13,3 +13,5 @@ State: fixed.
 **Test.** `test_backup_with_no_locks_omits_a_long_holder`.
 
 **Cost.** One more reading of the catalogue and the lock table, or two if anything is held.
+
+**What failed.** The first fix read its batches on four threads, which all added to one set with no lock. Above 1,024 domains that could corrupt the command's heap. `cli.test_sizes` caught it under the thread sanitizer. The batches now go in turn, on the thread that has the deadline.

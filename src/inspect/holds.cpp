@@ -1,7 +1,6 @@
 #include "inspect/holds.hpp"
 
 #include "catalogue/catalogue.hpp"
-#include "inspect/batches.hpp"
 #include "inspect/seats.hpp"
 
 namespace fablock::inspect {
@@ -17,7 +16,8 @@ Holds read_holds(const Region& region) {
   }
   const Swept swept = [&](Seat seat) { return seats.at(seat).state.swept; };
   Holds holds;
-  in_batches(entries.size(), kDomainsAtOnce, [&](std::size_t first, std::size_t count) {
+  for (std::size_t first = 0; first < entries.size();) {
+    const std::size_t count = std::min(kDomainsAtOnce, entries.size() - first);
     std::vector<DomainIndex> indices;
     for (const DomainEntry& entry : std::span(entries).subspan(first, count)) indices.push_back(entry.index);
     for (const Census& census : take_census(*region.fabric, region.layout, indices, present, swept)) {
@@ -25,7 +25,7 @@ Holds read_holds(const Region& region) {
       if (!census.holders.empty() && !census.record.delegated() && !census.record.serving())
         holds.emplace(entry.name, census.record.holder_epoch());
     }
-  });
+  }
   return holds;
 }
 
