@@ -33,10 +33,27 @@ std::uint64_t lines_in_log(Owner& owner, std::uint64_t enough) {
   return owner.tail() - std::max(head, owner.ring.entry.origin);
 }
 
-// The frames before it are not erased until rows are dropped, so tokens can be settled for longer.
+// By path, it waits until the disk has what has landed of the dataset. The record comes last, since it
+// commits the rest.
+void persist_landed(const Ring& log) {
+  persist_extent(log);
+  for (const Address line :
+       {log.layout.domain(log.entry.index).record(), head_line(log.layout, log.entry.index)})
+    log.pool->persist_part({line, line + kLineBytes});
+}
+
+void persist(const Ring& log) {
+  if (log.pool->costs().network) return;
+  log.fabric.complete();
+  persist_landed(log);
+}
+
+// The frames before it are not erased until rows are dropped, so tokens can be settled for longer. But the
+// next lap overwrites them, and the disk may have no other copy of their rows until it has the blocks.
 void move_log_head(Owner& owner, const Log& log, Position head) {
   HeadLine line = owner.ring.read_head_line();
   if (head <= line.head) return;
+  if (log.has_packed_rows || head > log.position_of_loose(0)) persist_landed(owner.ring);
   if (line.has_annex)
     keep_offsets(owner.ring, owner.annex().sources, log.stamps);  // [offsets-before-log-head]
   if (!std::exchange(line.erasing, true)) owner.ring.write_head_line(line);
@@ -106,17 +123,6 @@ Heads erase_past_tail(Holding& holding, const Store& store, const Manifest& mani
   heads.written = manifest.tail;
   store.write_heads(heads);
   return heads;
-}
-
-// By path, it waits until the disk has the dataset as it stands. The record comes last, since it commits the
-// rest.
-void persist(const Ring& log) {
-  if (log.pool->costs().network) return;
-  log.fabric.complete();
-  persist_extent(log);
-  for (const Address line :
-       {log.layout.domain(log.entry.index).record(), head_line(log.layout, log.entry.index)})
-    log.pool->persist_part({line, line + kLineBytes});
 }
 
 // The disk may have no other copy of the rows that were packed, and a hole reaches it sooner than a block

@@ -64,6 +64,15 @@ class Repacker {
     };
     if (!for_each_row(pool_, log, earliest, log.capacity(), note))
       for_each_row(pool_, log, bounds_.head, log.capacity(), note);
+    // A block stands in for a manifest that was lost. One past the tail counts if the log's end is lost too.
+    const bool lacks_end = std::ranges::none_of(frames, [&](const auto& found) {
+      const Position end = found.second.end();
+      return end <= bounds_.tail && distance_without_gaps(log, end, bounds_.tail) == 0;
+    });
+    for (const Block& block : whole_) {
+      if (block.commit < bounds_.tail ? !frames.contains(block.commit) : lacks_end)
+        packed_before = std::max(packed_before, std::min(block.commit, bounds_.tail));
+    }
     std::vector<Run> runs;
     for (auto& [at, frame] : frames) {
       if (at >= packed_before) break;

@@ -123,8 +123,8 @@ TEST_F(UnwrittenPages, BusyRegionRestoreNamesFalseLoss) {
   EXPECT_TRUE(names(lasting, "ledger"));
 }
 
-// The log's pages reach the disk, and the blocks' do not.
-TEST_F(UnwrittenPages, LogsNextLapOvertakesItsBlock) {
+// The log's pages are on the disk, and the blocks' have been lost.
+TEST_F(UnwrittenPages, BlocksThatAreLostBehindTheLogAreNamed) {
   append_singly(events(), 0, 10);
   const detail::Extent extent = entry("events").extent;
   const Copy blocks = copy(extent.address + extent.size / 16, extent.size - extent.size / 16);
@@ -132,8 +132,6 @@ TEST_F(UnwrittenPages, LogsNextLapOvertakesItsBlock) {
   put_back(blocks);
   EXPECT_TRUE(names(restore(), "events"));
   EXPECT_THAT(faults(), IsEmpty());
-  const Ids kept = ids_in(events());
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(std::ranges::count(kept, 0), 1) << "the first row is gone", "is gone");
 }
 
 TEST_F(UnwrittenPages, RestoreEmptiesPartnerOfTruncatedColumn) {

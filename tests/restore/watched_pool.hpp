@@ -7,7 +7,7 @@
 
 namespace fablock::test {
 
-class WatchedPool final : public detail::Pool {
+class WatchedPool : public detail::Pool {
  public:
   WatchedPool(Pool& inner, std::function<void(detail::AddressRange)> synced)
       : inner_(inner), synced_(std::move(synced)) {}

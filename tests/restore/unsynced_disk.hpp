@@ -1,0 +1,88 @@
+// The disk under a Rig's region. A loss of power may leave each page as it was at any time since its last
+// sync.
+#pragma once
+
+#include <random>
+
+#include "table/assemble.hpp"
+#include "tests/restore/rig.hpp"
+#include "tests/restore/watched_pool.hpp"
+
+namespace fablock::test {
+
+class UnsyncedDisk {
+ public:
+  // It begins with all that the region has. Only the pages of that domain ever go back.
+  UnsyncedDisk(const Rig& rig, const std::string& domain) : rig_(rig) {
+    const detail::DomainEntry entry = rig.entry(domain);
+    for (const detail::Address line :
+         {rig.layout.domain(entry.index).record(), head_line(rig.layout, entry.index)})
+      pages_[line / Rig::kPage * Rig::kPage];
+    for (std::uint64_t offset = 0; offset < entry.extent.size; offset += Rig::kPage)
+      pages_[entry.extent.address + offset];
+    note_pages();
+  }
+
+  // A table whose syncs reach this disk.
+  Table open() {
+    const auto watched = std::make_shared<Watched>(detail::open_pool(rig_.path(), {}), *this);
+    return open_table(detail::system_platform(), {watched, &watched->pool}, detail::default_protocol(), {});
+  }
+
+  // The kernel may write any page as it is now, and the power may go.
+  void note_pages() {
+    for (auto& [address, versions] : pages_) {
+      versions.push_back(std::make_shared<Page>(rig_.copy(address, Rig::kPage).second));
+    }
+    moments_.push_back(pages_);
+  }
+  // No loss of power comes before this.
+  void keep_power_so_far() { moments_.clear(); }
+
+  // For once the tables are closed. Each call of `judge` finds the region as some loss of power has left it.
+  void lose_power(int times, const std::function<void()>& judge) const {
+    const Rig::Copy last = rig_.copy_stripe();
+    std::mt19937 chance(times);
+    for (int time = 0; time < times && !testing::Test::HasFailure(); ++time) {
+      rig_.put_back(last);
+      for (const auto& [address, versions] : moments_[time * moments_.size() / times]) {
+        const std::array<std::size_t, 3> choices{0, versions.size() - 1, chance() % versions.size()};
+        rig_.put_back({address, *versions[choices[chance() % choices.size()]]});
+      }
+      SCOPED_TRACE(time);
+      judge();
+    }
+  }
+
+  int syncs() const { return syncs_; }
+
+ private:
+  using Page = std::vector<std::byte>;
+  using Pages = std::map<detail::Address, std::vector<std::shared_ptr<const Page>>>;
+
+  struct Watched {
+    Watched(std::shared_ptr<detail::Pool> opened, UnsyncedDisk& disk)
+        : inner(std::move(opened)), pool(*inner, [&disk](detail::AddressRange range) { disk.sync(range); }) {}
+
+    std::shared_ptr<detail::Pool> inner;
+    struct OnDisk final : WatchedPool {
+      using WatchedPool::WatchedPool;
+      detail::StartName start_name() const override { return 1; }
+    } pool;
+  };
+
+  void sync(detail::AddressRange range) {
+    ++syncs_;
+    note_pages();
+    for (auto& [address, versions] : pages_) {
+      if (address < range.end && range.begin < address + Rig::kPage) versions = {versions.back()};
+    }
+  }
+
+  const Rig& rig_;
+  Pages pages_;
+  std::vector<Pages> moments_;
+  int syncs_ = 0;
+};
+
+}  // namespace fablock::test
