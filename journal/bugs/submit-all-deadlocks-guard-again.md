@@ -8,6 +8,6 @@ Found by a model that tested the fixes. It came with a fix of [submit-all-deadlo
 
 **Cause.** After one failed try for `a`, the task held `a` and waited for `b` twice as long as `b` had taken before.
 
-**Fix.** That fix was undone, so its bug is open again.
+**Fix.** That fix was undone. A later one waits long only while the slots show no such circle.
 
 **Test.** `JointLocks.SubmitAllDeadlocksGuardAgain`, whose append took 8.7 s.

@@ -35,7 +35,8 @@ Receipt commit_joint(SubmitContext& context, const Job& job, const std::vector<D
     Leftovers::Sending sending;
     const bool outlived = !job.fence.may_land_in(life_id(*tenure->member));
     if (!outlived) {
-      Result<std::vector<Guard>> taken = locks.take(lock);
+      const std::shared_ptr<Tenure> borrowed = job.fence.borrow_life();
+      Result<std::vector<Guard>> taken = locks.take(lock, (borrowed ? borrowed : tenure)->locks);
       if (!taken) try_again(taken.error());
       guards = *std::move(taken);
     }

@@ -1,9 +1,10 @@
 #include "submit/joint_locks.hpp"
 
 #include <algorithm>
-#include <numeric>
 
-#include "fablock/submit.hpp"
+#include "lock/waits.hpp"
+#include "platform/memory.hpp"
+#include "platform/signal.hpp"
 
 namespace fablock::detail {
 namespace {
@@ -11,46 +12,111 @@ namespace {
 // A free lock takes fewer, even if it has to come from a steward.
 constexpr int kAccessesOfPatience = 32;
 
+Duration first_patience(const Pool& pool) {
+  return std::max(Interruption::kPeriod, kAccessesOfPatience * pool.costs().access);
+}
+
+DomainIndex index_of(const Domain& domain) { return Access::open(domain)->entry().index; }
+
+// While it lives, a second task keeps asking a question, and interrupts the caller once the answer is yes.
+// The caller cannot read the region from inside its own wait.
+class SideWatch {
+ public:
+  SideWatch(Platform& platform, Duration period, std::function<bool()> ask)
+      : ended_(platform), task_(platform.start_task([=, this, &platform, ask = std::move(ask)] {
+          while (ended_.ticket() == 0 && !ask()) ended_.wait(0, platform.now() + period);
+          request_stop(seen_);
+        })) {}
+  SideWatch(const SideWatch&) = delete;
+  ~SideWatch() { ended_.raise(); }
+
+  bool has_seen() const { return seen_.stop_requested(); }
+
+ private:
+  std::stop_source seen_;
+  Signal ended_;
+  const std::unique_ptr<Activity> task_;
+  const Interruption interruption_{seen_.get_token(), "the row's locks are wanted"};
+};
+
 }  // namespace
 
 JointLocks::JointLocks(std::vector<Domain> domains)
     : domains_(std::move(domains)),
       peer_(Access::open(domains_.front())->peer()),
-      patience_(std::max(Interruption::kPeriod, kAccessesOfPatience * peer_.pool().costs().access)) {}
-
-Result<std::vector<Guard>> JointLocks::take(const Lock& lock) {
-  return obstacle_ ? take_obstacle_first(*obstacle_, lock) : take_in_order(lock);
+      order_(domains_.size()),
+      patience_(first_patience(peer_.pool())) {
+  std::ranges::transform(domains_, order_.begin(), index_of);
+  std::ranges::sort(order_);
 }
 
-Result<std::vector<Guard>> JointLocks::take_in_order(const Lock& lock) {
-  std::size_t taken = 0, taken_before = 0;
-  Time waiting_since = peer_.platform().now();
+Result<std::vector<Guard>> JointLocks::take(const Lock& lock, LockTable& table) {
+  return obstacle_ ? take_obstacle_first(*obstacle_, lock, table) : take_in_order(lock, table);
+}
+
+Result<std::vector<Guard>> JointLocks::take_in_order(const Lock& lock, LockTable& table) {
+  Progress progress{.since = peer_.platform().now()};
   const Interruption giving_way([&] {
-    const Time now = peer_.platform().now();
-    if (std::exchange(taken_before, taken) != taken) waiting_since = now;
-    if (taken == 0 || taken == domains_.size() || now - waiting_since < patience_) return false;
-    std::vector<std::size_t> order(domains_.size());
-    std::iota(order.begin(), order.end(), 0);
-    std::ranges::sort(order, {}, [&](std::size_t i) { return Access::open(domains_[i])->entry().index; });
-    obstacle_ = order[taken];
-    return true;
+    const auto turn = turns_.find(progress.taken);
+    return time_in_queue(progress) >= std::max(patience_, turn != turns_.end() ? turn->second : Duration{});
   });
-  return lock(domains_, kCloseTimeout, &taken);
+  Result<std::vector<Guard>> guards = wait_in_order(lock, table, progress);
+  if (guards.is(Errc::timeout) && time_in_queue(progress) >= patience_)
+    obstacle_ = {progress.taken, progress.since, peer_.platform().now()};
+  return guards;
+}
+
+// A wait that may outlast the task's patience ends as soon as the holder in its way wants one of its columns.
+Result<std::vector<Guard>> JointLocks::wait_in_order(const Lock& lock, LockTable& table, Progress& progress) {
+  Duration longest = kCloseTimeout + patience_;
+  if (turns_.empty()) return lock(domains_, longest, &progress.taken);
+  for (const auto& [rank, turn] : turns_) longest += 2 * turn;  // The earlier column's holder waits one too.
+  const SideWatch watch(peer_.platform(), first_patience(peer_.pool()), [&] {
+    return time_in_queue(progress) >= patience_ && is_in_a_circle(table, progress.taken, 0, progress.taken);
+  });
+  Result<std::vector<Guard>> guards = lock(domains_, longest, &progress.taken);
+  if (guards.is(Errc::cancelled) && watch.has_seen()) return Error(Errc::timeout, guards.error().what());
+  return guards;
+}
+
+// It counts only while the task holds a column.
+Duration JointLocks::time_in_queue(Progress& progress) const {
+  const Time now = peer_.platform().now();
+  if (std::exchange(progress.timed, progress.taken) != progress.taken) progress.since = now;
+  return progress.taken == 0 || progress.taken == order_.size() ? Duration{} : now - progress.since;
+}
+
+// The columns are given by their ranks. If the region cannot say, the task goes by its patience.
+bool JointLocks::is_in_a_circle(LockTable& table, std::size_t wanted, std::size_t first_held,
+                                std::size_t count) const {
+  const Result<bool> waits = attempt_in_memory([&] {
+    const ScopedDeadline bounded(table.member().fabric,
+                                 peer_.platform().now() + first_patience(peer_.pool()));
+    return holder_waits_for(table, order_[wanted], std::span(order_).subspan(first_held, count));
+  });
+  return waits && *waits;
 }
 
 // This is out of order, so at first the other columns get only a try each. No try gets past a queue, so from
 // then on the task queues for them while its patience lasts.
-Result<std::vector<Guard>> JointLocks::take_obstacle_first(std::size_t obstacle, const Lock& lock) {
-  Result<std::vector<Guard>> first = lock(std::span(domains_).subspan(obstacle, 1), kCloseTimeout, nullptr);
+Result<std::vector<Guard>> JointLocks::take_obstacle_first(Obstacle obstacle, const Lock& lock,
+                                                           LockTable& table) {
+  const auto place = std::ranges::find(domains_, order_[obstacle.rank], index_of) - domains_.begin();
+  Result<std::vector<Guard>> first = lock({&domains_[place], 1}, kCloseTimeout, nullptr);
   if (!first) return first;
   obstacle_.reset();
-  patience_ = std::min<Duration>(2 * patience_, kCloseTimeout);
+  const Time granted_at = peer_.platform().now();
+  most_patience_ = std::max(most_patience_, 2 * (granted_at - obstacle.gave_way_at));
+  patience_ = std::min(2 * patience_, most_patience_);
 
-  const auto place = static_cast<std::ptrdiff_t>(obstacle);
   std::vector<Domain> others = domains_;
   others.erase(others.begin() + place);
   const Duration wait = std::exchange(has_tried_, true) ? patience_ : Duration::zero();
-  Result<std::vector<Guard>> guards = lock(others, wait, nullptr);
+  std::size_t taken = 0;
+  Result<std::vector<Guard>> guards = lock(others, std::min<Duration>(wait, kCloseTimeout), &taken);
+  turns_.erase(obstacle.rank);
+  if (guards.is(Errc::timeout) && taken < obstacle.rank && is_in_a_circle(table, taken, obstacle.rank, 1))
+    turns_[obstacle.rank] = std::min(2 * (granted_at - obstacle.met_at), most_patience_);
   if (!guards) return guards;
   if (&Access::holding(guards->front())->tenure() != &Access::holding(first->front())->tenure())
     return Error(Errc::timeout, "this peer began a new life while it took the locks");
