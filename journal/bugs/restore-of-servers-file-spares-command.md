@@ -8,14 +8,16 @@ State: partly fixed.
 
 **Cause.** Only a peer that opens a file by its path stamps it, so the restore took a file that had only been served for a copy, whose seats name another's jobs. The format never opened such a file as a pool, so it saw no seats at all.
 
-**Fix.** Both already start a server on the file, and a server refuses a copy. So a file that it serves is the original, unless its stamp shows a snapshot. The format reads the jobs at that time, and ends them before the new file takes the old one's name.
-Where the server refuses the file, a restore ends the jobs whose keepers have died, as it does by URL.
+**The first fix.** Both already start a server on the file, and a server refuses a copy. So a file that it served counted as the original, unless its stamp showed a snapshot. That left out every original that a server refuses, as for a lost mark or for damage. It also brought [restored-copy-kills-originals-command](restored-copy-kills-originals-command.md).
 
-**What else was weighed.** The ledger names the file's identity, which would tell a damaged original from a copy. But the first start on a copy overwrites that, and a torn copy records only its damage. So its second restore would have taken it for the original.
+**Fix.** Both now open the file's store first, which writes nothing, and ask its ledger which file was last served: see `server/io/original_file.hpp`. The format reads the jobs from that store, log included, and ends them before the new file takes the old one's name. Either is refused under one of those jobs.
 
-**Test.** `test_restore_of_servers_file_spares_command`.
+**A wrong guess.** We had rejected the ledger, in the belief that the first start on a copy overwrites its home. A test that tried to set that scene showed that a lone server never starts a store that it refuses. Only a salvage does, and it notes a fault in the same write.
 
-**Cost.** Up to 5 s, while a keeper that is cut off is asked. A snapshot of a file that was never opened by path looks like the original, so only the keeper's answer spares its command.
+**Tests.** `test_restore_of_servers_file_spares_command`, `test_restore_of_refused_file_spares_command`, `test_killed_servers_refused_file_is_told_from_its_copy` and `test_refused_file_is_not_restored_under_its_own_run`.
 
-**What is left.** If the server refuses the file, it may be a copy. So, as by URL, a command whose keeper lives is left to that keeper, and can go on for its lease if that one is paused. `test_restore_of_refused_file_spares_command` is an expected failure.
-The fix also brought [restored-copy-kills-originals-command](restored-copy-kills-originals-command.md).
+**Cost.** Up to 5 s, while a keeper that is cut off is asked. The log is read once more. A snapshot of a file that was never opened by path looks like the original unless its marks remember later state, so only the keeper's answer spares its command.
+
+**What is left.** A file whose marks remember later state, or on which a restore was cut short, may be a copy. So, as by URL, a command whose keeper lives is left to that keeper, and can go on for its lease if that one is paused or cut off. `test_restore_of_file_that_went_back_spares_command` is an expected failure.
+
+**Why.** Take a served file that is put back to a snapshot, and a snapshot of it that is mounted in its place while the original is served from another mount. Both have the same inode, birth time and bytes, the marks are the same, and a paused keeper shows nothing. Only the volume differs, which no ledger records. A restore must kill the command in the first case and spare it in the second, so a fix needs a new field in the ledger. For a restore that was cut short, the same field would have to keep the old home.

@@ -3,8 +3,8 @@
 
 #include "cli/command.hpp"
 #include "cli/output.hpp"
+#include "cli/stopped_server.hpp"
 #include "fablock/table.hpp"
-#include "fabric/file/boot_stamp.hpp"
 #include "fabric/file/label.hpp"
 #include "fabric/locate.hpp"
 #include "fabric/word/client.hpp"
@@ -39,10 +39,14 @@ void add_choice(CLI::App& command, const std::string& name, Value& value,
 detail::OldTable read_any_table(const std::string& region) {
   if (detail::word::is_remote(region) || detail::opens_by_path(region)) return detail::read_old_table(region);
   const detail::word::LocalServers servers({.region = region, .threads = 1});
-  detail::OldTable table = detail::read_old_table(servers.url());
-  if (!detail::is_snapshot(detail::Medium(region)))
-    table.jobs = detail::read_old_jobs(detail::system_platform(), *detail::open_pool(servers.url(), {}));
-  return table;
+  return detail::read_old_table(servers.url());
+}
+
+std::vector<detail::OldJob> read_jobs_of_stopped_server(const std::string& region) {
+  if (detail::word::is_remote(region)) return {};
+  const Result<bool> by_path = detail::attempt([&] { return detail::opens_by_path(region); });
+  if (!by_path || *by_path) return {};
+  return jobs_of_stopped_server(region).value_or(std::vector<detail::OldJob>());
 }
 
 // Peers sync nothing, and the kernel tells only one program of a write that the disk has refused.
@@ -60,8 +64,9 @@ int init(InitArguments& arguments) {
     detail::fail(Errc::invalid_argument, "--mirrors is for a file that word servers will serve");
   }
   arguments.options.dead_after = std::chrono::milliseconds(arguments.dead_after_ms);
-  const Result<> formatted =
-      detail::attempt([&] { detail::format_region(arguments.region, arguments.options, read_any_table); });
+  const Result<> formatted = detail::attempt([&] {
+    detail::format_region(arguments.region, arguments.options, {read_any_table, read_jobs_of_stopped_server});
+  });
   if (formatted.is(Errc::already_exists) && !arguments.options.overwrite) {
     detail::fail(Errc::already_exists, formatted.error().what(), " (--force destroys what is there)");
   }

@@ -6,6 +6,7 @@
 
 #include "cli/command.hpp"
 #include "cli/restore_files.hpp"
+#include "cli/stopped_server.hpp"
 #include "fabric/file/boot_stamp.hpp"
 #include "fabric/file/label.hpp"
 #include "fabric/file/latest.hpp"
@@ -130,6 +131,7 @@ class RestoreCommand {
 
   void restore_servers_file() {
     require_every_stripe(path_);
+    is_served_original_ = jobs_of_stopped_server(path_).has_value();
     const word::LocalServers servers({.region = path_,
                                       .secret_file = open_.secret_file,
                                       .restores_a_copy = is_copy_,
@@ -142,12 +144,13 @@ class RestoreCommand {
     const bool remote = word::is_remote(path_);
     const bool in_service = look_at_servers(url);
     // Servers that are out of service may have a copy. A file that has only been served has no stamp to say.
-    const bool original = remote ? in_service : !is_copy_ || (in_service && !is_snapshot(Medium(path_)));
+    const bool original = remote ? in_service : !is_copy_ || is_served_original_;
     if (original && in_service) refuse_if_in_own_job(*open_pool(url, open_));
     files_.note(pool_id_, pool_losses_);
     word::restore_pool(url, open_, [&](Pool& pool, auto...) {
-      refuse_losses_in(pool, "Its data is unchanged, but its servers take no clients until a restore ends");
+      // Every life is revoked by now, and a second try could not tell whose the jobs are.
       end_old_jobs(system_platform(), pool, original ? OldJobs::all : OldJobs::orphaned);
+      refuse_losses_in(pool, "Its data is unchanged, but its servers take no clients until a restore ends");
       rewrite_table(pool);
     });
   }
@@ -200,9 +203,12 @@ class RestoreCommand {
          lines_of(losses), state, ". Put back a better copy, or run this again with --accept-loss");
   }
 
+  // The jobs go first, in case it is cut short, and again from a table that could not be read until then.
   void rewrite_table(Pool& pool) {
     RegionNotes notes(here_, pool);
+    forget_old_jobs(pool);
     restored_ = restore_table(system_platform(), pool, notes, options_);
+    forget_old_jobs(pool);
   }
 
   // With those of any restore that was cut short.
@@ -241,6 +247,7 @@ class RestoreCommand {
   NoteFiles here_;
   RestoreOptions options_;
   bool is_copy_ = false;
+  bool is_served_original_ = false;
   std::uint64_t pool_id_ = 0;      // Of servers. Their table cannot be read while they are out of service.
   std::vector<Loss> pool_losses_;  // Those that servers and marks know of, and the table does not show.
   Restored restored_;

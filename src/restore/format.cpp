@@ -102,8 +102,7 @@ Floors past_vanished_table(const std::string& region, const FormatOptions& optio
 
 OldTable read_old_table(const std::string& region) { return table_in(*open_pool(region, {})); }
 
-void format_region(const std::string& region, const FormatOptions& options,
-                   const std::function<OldTable(const std::string&)>& read_old) {
+void format_region(const std::string& region, const FormatOptions& options, const OldReader& read_old) {
   const Layout layout = plan_layout(system_platform(), options, default_protocol());
   NoteFiles notes(region);
   Floors floors = past_live_table({}, options.epochs_above);
@@ -112,12 +111,12 @@ void format_region(const std::string& region, const FormatOptions& options,
   const auto look = [&] {
     jobs_of_stopped_server.clear();
     if (options.overwrite && has_had_a_table(region)) {
-      const Result<OldTable> old = attempt([&] { return read_old(region); });
+      const Result<OldTable> old = attempt([&] { return read_old.table(region); });
       if (old.is(Errc::unavailable)) old.value();
       if (old && old->latest && old->own_job) refuse_own_job();
       floors = floors.raised_to(past_old_table(region, options, notes, old));
       replaced = old ? old->id : 0;
-      if (old) jobs_of_stopped_server = old->jobs;
+      if (read_old.jobs_of_stopped_server) jobs_of_stopped_server = read_old.jobs_of_stopped_server(region);
     } else if (options.overwrite || is_half_formatted(region)) {
       floors = floors.raised_to(past_vanished_table(region, options, notes));
     }

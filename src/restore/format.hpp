@@ -9,16 +9,20 @@ namespace fablock::detail {
 struct OldTable {
   std::uint64_t id = 0;
   FoundFloors floors{};
-  bool latest = false;         // It is no older copy, and has lost nothing in a restart.
-  bool own_job = false;        // This process is under one of its `fablock run`s.
-  std::vector<OldJob> jobs{};  // Only for a stopped server's file, which the format itself cannot open.
+  bool latest = false;   // It is no older copy, and has lost nothing in a restart.
+  bool own_job = false;  // This process is under one of its `fablock run`s.
 };
 
 // Fails if the table cannot be read.
 OldTable read_old_table(const std::string& region);
 
-// Table::format(), for a caller that may have another way to read what it replaces.
-void format_region(const std::string& region, const FormatOptions& options,
-                   const std::function<OldTable(const std::string&)>& read_old = read_old_table);
+// How a format reads what it replaces. A stopped server's file is one that it cannot open by itself.
+struct OldReader {
+  std::function<OldTable(const std::string&)> table = read_old_table;
+  std::function<std::vector<OldJob>(const std::string&)> jobs_of_stopped_server{};
+};
+
+// Table::format(), for a caller that may have other ways.
+void format_region(const std::string& region, const FormatOptions& options, const OldReader& read_old = {});
 
 }  // namespace fablock::detail

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <map>
 
+#include "fabric/access.hpp"
 #include "fabric/job_line.hpp"
 #include "membership/seats.hpp"
 #include "migrate/preview.hpp"
@@ -58,12 +59,22 @@ void refuse_own_job() {
       "this process is under a `fablock run` of that region, whose commands would be killed: run it outside");
 }
 
-std::vector<OldJob> read_old_jobs(Platform& platform, Pool& pool, OldJobs which) {
-  const Result<std::vector<OldJob>> jobs = attempt([&] {
-    const std::unique_ptr<Fabric> fabric = observe_as_current(platform, pool);
-    return jobs_in(platform, *fabric, read_layout(*fabric, pool.spec()), which);
-  });
-  return jobs || jobs.is(Errc::unavailable) ? jobs.value() : std::vector<OldJob>();
+std::vector<OldJob> read_old_jobs(Platform& platform, Fabric& fabric, const PoolSpec& spec) {
+  return jobs_in(platform, fabric, read_header(fabric, spec).layout, OldJobs::all);
+}
+
+void forget_old_jobs(Pool& pool) {
+  const std::unique_ptr<Fabric> fabric = pool.administer();
+  const Result<Layout> layout = attempt([&] { return read_header(*fabric, pool.spec()).layout; });
+  if (layout.is(Errc::corrupt) || layout.is(Errc::bad_region)) return;
+  const std::vector<Seat> seats = every_seat(layout.value());
+  const std::vector<std::optional<Occupant>> occupants = read_occupants(*fabric, *layout, seats);
+  for (const Seat seat : seats) {
+    const std::optional<Occupant>& occupant = occupants[seat];
+    if (occupant && JobName::is_shown_by(occupant->lifeline))
+      post_line(*fabric, Layout::seat(seat).identity(), {});
+  }
+  fabric->complete();
 }
 
 void end_old_jobs(std::span<const OldJob> jobs) {
@@ -79,7 +90,11 @@ void end_old_jobs(std::span<const OldJob> jobs) {
 }
 
 void end_old_jobs(Platform& platform, Pool& pool, OldJobs which) {
-  end_old_jobs(read_old_jobs(platform, pool, which));
+  const Result<std::vector<OldJob>> jobs = attempt([&] {
+    const std::unique_ptr<Fabric> fabric = observe_as_current(platform, pool);
+    return jobs_in(platform, *fabric, read_layout(*fabric, pool.spec()), which);
+  });
+  if (jobs || jobs.is(Errc::unavailable)) end_old_jobs(jobs.value());
 }
 
 }  // namespace fablock::detail

@@ -1,5 +1,5 @@
-// A restore and a forced format wipe the seats, by which a later peer would find the commands of `fablock
-// run`.
+// A restore and a forced format wipe the seats, by which a later peer would find the commands of
+// `fablock run`.
 #pragma once
 
 #include "fabric/fabric.hpp"
@@ -21,8 +21,12 @@ struct OldJob {
   JobName name;
   std::optional<JobRecord> record;
 };
-std::vector<OldJob> read_old_jobs(Platform& platform, Pool& pool, OldJobs which = OldJobs::all);
+std::vector<OldJob> read_old_jobs(Platform& platform, Fabric& fabric, const PoolSpec& spec);
 void end_old_jobs(std::span<const OldJob> jobs);
+
+// Takes every job out of its seat, once it has been ended or spared. A restored copy counts as an original,
+// and must not go on naming another's jobs. It passes over a table whose header is damaged.
+void forget_old_jobs(Pool& pool);
 
 // Such a process would be killed half way, so it is refused before anything has changed. Not for a copy.
 bool is_in_an_old_job(Platform& platform, Pool& pool);

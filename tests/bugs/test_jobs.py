@@ -17,6 +17,8 @@ from servers import Server
 from test_wrapped_jobs import parent_of, stop
 
 SHAPE = "--peers", 8, "--domains", 64, "--size", "256M"  # A served region keeps its own.
+ACCEPTING_TOOLS = pytest.mark.parametrize("tool", [["restore", "--accept-loss"], ["init", "--force", *SHAPE]],
+                                          ids=["restore", "format"])
 
 USER, OTHER = 61211, 61212  # They own nothing.
 WAITING = "sleep 600 & echo $PPID; wait"
@@ -77,6 +79,18 @@ def crowd_the_process_table(scene):
     scene.start("sh", "-c", "for _ in $(seq 300); do sleep 600 & done; echo busy; wait").expect("busy")
 
 
+def own_state(scene):
+    """For a job that must not write to the state folder while that is being deleted."""
+    return dict(env=os.environ | {"XDG_STATE_HOME": str(scene.folder / "jobs-state")})
+
+
+def lose_marks(scene, region):
+    for mark in scene.folder.glob("region.fablock-mark*"):
+        mark.unlink()
+    shutil.rmtree(scene.folder / "state")
+    empty_the_memory(region)
+
+
 def region_for_all(scene):
     region = scene.region()
     for path in scene.folder.glob("region*"):
@@ -120,7 +134,6 @@ def test_restore_of_servers_file_spares_command(scene, tool):
     promised(job.gone(), "the command goes on")
 
 
-@known_bug
 @pytest.mark.parametrize("tool", [["restore"], ["init", "--force", *SHAPE]], ids=["restore", "format"])
 def test_restored_copy_kills_originals_command(scene, tool):
     """Its keeper has no server, and so cannot answer that its seat is in another region."""
@@ -134,21 +147,72 @@ def test_restored_copy_kills_originals_command(scene, tool):
     promised(not job.gone(), "the original's command was killed")
 
 
-@known_bug
-@pytest.mark.parametrize("tool", [["restore", "--accept-loss"], ["init", "--force", *SHAPE]],
-                         ids=["restore", "format"])
+@ACCEPTING_TOOLS
 def test_restore_of_refused_file_spares_command(scene, tool):
     """A server refuses the file since its marks are gone, though it is the one that the job used."""
+    server = Server(scene, region := scene.region()).start()
+    job = Job(scene, server.url, **own_state(scene))
+    job.stop_guardians()
+    server.process.end(signal.SIGTERM)
+    lose_marks(scene, region)
+    scene.fablock(*tool, "--above", 2**32, region)
+    promised(job.gone(), "the command goes on")
+
+
+def test_restored_copy_by_path_kills_originals_command(scene):
+    job = Job(scene, region := scene.region())
+    job.stop_guardians()
+    copy(region, twin := scene.folder / "copy")
+    for _ in range(2):
+        scene.fablock("restore", "--accept-loss", "--above", 9, twin)
+        promised(not job.gone(), "the original's command was killed")
+
+
+@ACCEPTING_TOOLS
+def test_killed_servers_refused_file_is_told_from_its_copy(scene, tool):
+    """Its mark is damaged, and only its log has the job's seat."""
+    server = Server(scene, region := scene.region()).start()
+    job = Job(scene, server.url, **own_state(scene))
+    job.stop_guardians()
+    server.process.end()
+    for mark in scene.folder.glob("region.fablock-mark*"):
+        mark.write_bytes(b"x" * mark.stat().st_size)
+    shutil.rmtree(scene.folder / "state")
+    empty_the_memory(region)
+    copy(region, twin := scene.folder / "copy")
+    scene.fablock(*tool, "--above", 2**32, twin)
+    promised(not job.gone(), "the original's command was killed")
+    scene.fablock(*tool, "--above", 2**32, region)
+    promised(job.gone(), "the command goes on")
+
+
+@known_bug
+@ACCEPTING_TOOLS
+def test_restore_of_file_that_went_back_spares_command(scene, tool):
+    """Its marks remember later state, as they would for a snapshot whose original is still in use."""
     server = Server(scene, region := scene.region()).start()
     job = Job(scene, server.url)
     job.stop_guardians()
     server.process.end(signal.SIGTERM)
-    for mark in scene.folder.glob("region.fablock-mark*"):
-        mark.unlink()
-    shutil.rmtree(scene.folder / "state")
-    empty_the_memory(region)
+    copy(region, earlier := scene.folder / "earlier")
+    scene.fablock("append", server.start().url, "events", stdin="later")
+    server.process.end(signal.SIGTERM)
+    copy(earlier, region)
     scene.fablock(*tool, "--above", 2**32, region)
     promised(job.gone(), "the command goes on")
+
+
+@ACCEPTING_TOOLS
+def test_refused_file_is_not_restored_under_its_own_run(scene, tool):
+    server = Server(scene, region := scene.region()).start()
+    job = scene.spawn("run", "--lease", 600, server.url, "admin", "--", "sh", "-c",
+                      'echo held; read _; "$@" 2>&1; read _', "sh", FABLOCK, *tool, "--above", 2**32, region,
+                      **own_state(scene))
+    job.expect("held")
+    server.process.end(signal.SIGTERM)
+    lose_marks(scene, region)
+    job.say()
+    promised("run it outside" in (said := job.hear() or ""), said)
 
 
 @pytest.mark.parametrize("served", [False, True])

@@ -1,0 +1,72 @@
+#include "server/io/original_file.hpp"
+
+#include "fabric/file/boot_stamp.hpp"
+#include "server/core/recovery.hpp"
+#include "server/core/state_machine.hpp"
+#include "server/io/file_marks.hpp"
+#include "server/io/threaded_loop.hpp"
+
+namespace fablock::detail::server {
+namespace {
+
+// A store that is never started tells of nothing.
+struct Deaf final : Store::Listener {
+  void on_durable(Position /*last*/) override {}
+  void on_checkpoint() override {}
+  void on_fault() override {}
+};
+
+class StoredWords final : public Fabric {
+ public:
+  explicit StoredWords(const StripeView& stripe) : stripe_(stripe) {}
+
+  void load(Address address, std::span<std::byte> into) override {
+    if (address + into.size() > stripe_.label().spec.stripe_bytes) refuse();
+    stripe_.words().read(address, into);
+  }
+  void store(Address /*address*/, std::span<const std::byte> /*bytes*/) override { refuse(); }
+  void flush(Address /*address*/, std::size_t /*size*/) override {}
+  void invalidate(Address /*address*/, std::size_t /*size*/) override {}
+  void fence() override {}
+  void complete() override {}
+
+ private:
+  static void refuse() {
+    fail(Errc::invalid_argument, "a stopped server's file lends only reads of stripe 0");
+  }
+
+  const StripeView& stripe_;
+};
+
+// Damage can hide from the store that the file is a copy too. A salvage notes the fault, and a new home.
+bool is_at_home(StripeFile& file) {
+  const Area area(file.label(), 0);
+  TwinRecord record(file.disk(), area.ledger_at(), area.seed());
+  const std::optional<Ledger> ledger = load_ledger(record);
+  return ledger && ledger->fault == 0 && ledger->home == file.medium().identity() &&
+         !is_snapshot(file.medium());
+}
+
+bool may_mean_a_copy(const std::optional<Fault>& fault) {
+  return fault && (fault->kind == Fault::Kind::copied || fault->kind == Fault::Kind::old_disk);
+}
+
+}  // namespace
+
+void read_if_original(const std::string& path, const std::function<void(Fabric&, const PoolSpec&)>& read) {
+  StripeFile file(path, 0, /*moved=*/false, 0);
+  if (!is_at_home(file)) return;
+  FileMarks marks(file, 0, std::nullopt, [] { return RestoredTo{}; });
+  StoreOptions options = file.store_options();
+  options.marks = &marks;
+  ThreadedLoop loop(0);
+  Deaf listener;
+  Store store(loop, file.disk(), options, listener);
+  if (may_mean_a_copy(store.fault()) || !store.hard_state().empty() || file.label().mirrored) return;
+  for (const Entry& entry : store.take_unapplied()) store.apply(entry);
+  if (store.view().state().access.restoring) return;
+  StoredWords words(store.view());
+  read(words, file.label().spec);
+}
+
+}  // namespace fablock::detail::server
