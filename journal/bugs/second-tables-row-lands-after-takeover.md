@@ -10,11 +10,10 @@ committed.
 **Cause.** The second table asked once whether the guard's life still had access, and then committed in its own life, for which no reclaim waits.
 
 **Fix.** The call takes its locks in the guard's life, so that life's revocation stops its writes. The queue, the order and the receipts stay with the second table. This covers appends, submissions,
-rows for several columns, and every other call that locks columns for itself, except a removal. [fences.md](../fences.md#borrowing-a-life) has the options.
+rows for several columns, removals, and every other call that locks columns for itself. [fences.md](../fences.md#borrowing-a-life) has the options.
 
-**What is left.** A write can be made in only one life. If two tables both have guards open, as for a write through the second table's own guard, the other life is still only asked. So is it for a
-removal. Such a change can land after the takeover, though never behind the next leader's.
+**What is left.** A write can be made in only one life. If two tables both have guards open, as for a write through the second table's own guard, the other life is still only asked. Such a change can land after the takeover, though never behind the next leader's.
 
-**Test.** `Takeovers.SecondTablesRowLandsAfterTakeover`. `LateFences.SecondTablesGuardWritesAfterTakeover` shows what is left.
+**Test.** `Takeovers.SecondTablesRowLandsAfterTakeover` and `LateFences.SecondTablesRemovalLandsAfterTakeover`. `LateFences.SecondTablesGuardWritesAfterTakeover` shows what is left.
 
 **Cost.** Each such commit opens the column anew, which takes two more round trips. The first table's revocation can now leave that column dirty, and its close waits up to 2 s for such a call.

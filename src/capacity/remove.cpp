@@ -172,11 +172,14 @@ bool delete_held(Peer& peer, std::vector<Doomed> doomed, const Fence& fence, Tim
 
 void remove_one(const Table& table, std::string_view name, const Fence& fence, Time deadline) {
   for (;;) {
-    const Domain domain = table.find(name, deadline).value();
+    const Domain found = table.find(name, deadline).value();
+    const std::shared_ptr<Tenure> borrowed = fence.borrow_life();
+    const Domain domain = in_life(found, borrowed);
     OpenDomain& open = *Access::open(domain);
     require_not_pinned(open.peer(), open.entry());
     const auto holding = attempt([&] { return open.acquire(deadline); });
     if (holding.is(Errc::deleted)) continue;  // Somebody else was first, and the name may have a new domain.
+    if (holding.is(Errc::revoked) && borrowed) continue;  // The fence knows if its guard was unlocked first.
     if (!*holding) fail(Errc::timeout, open.not_granted());
     std::vector<Doomed> doomed;
     doomed.push_back(Doomed(*holding, deadline));
@@ -189,16 +192,17 @@ void remove_one(const Table& table, std::string_view name, const Fence& fence, T
 std::vector<std::string_view> remove_free(const Table& table, std::span<const std::string> names,
                                           const Fence& fence, Time deadline) {
   Peer& peer = Access::peer(table);
-  const std::shared_ptr<Tenure> tenure = peer.tenure(deadline);
+  const std::shared_ptr<Tenure> borrowed = fence.borrow_life();
+  const std::shared_ptr<Tenure> tenure = borrowed ? borrowed : peer.tenure(deadline);
   std::vector<std::optional<Doomed>> locked(names.size());
   std::vector<char> missing(names.size());
   side_by_side(*tenure->member, names.size(), [&](std::size_t i) {
     const Result<> tried = attempt([&] {
-      const auto holding =
-          Access::open(table.find(names[i], deadline).value())->acquire(peer.platform().now());
+      const Domain domain = in_life(table.find(names[i], deadline).value(), borrowed);
+      const auto holding = Access::open(domain)->acquire(peer.platform().now());
       if (holding) locked[i].emplace(holding, deadline);
     });
-    if (tried.is(Errc::revoked)) tried.value();
+    if (tried.is(Errc::revoked) && !borrowed) tried.value();
     missing[i] = static_cast<char>(tried.is(Errc::not_found));
   });
   std::vector<Doomed> doomed;

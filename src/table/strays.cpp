@@ -5,13 +5,17 @@
 namespace fablock::detail {
 
 void Strays::note_drop(Platform& platform, const OpenGuard& guard, bool more_follow) noexcept try {
-  Caller::current(platform)->worker->has_own_work = true;
+  Worker& dropper = *Caller::current(platform)->worker;
+  dropper.has_own_work = true;
   const std::lock_guard lock(mutex_);
   Loss& loss = losses_.try_emplace(guard.id.life->peer, Loss{{guard.id.domain}, {}, {}}).first->second;
   ever = any_ = true;
   loss.domains.insert(guard.id.domain);
-  if (const std::shared_ptr<Worker> locker = guard.worker.lock())
+  if (const std::shared_ptr<Worker> locker = guard.worker.lock()) {
     loss.lockers.emplace(locker->serial, locker);
+    // Its lock was this one, and if a callback drops the guard, it may not have heard of the loss.
+    locker->has_own_work = locker.get() == &dropper;
+  }
   if (!more_follow || !loss.had_thread) loss.had_thread = platform.threads_so_far();
   // The record must outlast the process's last table, since a stray may open another.
   platform.locals().get<std::set<std::shared_ptr<ProcessGuards>>>().insert(guard.id.life->process);

@@ -76,6 +76,23 @@ def test_thread_appends_after_its_leader_is_deposed(scene, way):
     promised(rows == "deposed", rows)
 
 
+def test_callbacks_drop_frees_leaders_own_thread(scene):
+    region = scene.region()
+    leader = Peer(scene, region).holding("leader")
+    leader.run("""
+        import contextlib
+        plans, dropped = table.column("plans"), threading.Event()
+        def step_down(_):
+            with contextlib.suppress(fablock.Revoked):
+                guard.unlock()
+            dropped.set()
+        guard.on_loss(step_down)
+    """)
+    scene.fablock("revoke", "--pid", leader.process.pid, region)
+    promised_outcome(leader.attempt("dropped.wait(), plans.append(b'late')"), "Revoked", bug="done")
+    leader.run("guard = table.lock('leader'); plans.append(b'new')")
+
+
 def test_c_truncation_outlives_its_leader(scene):
     region = scene.region()
     standby = Peer(scene, region).holding("queue")

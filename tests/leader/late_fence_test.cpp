@@ -29,6 +29,37 @@ TEST(LateFences, BatchBegunUnderGuardLandsAfterTakeover) {
   }
 }
 
+TEST(LateFences, SecondTablesRemovalLandsAfterTakeover) {
+  for (const bool all : {false, true}) {
+    at_every_step([&](std::uint64_t step) {
+      Scene scene(1, {.peers = 4, .domains = 8, .size = 8 << 20, .dead_after = 10s});
+      Peer &ann = scene.join(), &bob = scene.join();
+      const Table second = ann.process.open().value();
+      const Identity first_life = ann.table.identity(), second_life = second.identity();
+      bob.column("plans").append(bytes("row")).value();
+      const Guard leading = ann.table.domain("leader", kPage)->lock().value();
+      bool in_time = true;
+      ann.process.at_step(step, [&] {
+        if (in_time) ann.process.pause();
+      });
+      auto old =
+          ann.process.async([&] { return all ? second.remove_all(Texts{"plans"}) : second.remove("plans"); });
+      EXPECT_TRUE(scene.world.run_until([&] { return old.done() || ann.process.paused(); }));
+      in_time = !old.done();
+      scene.world.revoke(first_life.seat, first_life.life);
+      const Guard next = bob.table.find("leader")->lock().value();
+      const bool was_there = bool(bob.table.find("plans"));
+      ann.process.resume();
+      const Result<> removed = old.get();
+      EXPECT_TRUE(removed ? !was_there : removed.is(Errc::revoked));
+      EXPECT_EQ(bool(bob.table.find("plans")), was_there);
+      EXPECT_TRUE(bob.column("plans").append(bytes("new")));
+      EXPECT_EQ(second.identity().life, second_life.life);
+      return in_time;
+    });
+  }
+}
+
 // An open bug: the write is made in the second table's life, which no reclaim waits for.
 TEST(LateFences, SecondTablesGuardWritesAfterTakeover) {
   bool landed_late = false;

@@ -356,6 +356,15 @@ TEST_F(Strays, ThreadsWithWorkOfTheirOwnAndLaterOnesGoOn) {
   EXPECT_TRUE(ann.column("plans").append(bytes("the loser's own")));
 }
 
+TEST_F(Strays, CallbacksDropFreesLeadersOwnThread) {
+  Guard leading;
+  Helper leader(ann, [&] { leading = lock("leader"); });
+  lose(std::move(leading));
+  for (int again = 0; again < 3; ++again) EXPECT_TRUE(leader.append().is(Errc::revoked));
+  EXPECT_TRUE(leader.run([](const Column& plans) { return plans.independent().append(bytes("deposed")); }));
+  EXPECT_TRUE(leader.run([&](const Column& plans) { return lock("next"), plans.append(bytes("new")); }));
+}
+
 TEST_F(Strays, EndedWorkersLossRefusesThreadsForGood) {
   Helper pool(ann);
   ann.process.async([&] { lose(lock("first")); }).get();
