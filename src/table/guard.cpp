@@ -77,6 +77,7 @@ void detail::Access::keep_as_a_fence(Guard& guard) {
 void detail::Access::release_under_caller(std::span<Guard* const> guards) {
   for (Guard* guard : guards) {
     if (!guard->held()) continue;
+    guard->mark_dirty();  // Its holder may be halfway, and will have no way to say so.
     OpenGuardPointer open = std::move(guard->open_);
     if (open) open->id.life->lose(*open);
     if (open) open->id.life->leftovers.note_sent_rows();  // [lost-guard-waits]

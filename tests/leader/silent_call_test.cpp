@@ -145,6 +145,18 @@ TEST(DeadlinesIgnoredByBegunCalls, Growth) {
   at_every_moment(nothing, as_holder, judge);
 }
 
+TEST(BegunCalls, FailedGrowUnlocksClean) {
+  Trial trial;
+  Guard guard = trial.far.domain().lock().value();
+  const detail::Address copy =
+      detail::delivery_line(trial.world.layout(), detail::Access::holding(guard)->entry().index);
+  trial.process.before_write(copy, [&] { trial.stall(1); });
+  ASSERT_TRUE(guard.grow(64 * kPage, kTimeout).is(Errc::unavailable));
+  ASSERT_FALSE(guard.held());
+  EXPECT_TRUE(trial.rival.find("far")->lock(2 * kStall)->dirty());
+  EXPECT_LT(trial.world.revoked_through(trial.table.identity().seat), trial.table.identity().life);
+}
+
 TEST(DeadlinesIgnoredByBegunCalls, RowForSeveralColumns) {
   at_every_moment(
       nothing, [](Trial& trial) { return append_all(trial.both, bytes("new"), kTimeout); },
