@@ -20,8 +20,8 @@ They were weighed by reading, against those two programs and one with an unrelat
 A thread shows that by asking for a lock, or by opening a table or making a change while the process has no guard open. One that is being refused cannot show it any more. All are freed when the thread that
 locked the guard gets another lock, since it may hand them new work, or when the process wins the domain again.
 
-A thread that has never called the library is known only to the kernel, so the drop lists `/proc/self/task`. Each number is kept with its thread's start, since numbers are used again. If the list cannot be
-read, later threads are refused too. Of many guards that one revocation took, only the first and the last to be dropped make a list.
+A thread that has never called the library is known only to the kernel, so the drop lists `/proc/self/task`. Each number is kept with its thread's start, since numbers are used again. If no
+[whole list](bugs/ending-thread-hides-leaders-helper.md) can be had, it goes by the ticks, and with no `/proc` later threads are refused too. Of many guards that one revocation took, only the first and the last to be dropped make a list.
 
 An event loop's tasks share their thread's standing, and have their blocks besides. A `to_thread` call carries its task's context, so it is judged as that task is, whichever thread runs it.
 

@@ -195,13 +195,28 @@ pid_t newest_process() {
   return number_at<pid_t>(load, load.rfind(' ')).value_or(0);
 }
 
-std::vector<Process> own_threads() {
-  std::vector<Process> threads;
-  for (const pid_t id : numbers_in("/proc/self/task")) {
-    if (const auto stat = parse_stat(file_contents(text("/proc/self/task/", id, "/stat"))))
-      threads.push_back({id, *stat});
+// A listing can pass over the thread after one that ends. It is whole if as many of its threads outlast a
+// count.
+std::optional<std::vector<Process>> own_threads() {
+  constexpr int kMostTries = 4;
+  for (int tries = 0; tries < kMostTries; ++tries) {
+    const std::vector<pid_t> listed = numbers_in("/proc/self/task");
+    const unsigned count = read_stat(getpid()).value_or(ProcessStat{}).threads;
+    std::vector<Process> threads;
+    for (const pid_t id : listed) {
+      if (const auto stat = parse_stat(file_contents(text("/proc/self/task/", id, "/stat"))))
+        threads.push_back({id, *stat});
+    }
+    if (count != 0 && threads.size() >= count) return threads;
   }
-  return threads;
+  return std::nullopt;
+}
+
+std::uint64_t present_tick() {
+  timespec now{};
+  clock_gettime(CLOCK_BOOTTIME, &now);
+  const std::int64_t per_second = sysconf(_SC_CLK_TCK);
+  return now.tv_sec * per_second + now.tv_nsec * per_second / std::nano::den;
 }
 
 std::vector<pid_t> own_children() { return children_in("/proc/self/task", numbers_in("/proc/self/task")); }

@@ -54,7 +54,10 @@ struct NamedThread {
 };
 
 std::vector<NamedThread> threads_of(pid_t process);
-std::vector<Process> own_threads();
+// Empty if some may be missing, since threads began or ended during each of several tries.
+std::optional<std::vector<Process>> own_threads();
+// ProcessStat::started for a thread that starts now.
+std::uint64_t present_tick();
 std::vector<pid_t> thread_numbers_of(pid_t process);
 
 // False if that is unknown, or its number has gone to another.

@@ -143,10 +143,14 @@ std::uint64_t SystemPlatform::thread_number() { return in_task() ? 0 : gettid();
 // A later thread may get an earlier one's number, but not its start too. What /proc cannot show counts as
 // early.
 std::function<bool(std::uint64_t)> SystemPlatform::threads_so_far() {
-  const unsigned shortages = looks_that_fell_short();
-  std::vector<Process> threads = has_own_proc() ? own_threads() : std::vector<Process>();
-  if (threads.empty() || shortages != looks_that_fell_short()) return [](std::uint64_t) { return true; };
-  return [threads = std::move(threads)](std::uint64_t number) {
+  if (!has_own_proc()) return [](std::uint64_t) { return true; };
+  std::optional<std::vector<Process>> listed = own_threads();
+  if (!listed) {
+    return [tick = present_tick()](std::uint64_t number) {
+      return read_stat(static_cast<pid_t>(number)).value_or(ProcessStat{}).started <= tick;
+    };
+  }
+  return [threads = *std::move(listed)](std::uint64_t number) {
     const auto early = std::ranges::find(threads, static_cast<pid_t>(number), &Process::id);
     return early != threads.end() &&
            read_stat(early->id).value_or(early->stat).started == early->stat.started;
