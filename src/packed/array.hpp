@@ -126,7 +126,10 @@ struct Array {
   Buffer values;
 
  private:
-  bool only_counts_nulls() const { return type->added && nulls == rows && type->kind != Type::null; }
+  // An array of nothing but nulls may be filled, as by a block of format 4.
+  bool only_counts_nulls() const {
+    return type->added && type->kind != Type::null && (rows == 0 || is_unfilled());
+  }
   void store_nulls(std::size_t count);
 };
 

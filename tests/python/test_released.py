@@ -50,16 +50,20 @@ def furnish(region):
         events.drop_before(100)
 
 
+def clear_mark_of_use(path):
+    """So that a copy needs no restore."""
+    with open(path, "r+b") as file:
+        file.seek(88)
+        file.write(bytes(8))
+
+
 def write_archive(archive):
     with tempfile.TemporaryDirectory() as folder:
         os.chdir(folder)
         for name in "by-path", "served":
             fablock.format(name, peers=4, domains=8, size=8 << 20, dead_after=5)
         furnish("by-path")
-        # Clears the stamp's mark of use, so that a copy needs no restore.
-        with open("by-path", "r+b") as file:
-            file.seek(88)
-            file.write(bytes(8))
+        clear_mark_of_use("by-path")
         process, url = serve("served")
         furnish(url)
         process.kill()
