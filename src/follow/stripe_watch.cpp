@@ -30,6 +30,11 @@ StripeWatch::StripeWatch(const Onlooker& onlooker, std::uint32_t stripe)
       batch_(onlooker.pool->spec(), stripe) {}
 
 void StripeWatch::add(std::shared_ptr<Followed> domain) {
+  if (domains_.size() == domains_.capacity()) {
+    const auto unseen = domains_.begin() + static_cast<std::ptrdiff_t>(looked_at_);
+    domains_.erase(std::remove_if(unseen, domains_.end(), std::mem_fn(&Followed::ended)), domains_.end());
+    domains_.reserve(2 * domains_.size());
+  }
   domains_.push_back(std::move(domain));
   due_at_ = {};
 }
@@ -53,6 +58,7 @@ void StripeWatch::begin_look(Time now) {
   add_fetches();
   if (behind_.empty() || onlooker_.over_network) {
     std::erase_if(domains_, std::mem_fn(&Followed::ended));
+    looked_at_ = domains_.size();
     // A word comes back after enough writes, so now and then every record is read whole.
     const bool thorough = now.time_since_epoch() / kQuiet != look_began_.time_since_epoch() / kQuiet;
     for (const std::shared_ptr<Followed>& domain : domains_) {

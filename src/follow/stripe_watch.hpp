@@ -58,6 +58,7 @@ class StripeWatch {
   const std::shared_ptr<BatchStream> stream_;
   AccessBatch batch_;
   std::vector<std::shared_ptr<Followed>> domains_;
+  std::size_t looked_at_ = 0;  // So many of the first are known to a look, which has plain pointers to them.
 
   std::optional<BatchTicket> look_;
   Time look_began_{};

@@ -39,10 +39,10 @@ void LossLog::acknowledge(std::optional<Loss>& loss) {
 }
 
 LossLog::Cursor& LossLog::cursor_in(Cursors& cursors) const {
-  auto& all = cursors.by_first_entry;
-  if (const auto found = all.find(first_); found != all.end()) return found->second;
+  auto& all = cursors.by_log;
+  if (const auto found = all.find(key_); found != all.end()) return found->second;
   std::erase_if(all, [](const auto& known) { return known.first.expired(); });
-  return all[first_] = first_not_dealt_with();
+  return all[key_] = first_not_dealt_with();
 }
 
 const LossLog::Cursor& LossLog::first_not_dealt_with() const {

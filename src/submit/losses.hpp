@@ -74,7 +74,7 @@ class LossLog {
   // One caller's, for each log that it has met.
   struct Cursors {
     std::mutex mutex;
-    std::map<std::weak_ptr<const Entry>, Cursor, std::owner_less<>> by_first_entry;
+    std::map<std::weak_ptr<const Entry>, Cursor, std::owner_less<>> by_log;
   };
 
   // A sender's losses of which it has not been told. They lie from `first` to `last`.
@@ -91,7 +91,7 @@ class LossLog {
   Losses take_from(const Cursor& cursor);
 
   std::shared_ptr<Entry> next_ = std::make_shared<Entry>();
-  const Cursor first_ = next_;
+  const Cursor key_ = std::make_shared<Entry>();  // No cursor stands at it, so it ends with this log.
   Cursor unheard_ = next_;
   Losses unseen_;
   std::uint64_t last_met_ = 0;                    // The serial of a caller that has a cursor.
