@@ -1,6 +1,6 @@
 # named-index-vanishes-through-pyarrow
 
-State: partly fixed.
+State: fixed.
 
 **Who found it.** A model that tested the fixes of rows.
 
@@ -10,8 +10,12 @@ State: partly fixed.
 
 **Fix.** The Python module finds the index in the metadata of a pyarrow table or batch, and compares it with the column.
 
-**What is left.** A range says nothing about which of its numbers belong to a part of the table. So an evenly spaced index is still left out unchecked if the table has been cut or filtered, or is read in several batches. Rows that come through C, C++ or another library are not compared either.
+A reader's batches are compared with their own parts of a range, and the append is refused at the end if the lengths agree too. At first each batch was taken for a whole table. That missed a table in several batches, and refused two joined tables of one length.
 
-**Tests.** `test_named_index_vanishes_through_pyarrow`. `test_evenly_spaced_index_vanishes_from_part_of_a_table` is an expected failure.
+**What is not compared.** A table that has been cut or filtered no longer has an evenly spaced index: pyarrow kept only the range, which does not say which numbers belong to the rows that are left, and its own `to_pandas()` drops it too. Rows that come through C, C++ or another library are not compared either.
+
+**Also weighed.** To refuse a cut table whose column has values outside the range. Joined tables and a reader of several files all carry the first part's metadata, so that would refuse sound rows.
+
+**Tests.** `test_named_index_vanishes_through_pyarrow`, `test_evenly_spaced_index_vanishes_from_part_of_a_table` and `test_an_evenly_spaced_index_counts_only_where_pyarrow_would_restore_it`.
 
 **Cost.** Each such append parses the metadata. A table that was sorted after its export is refused if its index was an evenly spaced copy of the column.

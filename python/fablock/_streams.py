@@ -7,7 +7,7 @@ read only once, a second append of it would succeed, and store nothing.
 from __future__ import annotations
 
 import weakref
-from collections.abc import Iterator, Sized
+from collections.abc import Callable, Iterator, Sized
 from typing import Any
 
 from fablock.errors import InvalidArgument
@@ -25,46 +25,62 @@ def types_each_batch(source: object) -> bool:
 def _is_a_copy(column: Any, index: Any) -> bool:
     if column.ndim != 1:
         return False
-    values = column.to_frame("index").set_index("index").index
-    if values.dtype == index.dtype:
-        return bool(index.equals(values))
+    if column.dtype == index.dtype:  # Some types of columns cannot be made into an index.
+        values = column.to_frame("index").set_index("index").index
+        if values.dtype == index.dtype:
+            return bool(index.equals(values))
     # Between two types, equals() may round, or call equal values different.
-    same_nulls = bool((index.isna() == values.isna()).all())
-    return same_nulls and bool(index.dropna().tolist() == values.dropna().tolist())
+    same_nulls = bool((index.isna() == column.isna().to_numpy()).all())
+    return same_nulls and bool(index.dropna().tolist() == column.dropna().tolist())
 
 
 def _differing_index(name: object) -> InvalidArgument:
     return InvalidArgument(f"both a column and the index are named '{name}', and their values differ")
 
 
-def _check_exported_index(rows: Any) -> None:
-    """For a table or a batch of pyarrow's. Only its metadata names an index that is named as a column."""
-    try:
-        frame = rows.schema.pandas_metadata or {}
-        indexes = list(frame.get("index_columns", ()))
-        names = {column.get("field_name"): column.get("name") for column in frame.get("columns", ())}
-    except (AttributeError, TypeError, ValueError):  # That is not the metadata of a frame.
-        return
-    for index in indexes:
-        name = index.get("name") if isinstance(index, dict) else names.get(index)
-        if name is None or name == index or rows.schema.names.count(str(name)) != 1:
-            continue
-        column = rows.column(str(name))
-        if isinstance(index, dict):
-            # With another length it is no longer these rows' index, and pyarrow ignores it too.
-            values = range(index["start"], index["stop"], index["step"])
-            same = len(values) != len(column) or column.to_pylist() == list(values)
-        else:
+class _ExportedIndexes:
+    """Compares pyarrow's rows with an index that is named as a column, which only their metadata names."""
+
+    def __init__(self) -> None:
+        self._rows = 0
+        self._differing: dict[object, int] = {}  # The evenly spaced ones, with their lengths.
+
+    def add(self, rows: Any) -> None:
+        """Takes a table, or the next batch of one."""
+        first, self._rows = self._rows, self._rows + len(rows)
+        try:
+            frame = rows.schema.pandas_metadata or {}
+            indexes = list(frame.get("index_columns", ()))
+            names = {column.get("field_name"): column.get("name") for column in frame.get("columns", ())}
+        except (AttributeError, TypeError, ValueError):  # That is not the metadata of a frame.
+            return
+        for index in indexes:
+            name = index.get("name") if isinstance(index, dict) else names.get(index)
+            if name is None or name == index or rows.schema.names.count(str(name)) != 1:
+                continue
+            column = rows.column(str(name))
+            if isinstance(index, dict):
+                values = range(index["start"], index["stop"], index["step"])
+                if self._rows <= len(values) and column.to_pylist() != list(values[first:self._rows]):
+                    self._differing[name] = len(values)
+                continue
             copy = rows.column(index) if index in rows.schema.names else column
-            same = column.equals(copy) or column.to_pylist() == copy.to_pylist()
-        if not same:
-            raise _differing_index(name)
+            if not column.equals(copy) and column.to_pylist() != copy.to_pylist():
+                raise _differing_index(name)
+
+    def finish(self) -> None:
+        """With another length a range is no longer these rows' index, and pyarrow ignores it too."""
+        for name, length in self._differing.items():
+            if length == self._rows:
+                raise _differing_index(name)
 
 
 def with_index(source: Any) -> object:
     """pandas exports no values for an evenly spaced index, and no name for one that is named as a column."""
     if "pyarrow" in _makers(source) and hasattr(source, "column"):
-        _check_exported_index(source)
+        indexes = _ExportedIndexes()
+        indexes.add(source)
+        indexes.finish()
     index = getattr(source, "index", None) if "pandas" in _makers(source) else None
     if index is None:
         return source
@@ -76,15 +92,21 @@ def with_index(source: Any) -> object:
     return source.reset_index() if index.name is not None and index.name not in source else source
 
 
-def next_batch(reader: Any) -> object:
-    """The capsules of its schema and its array, or None at the end."""
-    try:
-        batch = reader.read_next_batch()
-    except StopIteration:
-        return None
-    if "pyarrow" in _makers(batch):
-        _check_exported_index(batch)
-    return batch.__arrow_c_array__()
+def batches_of(reader: Any) -> Callable[[], object]:
+    """Each call of the result gives the capsules of a batch's schema and its array, or None at the end."""
+    indexes = _ExportedIndexes()
+
+    def next_batch() -> object:
+        try:
+            batch = reader.read_next_batch()
+        except StopIteration:
+            indexes.finish()
+            return None
+        if "pyarrow" in _makers(batch):
+            indexes.add(batch)
+        return batch.__arrow_c_array__()
+
+    return next_batch
 
 
 def _makers(source: object) -> set[str]:

@@ -17,7 +17,7 @@ py::handle converter;
 py::handle begin_reading;
 py::handle note_reading;
 py::handle types_each_batch;
-py::handle next_batch;
+py::handle batches_of;
 py::handle with_index;
 
 template <class Node>
@@ -202,7 +202,7 @@ void prepare_rows() {
   note_reading = py::object(streams.attr("note_reading")).release();
   types_each_batch = py::object(streams.attr("types_each_batch")).release();
   with_index = py::object(streams.attr("with_index")).release();
-  next_batch = py::object(streams.attr("next_batch")).release();
+  batches_of = py::object(streams.attr("batches_of")).release();
 }
 
 PreparedRows::PreparedRows(const Dataset& dataset, py::handle rows, SchemaLook look, Timeout for_each_batch)
@@ -274,13 +274,14 @@ void PreparedRows::read_batches(const Dataset& dataset, py::handle reader, Deadl
   const detail::Importer declared =
       importer_for(dataset, look_, fields);  // So the wrong columns use up nothing.
   const detail::Shape& shape = declared.shape();
+  const py::object next_batch = call_python(batches_of, py::make_tuple(reader));
   call_python(begin_reading, py::make_tuple(reader));
   detail::Allowance allowance = detail::DatasetInput::allowance_of(dataset, deadline_for(look_.timeout));
   std::optional<py::error_already_set> interrupt;
   const auto read_all = [&] {
     std::vector<detail::Slice> slices;
     try {
-      for (py::object capsules; !(capsules = call_python(next_batch, py::make_tuple(reader))).is_none();) {
+      for (py::object capsules; !(capsules = call_python(next_batch)).is_none();) {
         const auto [schema, batch] = schema_and_batch(capsules);
         const Unlocked unlocked;
         const detail::Importer importer(shape, schema);

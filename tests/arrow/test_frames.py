@@ -146,12 +146,39 @@ def test_named_index_vanishes_through_pyarrow(table, form, users):
     assert stored(counts) == {"user": list(users)}
 
 
-@pytest.mark.xfail(reason="a known issue", strict=True, raises=pytest.fail.Exception)
 def test_evenly_spaced_index_vanishes_from_part_of_a_table(table):
     counts = table.dataset("counts", {"user": "int64"})
     frame = pandas.DataFrame({"user": [2, 1, 1]}, index=pandas.RangeIndex(7, 10, name="user"))
     with pytest.raises(errors.InvalidArgument):
         counts.append(pa.table(frame).to_reader(max_chunksize=2))
+    assert stored(counts) == {"user": []}
+
+
+def test_an_evenly_spaced_index_counts_only_where_pyarrow_would_restore_it(table):
+    counts = table.dataset("counts", {"user": "int64"})
+
+    def users(start, stop):
+        index = pandas.RangeIndex(start, stop, name="user")
+        return pa.table(pandas.DataFrame({"user": list(index)}, index))
+
+    counts.append(users(0, 3).to_reader(max_chunksize=2))
+    counts.append(pa.concat_tables([users(3, 5), users(5, 7)]).to_reader())
+    counts.append(cut := users(6, 9).slice(1))
+    assert cut.to_pandas().index.name is None
+    assert stored(counts) == {"user": list(range(9))}
+
+
+def test_half_float_column_that_is_the_index_crashes_append(table):
+    levels = table.dataset("levels", {"level": "float16"})
+
+    def frame(index):
+        column = pandas.Series([0.5, 2], dtype="float16").to_numpy()
+        return pandas.DataFrame({"level": column}, pandas.Index(index, "float32", name="level"))
+
+    levels.append(frame([0.5, 2]))
+    with pytest.raises(errors.InvalidArgument, match="their values differ"):
+        levels.append(frame([0.5, 3]))
+    assert stored(levels) == {"level": [0.5, 2]}
 
 
 def test_equal_pandas_index_is_refused(table):
