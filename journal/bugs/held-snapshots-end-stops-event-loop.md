@@ -1,6 +1,6 @@
 # held-snapshots-end-stops-event-loop
 
-State: partly fixed. It still happens if the server is silent.
+State: fixed.
 
 Found by a model that tested every interface.
 
@@ -8,13 +8,13 @@ Found by a model that tested every interface.
 
 **Cause.** Clearing a hold needs that lock. The release waited a second for it, and the snapshot's destruction waited again.
 
-**Fix.** For a hold that `fablock.aio` has taken, the release waits only for one try of the lock, and a task goes on from there. No snapshot waits again once it has been released.
+**Fix.** For a hold that `fablock.aio` has taken, the release waits only for one try of the lock, and for at most 10 ms. A task goes on from there. No snapshot waits again once it has been released.
 
 | Also weighed | Why not |
 |---|---|
 | No release waits for a busy lock | A blocking caller that then tells another peer to drop the rows would more often see that refused |
 | An event loop's release waits for nothing | The same, even with the lock free |
 
-**Test.** `RetainedDataset.HeldSnapshotsEndStopsEventLoop`, in simulated time. No test covers its use by `fablock.aio`, but the tester's script now gives 4 ms. `test_held_snapshots_end_stops_event_loop_at_a_silent_server` is an expected failure, in which one release took 0.11 s.
+**Test.** `RetainedDataset.HeldSnapshotsEndStopsEventLoop`, in simulated time. No test covers its use by `fablock.aio`, but the tester's script now gives 4 ms. `RetentionsLeftovers.HeldSnapshotsEndStopsEventLoopAtASilentServer` has the bound of 10 ms, which came later. It replaced an expected failure on real processes, in which one release took 0.11 s.
 
-**Cost.** After such a release has met a busy lock, other peers' drops give `busy` until the task has had its turn. That try still blocks the loop for its round trips, and for up to a second at a silent server.
+**Cost.** After such a release has met a busy lock, or a server that needs over 10 ms for it, other peers' drops give `busy` until the task has cleared the hold.

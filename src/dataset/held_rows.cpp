@@ -7,6 +7,7 @@ namespace fablock::detail {
 namespace {
 
 constexpr std::chrono::seconds kPatience{1};
+constexpr std::chrono::milliseconds kLoopsPatience{10};
 
 // False if it should be tried again. Without the lock, the line could go to a new dataset before the write
 // landed.
@@ -51,6 +52,7 @@ std::shared_ptr<HeldRows> HeldRows::take(const Domain& dataset, std::optional<Ro
   std::shared_ptr<HeldRows> rows = Maker(platform).own(new HeldRows(dataset));
   rows->progress_->cleared = true;
   const bool for_a_loop = ForAnEventLoop::is_active(platform);
+  rows->for_a_loop_ = for_a_loop;
   const auto place = [&](std::span<Guard> guards, Time) {
     const std::shared_ptr<Holding> holding = Access::shared_holding(guards.front());
     const Owner owner(*holding);
@@ -99,7 +101,7 @@ void HeldRows::release() {
   progress_->released = true;
   progress_->changed.raise();
   if (!handed_over_) return;
-  for (const Time until = peer.platform().now() + kPatience;;) {
+  for (const Time until = peer.platform().now() + (for_a_loop_ ? kLoopsPatience : kPatience);;) {
     const std::uint32_t ticket = progress_->changed.ticket();
     if (progress_->cleared || progress_->put_off || peer.platform().expired(until)) return;
     progress_->changed.wait(ticket, until);

@@ -32,7 +32,8 @@ class HeldRows {
   // For once the snapshot has been taken. Until then a release does not wait, so a failing call keeps its
   // deadline.
   void hand_over() { handed_over_ = true; }
-  // It waits for the hold to be cleared, for at most a second. A task then goes on trying.
+  // It waits for the hold to be cleared, for at most a second, or 10 ms if that stops an event loop. A task
+  // then goes on trying.
   void release();
 
  private:
@@ -50,6 +51,7 @@ class HeldRows {
   const Domain dataset_;  // It keeps the peer, and so the life.
   const std::shared_ptr<Progress> progress_;
   PlacedHold placed_;
+  bool for_a_loop_ = false;
   bool handed_over_ = false;
 };
 

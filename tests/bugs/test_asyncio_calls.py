@@ -1,9 +1,8 @@
 """Calls of fablock.aio that meet a held lock."""
 import pytest
 
-from known import known_bug, promised, promised_outcome
+from known import promised_outcome
 from peers import Peer
-from servers import Server
 
 START = """
     import asyncio
@@ -28,21 +27,3 @@ def test_aio_holder_hangs_in_its_own_calls(scene, call):
     peer.run("asyncio.run(main(orders, asyncio.gather))")
     for through in "lambda call: call", "asyncio.gather":
         promised_outcome(peer.attempt(f"asyncio.run(main(events, {through}))"), "InvalidArgument", bug="hung")
-
-
-@known_bug(steady=False)
-def test_held_snapshots_end_stops_event_loop_at_a_silent_server(scene):
-    server = Server(scene, scene.region()).start()
-    peer = Peer(scene, server.url, lease=600)
-    peer.run(START)
-    peer.run("""
-        async def take():
-            global held
-            held = await aio.snapshot(events, hold=600)
-
-        asyncio.run(take())
-    """)
-    server.process.pause()
-    outcome = peer.attempt("held.release()")
-    took = peer.ended - peer.began
-    promised(outcome == "done" and took < 0.05, f"the outcome was {outcome}, after {took:.2f} s")

@@ -1,4 +1,5 @@
 // Retention's work goes on when whoever had it dies, or leaves it.
+#include "dataset/held_rows.hpp"
 #include "tests/dataset/ids.hpp"
 #include "tests/retention/scene.hpp"
 #include "tests/steward/steward_scene.hpp"
@@ -105,6 +106,23 @@ TEST(RetentionsLeftovers, TimedOutBatchKeepsDatasetsLock) {
   ASSERT_EQ(append_samples(mine, 0, 50, 1s).outcome, Outcome::unknown);
   world.run_for(10s);
   EXPECT_TRUE(append_samples(theirs, 50, 1, 5s));
+}
+
+TEST(RetentionsLeftovers, HeldSnapshotsEndStopsEventLoopAtASilentServer) {
+  sim::World world({.servers = sim::ServerOptions{}});
+  world.format({.peers = 4, .domains = 4, .size = 32 << 20, .dead_after = 60s});
+  sim::Process& reader = world.start_process();
+  const Dataset mine = samples(world.start_process().open().value(), kMinDatasetBytes);
+  const Dataset theirs = samples(reader.open().value(), 0);
+  append_samples(mine, 0, 1).value();
+  const detail::ForAnEventLoop for_a_loop(reader.platform());
+  const Snapshot held = theirs.snapshot({.hold = 1h}).value();
+  world.servers().server(0).pause_for(3s);
+  const detail::Time began = world.now();
+  held.release();
+  EXPECT_LT(world.now() - began, 15ms);
+  world.run_for(6s);
+  EXPECT_TRUE(mine.drop_before(1));
 }
 
 TEST(RetentionsLeftovers, ClosedTableStopsRetentionForAll) {
