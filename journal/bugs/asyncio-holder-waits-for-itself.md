@@ -18,4 +18,6 @@ Found by a model that tested promises 4 and 5.
 
 **What cannot be found.** A holder may await an older task through `shield`, `wait` or `as_completed`, or put its block on a stack with no `async with`. In a sound program another task then cancels the holder or closes the stack, and the wait succeeds. Until that moment it looks just like the program that hangs. Those waits are left alone, and the manual says so.
 
-**The attempt to break it.** It found [a false refusal](older-task-refused-for-lock-that-others-close.md). It also saw that a stack inside an `asynccontextmanager` still hangs, since the task's own frames do not have that statement.
+**The attempt to break it.** It found [a false refusal](older-task-refused-for-lock-that-others-close.md). It also saw that a stack inside an `asynccontextmanager` still hung, since the task's own frames do not have that statement.
+
+**Stacks inside generators.** The search now goes on into a generator's frame, but only if the task's own `async with` has that generator's manager, directly or on a stack. Otherwise another task may end the generator, and the statement inside it proves nothing. A `pop_all()` on any stack along the way ends the refusals. The first test has the ways `hidden stack` and `hidden stack on a stack`, and the second has `bare_manager` and `popped_manager`.

@@ -17,9 +17,14 @@ Found by a model that tested promises 4 and 5.
 
 To retire the seat, as first proposed, would not do: a retired seat tells joiners that the region was formatted anew. Only a revocation of the last life that attached makes the jump, or it could revoke a `fablock run` whose job nobody has ended.
 
-**What is left.** On `direct` the locks stay until a restore. Each host has its own words there, so a survivor cannot replace another host's. That was not tried.
+**On `direct`** each host has its own words, and a seat's state is the highest of any host. A revoker replaces only its own host's, and only when it ends the last life that attached. A damaged request always makes the jump there, since another host may have acted on it. A damaged completion becomes the highest request, once the occupant is known to be fenced.
+Where a lower answer is the safe one, as in asking whether a seat is vacant, damaged words are passed over. So a damaged seat no longer keeps joiners out of its neighbours, or its host from serving other seats' revocations.
 
-**Test.** `test_damaged_revocation_keeps_dead_holders_lock`, for each word and for both. `test_damaged_revocation_keeps_dead_holders_lock_on_direct` is an expected failure.
+**What is left.** On `direct` every line has one host that writes it. So a damaged completion keeps the locks until a peer of its own host revokes the seat. A damaged request of such a host only keeps the seat closed.
+
+**A wrong first try.** A revocation still failed on another host's damaged completion. That host was waiting for this one's fence before it could mend the word, so neither went on.
+
+**Tests.** `test_damaged_revocation_keeps_dead_holders_lock` and `test_damaged_revocation_keeps_dead_holders_lock_on_direct`, for each word and for both, and `Direct.ADamagedRevocationIsReplacedOnlyOnceItsPeerIsFenced`. `test_damaged_revocation_of_an_idle_host_keeps_dead_holders_lock` is an expected failure for the completion.
 
 **Cost.** None.
 

@@ -28,30 +28,56 @@ class _Wait:
         self.ways: set[_Way] = set()  # By which it has found that the holder of its lock awaits it.
 
 
+def _is_among(manager: object, managers: list[object]) -> bool:
+    return any(each is manager for each in managers)
+
+
+def _stacks_kept_by(task: asyncio.Task[Any]) -> Iterator[AsyncExitStack]:
+    """The exit stacks that the waiting task is adding to, if its own `async with` will end them.
+
+    That statement keeps its manager's __aexit__ in its frame. The generator of an asynccontextmanager is
+    ended by whoever ends its manager.
+    """
+    managers: list[object] = []
+    step: object = task.get_coro()
+    while True:
+        if inspect.iscoroutine(step):
+            frame, inner = step.cr_frame, step.cr_await
+        else:
+            own = [inspect.getattr_static(manager, "gen", None) for manager in managers]
+            step = next((each for each in gc.get_referents(step) if _is_among(each, own)), None)
+            if not inspect.isasyncgen(step):
+                return
+            frame, inner = step.ag_frame, step.ag_await
+        methods = filter(inspect.ismethod, gc.get_referents(step, frame))
+        managers += [each.__self__ for each in methods if each.__name__ == "__aexit__"]
+        if frame is not None and frame.f_code is AsyncExitStack.enter_async_context.__code__:
+            if _is_among(stack := frame.f_locals["self"], managers):
+                managers.append(frame.f_locals["cm"])
+                yield stack
+        step = inner
+
+
+def _list_of_exits(stack: AsyncExitStack | None) -> int:
+    return id(getattr(stack, "_exit_callbacks", None))
+
+
 class ExitStackInUse:
     """An AsyncExitStack on which the present task is putting a block, just before it waits for the lock."""
 
     def __init__(self, stack: AsyncExitStack) -> None:
         self._stack = weakref.ref(stack)
-        self._exits = self._list_of_exits()
-        self._is_in_a_statement = False
+        self._kept: list[tuple[weakref.ref[AsyncExitStack], int]] = []  # With the stacks that it is inside.
         asyncio.get_running_loop().call_soon(self._find_statement, asyncio.current_task())
 
     def _find_statement(self, task: asyncio.Task[Any] | None) -> None:
-        """An `async with` keeps its manager's __aexit__ in its frame, which shows while the task waits."""
-        stack, coroutine = self._stack(), task and task.get_coro()
-        while stack is not None and inspect.iscoroutine(coroutine):
-            kept = filter(inspect.ismethod, gc.get_referents(coroutine, coroutine.cr_frame))
-            self._is_in_a_statement |= any(each.__self__ is stack and each.__name__ == "__aexit__"
-                                           for each in kept)
-            coroutine = coroutine.cr_await
+        stacks = list(_stacks_kept_by(task)) if task else []
+        if any(each is self._stack() for each in stacks):
+            self._kept = [(weakref.ref(each), _list_of_exits(each)) for each in stacks]
 
     def may_change_hands(self) -> bool:
         """It stays with a task whose own `async with` will end it, unless pop_all() has emptied it."""
-        return not self._is_in_a_statement or self._list_of_exits() != self._exits
-
-    def _list_of_exits(self) -> int:
-        return id(getattr(self._stack(), "_exit_callbacks", None))
+        return not self._kept or any(_list_of_exits(stack()) != exits for stack, exits in self._kept)
 
 
 @contextmanager

@@ -41,12 +41,12 @@ def test_an_inner_race_that_can_end_has_nobody_refused(scene):
     promised_outcome(outcome_of(scene, race), bug="InvalidArgument")
 
 
-@pytest.mark.parametrize("hand_on", ["bare", "pop_all"])
+@pytest.mark.parametrize("hand_on", ["bare", "pop_all", "bare_manager", "popped_manager"])
 @pytest.mark.parametrize("by_an_older_task", [False, True])
 def test_a_stack_that_an_older_task_will_end_has_nobody_refused(scene, hand_on, by_an_older_task):
     holder = Peer(scene, scene.region())
     holder.run(PROGRAM + """
-    from contextlib import AsyncExitStack
+    from contextlib import AsyncExitStack, asynccontextmanager
     async def bare():
         stack = AsyncExitStack()
         await stack.enter_async_context(aio.lock(column.domain))
@@ -54,6 +54,18 @@ def test_a_stack_that_an_older_task_will_end_has_nobody_refused(scene, hand_on, 
     async def pop_all():
         async with AsyncExitStack() as stack:
             await stack.enter_async_context(aio.lock(column.domain))
+            return stack.pop_all()
+    @asynccontextmanager
+    async def holding():
+        async with AsyncExitStack() as stack:
+            yield await stack.enter_async_context(aio.lock(column.domain))
+    async def bare_manager():
+        stack = AsyncExitStack()
+        await stack.enter_async_context(holding())
+        return stack
+    async def popped_manager():
+        async with AsyncExitStack() as stack:
+            await stack.enter_async_context(holding())
             return stack.pop_all()
     async def close(stacks):
         stack = await stacks.get()

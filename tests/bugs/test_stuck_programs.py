@@ -9,7 +9,7 @@ from files import flip, peek
 from known import known_bug, needs_namespaces, needs_root, promised, promised_outcome
 from links import Link
 from peers import STUCK, Peer
-from scene import PATIENCE
+from scene import PATIENCE, within
 from servers import Server
 from volumes import run, small_disk
 
@@ -31,6 +31,17 @@ SELF_WAITS = {
             async with holding():
                 await aio.append(events, b"row")
     """,
+    "hidden stack on a stack": """
+        @contextlib.asynccontextmanager
+        async def holding():
+            async with contextlib.AsyncExitStack() as exits:
+                yield await exits.enter_async_context(aio.lock(events.domain))
+        async def main():
+            other = asyncio.ensure_future(asyncio.sleep(100))
+            async with contextlib.AsyncExitStack() as exits:
+                await exits.enter_async_context(holding())
+                await aio.append(events, b"row")
+    """,
     "older task": """
         async def main():
             go = asyncio.Event()
@@ -45,13 +56,12 @@ SELF_WAITS = {
 }
 
 
-@pytest.mark.parametrize("way", ["exit stack", "older task", pytest.param("hidden stack", marks=known_bug())])
+@pytest.mark.parametrize("way", SELF_WAITS)
 def test_asyncio_holder_waits_for_itself(scene, way):
     peer = Peer(scene, scene.region())
     peer.run("import asyncio, contextlib; from fablock import aio; events = table.column('events')")
     peer.run(SELF_WAITS[way])
-    seconds = STUCK if way == "hidden stack" else PATIENCE
-    promised_outcome(peer.attempt("asyncio.run(main())", seconds), "InvalidArgument", bug="hung")
+    promised_outcome(peer.attempt("asyncio.run(main())", PATIENCE), "InvalidArgument", bug="hung")
 
 
 def test_handler_of_second_table_keeps_catalogue(scene):
@@ -184,20 +194,37 @@ def test_damaged_revocation_keeps_dead_holders_lock(scene, words):
     promised(outcome == "done", other.value)
 
 
-@known_bug
-def test_damaged_revocation_keeps_dead_holders_lock_on_direct(scene):
+def damage_revocation(region, seat, rows):
+    """For 4 seats. Each host has a line of requests, and then one of completions."""
+    first = peek(region, 0, 1 << 16).index((0xA5 << 24).to_bytes(8, "little") * 4)  # Those pad a line.
+    for row in rows:
+        flip(region, first - first % 64 + 64 * row + 8 * seat, 4)
+
+
+@pytest.mark.parametrize("rows", [[0], [1], [0, 1]], ids=["request", "completion", "both"])
+def test_damaged_revocation_keeps_dead_holders_lock_on_direct(scene, rows):
     region = scene.region("--fabric", "direct", peers=4, dead_after_ms=1000)
-    requests = peek(region, 0, 1 << 16).index((0xA5 << 24).to_bytes(8, "little") * 16)  # None has been made.
-    requests += -requests % 64
     holder = Peer(scene, region, lease=2).holding("job")
-    request = requests + 8 * holder.seat
+    seat = holder.seat
     holder.process.pause()
-    flip(region, request, 4)
+    damage_revocation(region, seat, rows)
     holder.process.end()
     other = Peer(scene, region, lease=60)
-    outcome = other.attempt(f"table.lock('job', {STUCK}).unlock()")
-    assert outcome in ("done", "Timeout", "Corrupt"), other.value
-    promised(outcome == "done", other.value)
+    promised(within(PATIENCE, lambda: other.can_lock("job")), other.value)  # It is `corrupt` until mended.
+
+
+@pytest.mark.parametrize("row", [2, pytest.param(3, marks=known_bug(steady=False))],
+                         ids=["request", "completion"])
+def test_damaged_revocation_of_an_idle_host_keeps_dead_holders_lock(scene, row):
+    region = scene.region("--fabric", "direct", "--hosts", "alpha,beta", peers=4, dead_after_ms=1000)
+    holder = Peer(scene, region, host="alpha", lease=60).holding("job")
+    other, seat = Peer(scene, region, host="alpha", lease=60), holder.seat
+    damage_revocation(region, seat, [row])
+    holder.process.end()
+    promised(within(PATIENCE if row == 2 else 2, lambda: other.can_lock("job")), other.value)
+    for host in ["alpha", "beta"] * 4:  # A seat that stays closed keeps nobody from the others.
+        other.run("table.close()")
+        other = Peer(scene, region, host=host, lease=60)
 
 
 def test_dead_table_says_it_carries_on(scene):

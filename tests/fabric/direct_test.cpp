@@ -327,6 +327,32 @@ TEST_F(Direct, DamageToASeatsProcessIsNeverTakenForItsExit) {
   }
 }
 
+TEST_F(Direct, ADamagedRevocationIsReplacedOnlyOnceItsPeerIsFenced) {
+  const auto peer = start_western_peer();
+  const PoolFile file(Medium(path_), read_label(Medium(path_)));
+  const auto words = file.control<RevocationWord>(0, 1024);
+  const RevocationWord* const eastern_requests = &HostBoard(file, "east").request_here(0);
+  const std::size_t request = eastern_requests - words.data() + kWestSeat;
+  peer->pause();
+  words[request] ^= 1;
+  words[request + kSpec.seats] ^= 1;  // The completion.
+
+  const auto east = open({.host = "east"});
+  east->revoke(kWestSeat, kSilent);
+  EXPECT_THAT(attempt([&] { east->revoked_through(kWestSeat); }), FailsWith(Errc::corrupt));
+  peer->kill();
+  const auto west = open({.host = "west"});
+  const auto neighbour = west->attach(kWestSeat + 1, 1);
+  ASSERT_TRUE(eventually([&] {
+    east->revoke(kWestSeat, kSilent);
+    return bool(attempt([&] { east->revoked_through(kWestSeat); }));
+  }));
+  const Life revoked = east->revoked_through(kWestSeat);
+  EXPECT_GE(revoked, past_lost_lives(0).life);
+  EXPECT_EQ(west->attach(kWestSeat, 2), nullptr);
+  EXPECT_NE(west->attach(kWestSeat, revoked + 1), nullptr);
+}
+
 // The victim's source runs into a page that it may not read, so it dies in the middle of a store.
 TEST_F(Direct, AStoreThatIsCutShortStaysNotedForTheRevokerToFlush) {
   constexpr std::size_t kPage = 4096;

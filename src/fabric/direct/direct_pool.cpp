@@ -20,6 +20,7 @@
 namespace fablock::detail {
 namespace {
 
+using Damage = HostBoard::Damage;
 using Stage = HostBoard::Stage;
 
 constexpr std::chrono::milliseconds kFencerPeriod{20};
@@ -82,6 +83,14 @@ bool unless_short(const std::function<bool()>& prove) {
   return !proved.is(Errc::system) && proved.value();
 }
 
+bool has_a_sound_request(const HostBoard& board, Host host) {
+  const auto [first, end] = board.seats_of(host);
+  for (Seat seat = first; seat < end; ++seat) {
+    if (attempt([&] { board.read(Stage::requested, seat); })) return true;
+  }
+  return false;
+}
+
 }  // namespace
 
 DirectPool::DirectPool(Medium medium, const Label& label, const OpenOptions& options, Use use)
@@ -109,7 +118,9 @@ std::unique_ptr<Fabric> DirectPool::attach(Seat seat, Life life) {
   spec().require_seats(seat);
   const Host here = board_.require_here();
   upgrade();
-  file_.admit(life, board_.read(Stage::requested, seat).life);
+  const Result<Revocation> requested = attempt([&] { return board_.read(Stage::requested, seat); });
+  if (requested.is(Errc::corrupt) && has_a_sound_request(board_, here)) return nullptr;
+  file_.admit(life, requested.value().life);
   if (board_.owner(seat) != here) return nullptr;
   if (const Attachment peer = board_.occupant(seat);
       is_repair_life(life, peer) && SeatedFabric::is_here(file_, seat, peer.life))
@@ -134,9 +145,21 @@ std::unique_ptr<Fabric> DirectPool::administer() {
   return std::make_unique<Unseated>(file_, false);
 }
 
+// A revocation that ends every life which has attached also replaces damaged words in this host's rows. No
+// life can attach while one is damaged. Nothing says what a damaged request was, so the seat goes as far past
+// the lives of all seats as in a restore. A damaged completion was no higher than the highest request.
 void DirectPool::revoke(Seat seat, Revocation revocation) {
   spec().require_seats(seat);
-  if (revoked_through(seat) >= revocation.life) return;
+  const auto damage_to_mend = [&](Stage stage) {
+    const std::optional<std::uint64_t> found = board_.damage_here(stage, seat);
+    return found && revocation.cause != Cause::reformatted && revocation.life >= board_.occupant(seat).life
+               ? found
+               : std::nullopt;
+  };
+  const std::optional<std::uint64_t> bad_request = damage_to_mend(Stage::requested);
+  const std::optional<std::uint64_t> bad_completion = damage_to_mend(Stage::completed);
+  const Life completed = board_.read(Stage::completed, seat, Damage::is_skipped).life;
+  if (!bad_request && !bad_completion && completed >= revocation.life) return;
   if (taken_in_original(seat)) {
     if (revocation.cause == Cause::reformatted) return;
     fail_copied(file_.medium());
@@ -149,7 +172,13 @@ void DirectPool::revoke(Seat seat, Revocation revocation) {
     return;
   }
   const bool own_seat = stands_in || board_.owner(seat) == board_.require_here();
-  const Revocation earlier = board_.read(Stage::requested, seat);
+  if (bad_request) {
+    Revocation past = revocation;
+    past.life = std::max(past.life, past_lost_lives(std::max(board_.highest_life(), past.life)).life);
+    if (board_.replace_damage(Stage::requested, seat, *bad_request, past)) revocation = past;
+  }
+  const Revocation earlier =
+      board_.read(Stage::requested, seat, bad_completion ? Damage::fails : Damage::is_skipped);
   const Revocation standing = earlier.life == revocation.life ? earlier : revocation;
   board_.post(Stage::requested, seat, standing);
   // A device goes on granting until the format has revoked every peer.
@@ -166,6 +195,10 @@ void DirectPool::revoke(Seat seat, Revocation revocation) {
       vacated(seat, occupant, revocation.life) ||
       (own_seat && unless_short([&] { return fence_process(seat, occupant, revocation.cause); }));
   if (no_joiner && no_occupant) {
+    if (bad_completion && occupant.life <= revocation.life) {
+      board_.replace_damage(Stage::completed, seat, *bad_completion,
+                            std::ranges::max(earlier, standing, {}, &Revocation::life));
+    }
     board_.post(Stage::completed, seat, standing);
   } else if (!own_seat) {
     host_fence_->press(seat, revocation);
@@ -306,7 +339,7 @@ std::unique_ptr<Presence> DirectPool::take_seat(Seat seat, Life life) {
 // Whether none of the seat's lives up to `through` is attached.
 bool DirectPool::vacated(Seat seat, const Attachment& occupant, Life through) const {
   return occupant.detached || occupant.life > through ||
-         board_.read(Stage::completed, seat).life >= occupant.life;
+         board_.read(Stage::completed, seat, Damage::is_skipped).life >= occupant.life;
 }
 
 // A copy of a file names the processes and hosts that use the original, which a revocation would fence. A
@@ -412,12 +445,17 @@ void DirectPool::serve_requests() {
   const auto [first, end] = board_.seats_of(board_.require_here());
   std::vector<Revocation> requested(end - first);
   std::vector<Revocation> completed(end - first);
-  board_.read(Stage::requested, first, requested);
-  board_.read(Stage::completed, first, completed);
+  board_.read(Stage::requested, first, requested, Damage::is_skipped);
+  board_.read(Stage::completed, first, completed, Damage::is_skipped);
   for (Seat seat = first; seat < end; ++seat) {
-    if (requested[seat - first].life <= completed[seat - first].life) continue;
-    const Revocation request = escalated(seat, requested[seat - first]);
-    if (end_job_in(seat, request, system_platform().now() + kFencerPeriod)) revoke(seat, request);
+    const Revocation& asked = requested[seat - first];
+    if (asked.life <= completed[seat - first].life) continue;
+    if (board_.damage_here(Stage::completed, seat)) continue;  // That request may be long done.
+    const Result<> served = attempt([&] {
+      const Revocation request = escalated(seat, asked);
+      if (end_job_in(seat, request, system_platform().now() + kFencerPeriod)) revoke(seat, request);
+    });
+    if (!served.is(Errc::corrupt)) served.value();
   }
 }
 

@@ -165,7 +165,26 @@ void HostBoard::advance(Word& word, const Revocation& revocation) const {
 
 bool HostBoard::is_replaced() const { return refreshed(roll_.pool_id) != file_.label().id; }
 
-void HostBoard::read(Stage stage, Seat first, std::span<Revocation> into) const {
+bool HostBoard::is_damaged(std::uint64_t word) const {
+  file_.mapping().require_intact();
+  return !is_sound(word) && file_.checked();
+}
+
+std::optional<std::uint64_t> HostBoard::damage_here(Stage stage, Seat seat) const {
+  if (!here_) return std::nullopt;
+  const std::uint64_t word = refreshed(row(*here_, stage)[seat]);
+  return is_damaged(word) && !is_replaced() ? std::optional(word) : std::nullopt;
+}
+
+bool HostBoard::replace_damage(Stage stage, Seat seat, std::uint64_t found,
+                               const Revocation& revocation) const {
+  Word& word = row(require_here(), stage)[seat];
+  if (is_replaced() || !word.compare_exchange_strong(found, pack(revocation))) return false;
+  publish(word);
+  return true;
+}
+
+void HostBoard::read(Stage stage, Seat first, std::span<Revocation> into, Damage damage) const {
   for (Host host = 0; host < names_.size(); ++host) {
     processor_invalidate(std::as_bytes(row(host, stage).subspan(first, into.size())));
   }
@@ -175,18 +194,21 @@ void HostBoard::read(Stage stage, Seat first, std::span<Revocation> into) const 
     std::ranges::fill(into, Revocation{kRetiredLife, kNoSeat, Cause::reformatted});
     return;
   }
+  const auto decode = [&](std::uint64_t word) {
+    return damage == Damage::is_skipped && is_damaged(word) ? Revocation{} : file_.read(Word(word));
+  };
   for (std::size_t index = 0; index < into.size(); ++index) {
-    into[index] = file_.read(row(0, stage)[first + index]);
+    into[index] = decode(row(0, stage)[first + index]);
     for (Host host = 1; host < names_.size(); ++host) {
-      const Revocation theirs = file_.read(row(host, stage)[first + index]);
+      const Revocation theirs = decode(row(host, stage)[first + index]);
       if (theirs.life > into[index].life) into[index] = theirs;
     }
   }
 }
 
-Revocation HostBoard::read(Stage stage, Seat seat) const {
+Revocation HostBoard::read(Stage stage, Seat seat, Damage damage) const {
   Revocation revocation;
-  read(stage, seat, {&revocation, 1});
+  read(stage, seat, {&revocation, 1}, damage);
   return revocation;
 }
 
@@ -251,6 +273,8 @@ void HostBoard::add_checks() const {
 }
 
 Life HostBoard::highest_life() const {
+  processor_invalidate(std::as_bytes(rows_));
+  processor_fence();
   Life highest = 0;
   for (const std::uint64_t word : rows_) {
     if (is_sound(word)) highest = std::max(highest, unpack_revocation(word).life);

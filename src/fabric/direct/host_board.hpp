@@ -37,6 +37,8 @@ struct Pulse {
 class HostBoard {
  public:
   enum class Stage : std::uint8_t { requested, completed };
+  // A read that skips damaged words may give too low a life.
+  enum class Damage : std::uint8_t { fails, is_skipped };
 
   static void format(const PoolFile& file, const std::vector<std::string>& hosts);
   // `host` is as in OpenOptions.
@@ -56,8 +58,12 @@ class HostBoard {
   // the seat's own process looks at before every store.
   bool speaks_for_owner(const Revocation& revocation) const;
   void post(Stage stage, Seat seat, const Revocation& revocation) const;
-  void read(Stage stage, Seat first, std::span<Revocation> into) const;
-  Revocation read(Stage stage, Seat seat) const;
+  void read(Stage stage, Seat first, std::span<Revocation> into, Damage damage = Damage::fails) const;
+  Revocation read(Stage stage, Seat seat, Damage damage = Damage::fails) const;
+  // The word in this host's row, if it is damaged.
+  std::optional<std::uint64_t> damage_here(Stage stage, Seat seat) const;
+  // False if the word has changed since.
+  bool replace_damage(Stage stage, Seat seat, std::uint64_t found, const Revocation& revocation) const;
   // Whether this host has heard the request, or its word is damaged. It costs no trip to the memory.
   bool closed_here(Seat seat, Life life) const;
   // The word that closed_here() goes by.
@@ -73,9 +79,10 @@ class HostBoard {
   Pulse pulse() const;
   void beat_pulse() const;
 
-  // Each only while no life is attached. The highest is among the words that are not damaged.
-  void add_checks() const;
+  // Among the words that are not damaged.
   Life highest_life() const;
+  // Each only while no life is attached.
+  void add_checks() const;
   void reset(const Revocation& revocation) const;
 
  private:
@@ -89,6 +96,7 @@ class HostBoard {
   std::span<Word> row(Host host, Stage stage) const;
   void advance(Word& word, const Revocation& revocation) const;
   bool is_replaced() const;
+  bool is_damaged(std::uint64_t word) const;
 
   const PoolFile& file_;
   const Roll& roll_;
