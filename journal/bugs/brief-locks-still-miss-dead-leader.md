@@ -1,6 +1,6 @@
 # brief-locks-still-miss-dead-leader
 
-State: open. A fix works, and was taken out again.
+State: fixed.
 
 Found by a model that tested the fixes. It is what is left of [brief-callers-never-reclaim-dead-leader](brief-callers-never-reclaim-dead-leader.md).
 
@@ -10,9 +10,9 @@ In the simulator none of 30 programs got the lock with a timeout of 2 to 7 round
 **Cause.** A program's own sweeper began to repair the domain just before the call. The call waited behind it at the peer's gate, timed out there, and never saw the lock. The sweeper's repair was put off for the dead steward, and the program left before anybody had revoked that one.
 Only a call that had no time at all waited for the sweeper to finish. Our first guess, that the deadline passed in the drain's first reads, was wrong.
 
-**The fix that was taken out.** In `queue_at()` of `lock_table.cpp`, every call that meets its own sweeper waits until the later of its deadline and `longest_repair()` from now. The first program then got the lock, at round trips of 0.1 to 2 ms and timeouts of 0 to 200 ms.
+**Fix.** In `queue_at()` of `lock_table.cpp`, every call that meets its own sweeper waits until the later of its deadline and `longest_repair()` from now. The first program then got the lock, at round trips of 0.1 to 2 ms and timeouts of 0 to 200 ms.
 Such a call can end as late as `try_lock` does.
 
-**Why.** It changes the course of the search's runs, and `swarm/stewards/105/5/1000`, which CI runs, then meets [a reclaim of 356 ms](guarded-rows-reclaim-late-on-stripes.md). That looks like the other bug and no effect of this fix, but there was no time to mend it. Taking the fix out only hides it again. Mend that one first, with this fix in and that seed.
+**It was once taken out.** It changes the course of the search's runs, and `swarm/stewards/105/5/1000` then met [a reclaim of 356 ms](reclaim-late-behind-second-death.md). That was another bug, and the fix came back once that one was mended.
 
-**Test.** `LateSteward.BriefLocksStillMissDeadLeader` is an expected failure.
+**Test.** `LateSteward.BriefLocksStillMissDeadLeader`.

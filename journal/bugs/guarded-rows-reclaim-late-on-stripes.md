@@ -1,6 +1,6 @@
 # guarded-rows-reclaim-late-on-stripes
 
-State: partly fixed. It is in time up to a round trip of about 2 ms. On a crowded machine its case passed once and failed once.
+State: partly fixed. It is in time up to a round trip of about 3 ms. On a crowded machine its case passed once and failed once.
 
 Found by a model that tested the core under faults.
 
@@ -14,16 +14,16 @@ Found by a model that tested the core under faults.
 
 A long search met what looks like the same cause, with three stripes and 310 ms. That run was not replayed on the fix.
 
-**What is left.** The number of stripes hardly matters now. The next leader waits 50 ms for the dead steward's farewell, and then stands in, which with the repair comes to some 60 round trips. These are simulated milliseconds.
+**What is left.** The number of stripes hardly matters now. The next leader revokes the dead steward and stands in, which with the repair comes to some 50 round trips. These are simulated milliseconds.
 
 | Round trip | 0.1 | 1 | 2 | 3 | 4 | 6 | 10 |
 |---|---|---|---|---|---|---|---|
-| Guarded rows, one stripe | 70 | 144 | 216 | 285 | 280 | 437 | 589 |
-| Guarded rows, eight stripes | 71 | 148 | 220 | 318 | 406 | 465 | 647 |
+| Guarded rows, one stripe | 16 | 80 | 152 | 190 | 193 | 284 | 482 |
+| Guarded rows, eight stripes | 16 | 83 | 158 | 224 | 299 | 356 | 549 |
 | Independent rows, eight stripes | 10 | 52 | 99 | 137 | 105 | 195 | 215 |
 
 That slow round trips explain the 840 ms of the crowded machine is inferred. The simulator has no shortage of cores.
 
-Two runs of the search were late too, each after a second death: `stewards/63000189` took 271 ms, and `stewards/105` 356, with [a fix that was then taken out](brief-locks-still-miss-dead-leader.md). In both the steward's seat was revoked only about 200 ms after the deaths, while sweepers began the repair and put it off in turn. Why the 50 ms of patience did not end that sooner is not traced.
+Two runs of the search were late too, each [after a second death](reclaim-late-behind-second-death.md). That fix also took away the wait of 50 ms for a dead steward's farewell. With it, eight stripes took 71, 148, 220, 318, 406, 465 and 647 ms.
 
-**Tests.** `LateSteward.GuardedRowsReclaimLateOnStripes`. `LateSteward.GuardedRowsReclaimLateOverSlowRoundTrips` is an expected failure. **The late reclaim behind a second death has no test.**
+**Tests.** `LateSteward.GuardedRowsReclaimLateOnStripes`. `LateSteward.GuardedRowsReclaimLateOverSlowRoundTrips` is an expected failure.

@@ -158,9 +158,10 @@ namespace {
 bool queue_at(LocalLock& local, Member& member, const Call& call) {
   const QueuedThreads::Entry queued(member.queued_threads, member.platform.now(), local.index);
   Time deadline = call.deadline;
-  // Even a call with no time gets a dead holder's domain.
-  if (local.being_swept && member.platform.expired(deadline)) {
-    deadline = member.platform.now() + Tuning(member.pool.costs()).longest_repair(member.roster.live_count());
+  // Even a call with little time gets a dead holder's domain.
+  if (local.being_swept) {
+    const Duration repair = Tuning(member.pool.costs()).longest_repair(member.roster.live_count());
+    deadline = std::max(deadline, member.platform.now() + repair);
   }
   return local.gate.enter(member.platform, deadline, call.cancel);
 }

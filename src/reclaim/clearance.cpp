@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "lock/office/drain.hpp"
+#include "membership/patience.hpp"
 
 namespace fablock::detail {
 namespace {
@@ -73,6 +74,18 @@ bool Clearance::is_mine(const Suspect& suspect) const {
   return suspect.dead.empty() || std::ranges::any_of(suspect.dead, mine);
 }
 
+// A repair would only be put off again (D5). Sweepers that asked from within theirs would keep each other
+// from asking, and each has to time the steward's farewell by itself.
+bool Clearance::awaits_steward(const Suspect& suspect) const {
+  const ScopedDeadline bounded(member_.fabric, member_.platform.now() + patience::kSweep);
+  return std::ranges::any_of(suspect.dead, [&](Seat seat) {
+    const SeatState state = member_.roster.state(seat);
+    const EndedLives lives{seat, state.swept, last_ended(state.revoked)};
+    return lives.swept < lives.revoked &&
+           !member_.office_drain->are_fenced_rows_final(suspect.index, lives, LateLine());
+  });
+}
+
 Domains Clearance::leftovers() const {
   Domains domains;
   for (const Death& death : deaths_) {
@@ -90,8 +103,11 @@ void Clearance::pass_over_all() {
   // So that survivors whose turns overlap seldom meet.
   const auto start = static_cast<std::ptrdiff_t>(member_.platform.random() % (domains.size() + 1));
   std::rotate(domains.begin(), domains.begin() + start, domains.end());
-  const Suspects found = reclaimer_.reclaim(domains, seats(), Look::quick,
-                                            [&](const Suspect& suspect) { return is_mine(suspect); });
+  const auto chosen = [&](const Suspect& suspect) {
+    const bool was_tried = suspect.sign == Sign::repair(suspect.record.holder_epoch(), suspect.sign.seat());
+    return is_mine(suspect) && !(was_tried && awaits_steward(suspect));
+  };
+  const Suspects found = reclaimer_.reclaim(domains, seats(), Look::quick, chosen);
   for (Death& death : deaths_) {
     if (death.needs_a_pass()) death.leftovers = found;
   }
@@ -104,7 +120,7 @@ bool Clearance::retry(const Domains& handed) {
   Domains domains = leftovers();
   std::ranges::copy(handed, std::back_inserter(domains));
   const auto chosen = [&](const Suspect& suspect) {
-    return std::ranges::count(handed, suspect.index) > 0 || is_mine(suspect);
+    return (std::ranges::count(handed, suspect.index) > 0 || is_mine(suspect)) && !awaits_steward(suspect);
   };
   const Suspects found =
       reclaimer_.reclaim(each_once(std::move(domains)), handed.empty() ? seats() : dead_seats(member_.roster),
@@ -125,8 +141,8 @@ void Clearance::keep_only(const Suspects& found) {
 
 // The random part keeps two sweepers from giving way to each other for ever.
 Time Clearance::back_off() {
-  const bool awaits_steward = member_.office_drain->has_put_off_since(member_.platform.now() - kLongestRetry);
-  const Duration longest = awaits_steward || fencer_.waiting() ? kLongestRetry / 4 : kLongestRetry;
+  const bool was_put_off = member_.office_drain->has_put_off_since(member_.platform.now() - kLongestRetry);
+  const Duration longest = was_put_off || fencer_.waiting() ? kLongestRetry / 4 : kLongestRetry;
   retry_after_ = std::clamp<Duration>(2 * retry_after_, kFirstRetry, longest);
   const Duration half = retry_after_ / 2;
   return member_.platform.now() + half + Duration(member_.platform.random() % half.count());

@@ -31,6 +31,7 @@ class Clearance {
 
   std::vector<Seat> seats() const;
   bool is_mine(const Suspect& suspect) const;
+  bool awaits_steward(const Suspect& suspect) const;
   Domains leftovers() const;
   void pass_over_all();
   bool retry(const Domains& handed);

@@ -93,8 +93,7 @@ int programs_that_miss_a_dead_leader(Duration timeout) {
 TEST(LateSteward, BriefLocksStillMissDeadLeader) {
   if (kSanitized) GTEST_SKIP() << "too slow under a sanitizer";
   ASSERT_EQ(programs_that_miss_a_dead_leader(0ms), 0);
-  const int missed = programs_that_miss_a_dead_leader(4ms);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(missed, 0), "missed");
+  EXPECT_EQ(programs_that_miss_a_dead_leader(4ms), 0);
 }
 
 TEST(LateSteward, PollingStandbyDelaysReclaimBySeconds) {

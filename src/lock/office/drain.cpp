@@ -3,6 +3,7 @@
 #include "fabric/access.hpp"
 #include "lock/office/candidacy.hpp"
 #include "lock/office/sender_lines.hpp"
+#include "membership/seats.hpp"
 #include "platform/interruption.hpp"
 #include "platform/side_by_side.hpp"
 
@@ -18,6 +19,30 @@ Duration patience_for_a_farewell(Parcels parcels, const Costs& costs, bool has_i
 }
 // It doubles from the third steward of one wait on, so that on a slow network some steward gets there.
 constexpr int kMostDoublings = 6;
+
+void request_occupants(Fabric& fabric, const OfficeMap& map) {
+  request_line(fabric, map.occupant());
+  for (Seat seat = 0; seat < map.seats(); ++seat) request_line(fabric, Layout::seat(seat).identity());
+}
+
+// Whether the steward's process was a peer too, and has no life left as one. Then it has most likely died,
+// and nobody waits for its farewell.
+bool has_lost_its_seats(Fabric& fabric, Pool& pool, const OfficeMap& map, Life steward,
+                        const EndedLives& lives) {
+  const auto load = [&](Address line) { return decode_occupant(map.layout(), load_line(fabric, line)); };
+  const std::optional<Occupant> holder = load(map.occupant());
+  if (!holder || holder->life != steward) return false;
+  std::vector<SeatedLife> peers;
+  for (Seat seat = 0; seat < map.seats(); ++seat) {
+    const std::optional<Occupant> peer = load(Layout::seat(seat).identity());
+    if (peer && peer->process == holder->process && peer->host == holder->host)
+      peers.push_back({seat, peer->life});
+  }
+  return !peers.empty() && std::ranges::all_of(peers, [&](SeatedLife who) {
+    return (who.seat == lives.seat && who.life <= lives.revoked) ||
+           who.life <= pool.revoked_through(who.seat);
+  });
+}
 
 }  // namespace
 
@@ -65,7 +90,11 @@ class OfficeDrain::Office {
   // It stands in as a life of that seat, so that if it is paused there, the next waiter can revoke it.
   void press_with_a_seat(const OfficeDrain& drain, const OfficeMap& map, const EndedLives& lives,
                          Parcels parcels) {
+    const bool first_look =
+        parcels == Parcels::fenced && std::exchange(looked_for_[lives.seat], lives.revoked) < lives.revoked;
+    if (first_look) request_occupants(drain.fabric_, map);
     const OfficeState office = candidacy_->watch().look();
+    if (office.closed()) return;
     OfficeSeat seat(drain.platform_, drain.pool_, map.salt(), map.own_seat(), {map.seat_claim()});
     if (office.held && office.term.holder.seat != seat.seat()) return;
     const auto [steward, taken] =
@@ -81,7 +110,10 @@ class OfficeDrain::Office {
         seat.end(steward, Cause::silent, drain.fabric_.deadline());
         return;  // This lasts, and whoever asks next stands in.
       }
-      if (now - wait.since >= patience * (1 << std::clamp(wait.stewards - 2, 0, kMostDoublings))) {
+      const bool died_too = first_look && office.served() &&
+                            has_lost_its_seats(drain.fabric_, drain.pool_, map, steward, lives);
+      if (died_too ||
+          now - wait.since >= patience * (1 << std::clamp(wait.stewards - 2, 0, kMostDoublings))) {
         seat.end(steward, Cause::silent, drain.fabric_.deadline());  // [no-farewell]
       } else if (office.held) {
         return;
@@ -94,6 +126,7 @@ class OfficeDrain::Office {
   std::atomic<bool> busy_{false};
   std::optional<Candidacy> candidacy_;
   std::map<Seat, Wait> waits_;
+  std::map<Seat, Life> looked_for_;  // The last lives whose fenced parcels it has asked about.
 };
 
 OfficeDrain::OfficeDrain(Platform& platform, Pool& pool, Fabric& fabric, OfficeSpaces& spaces,
