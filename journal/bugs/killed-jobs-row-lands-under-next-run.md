@@ -1,6 +1,6 @@
 # killed-jobs-row-lands-under-next-run
 
-State: fixed, for a next owner that is a `fablock run`.
+State: fixed for a next owner that is a `fablock run`, and for any other if `run` itself gives up the lock.
 
 Found by a model that followed up earlier testers' leads.
 
@@ -16,4 +16,8 @@ Found by a model that followed up earlier testers' leads.
 
 **Options.** Waiting in the old keeper was the finder's proposal, but covers neither a killed keeper nor a dead machine. Waiting for all ended lives needs no lineage, but would let any crash block every dirty `run` while one stripe is away. Revoking the old job's live peers at once would harm work that has only a copy of the environment. Such a peer is passed over if it still beats a second after the grant.
 
-**What is left.** A next owner that takes the lock through the library does not wait. Nor does anybody wait for rows sent to another region, or by a program built on 0.4. A joiner's late write can wipe a lineage, as it can a record. A dead peer whose keeper could not revoke it passes for a live one if its packets take over a second longer than the handover. All of these are from reading.
+**Other next owners.** One that takes the lock through the library does not wait, and `test_killed_jobs_row_lands_under_a_program` showed the row land under it. So the old side now waits too. The keeper does so before a dirty release, and whichever of the three processes survives does so before it revokes the keeper. They revoke a silent steward themselves. That costs one more look at the seats, and about a second beside such a steward. The wait is bounded, since a paused holder of offers could otherwise keep `run` from ending.
+
+**What is left.** Nobody waits for a program's sake if a peer or an operator revokes the keeper, or after that bound: `test_revoked_jobs_row_lands_under_a_program` is an expected failure. The fix to try is in the reclaim, which would put off a dead keeper's domain as it does for fenced rows. It was not built: every reclaim would have to read the dead life's occupant, and after a machine's death a standby would wait for the longest lease among the command's peers.
+
+Nor does anybody wait for rows sent to another region, or by a program built on 0.4. A joiner's late write can wipe a lineage, as it can a record. A dead peer whose keeper could not revoke it passes for a live one if its packets take over a second longer than the handover. All of these are from reading.

@@ -28,7 +28,7 @@ for line in sys.stdin:
 
 @pytest.mark.parametrize("sign", [signal.SIGKILL, signal.SIGTERM], ids=["run", "command"])
 @pytest.mark.parametrize("host", [(), pytest.param(CONTAINER, marks=needs_namespaces)], ids=["here", "away"])
-def test_killed_jobs_row_lands_under_next_run(scene, host, sign, wrapper=(), start_heir=None):
+def test_killed_jobs_row_lands_under_next_run(scene, host, sign, wrapper=(), start_heir=None, strike=None):
     """The steward's link is held from when it writes the last row until the next command has looked."""
     server = Server(scene, scene.region(size="4G"), "--memory", "--no-steward").start()
     link, carried = Link(scene, server), []
@@ -51,7 +51,7 @@ def test_killed_jobs_row_lands_under_next_run(scene, host, sign, wrapper=(), sta
     link.on_request = lambda _, data: b"the last row of log" in data and link.cut()
     job.say("the last row")
     eventually(lambda: link.is_cut or job.hear(0))  # On a busy machine the sender may commit it itself.
-    job.send_signal(sign)
+    strike(server.url, job) if strike else job.send_signal(sign)
     started = heir.hear(5)
     at_the_start = len(list(log.read()))
     link.on_request = lambda *_: None
@@ -118,8 +118,20 @@ def test_crashed_job_in_its_own_namespace_blocks_next_run(scene):
     promised_outcome(scene.attempt("run", "-w", 5, region, "job", "--", "true")[0], 0, bug=1)
 
 
-@known_bug(steady=False)
-def test_killed_jobs_row_lands_under_a_program(scene):
+def start_program(scene):
     locks = "guard = fablock.Table(sys.argv[1]).lock('job'); print(os.getpid()); input()"
-    test_killed_jobs_row_lands_under_next_run(scene, (), signal.SIGTERM,
-                                              start_heir=lambda url: scene.python(locks, url))
+    return lambda url: scene.python(locks, url)
+
+
+@pytest.mark.parametrize("sign", [signal.SIGKILL, signal.SIGTERM], ids=["run", "command"])
+def test_killed_jobs_row_lands_under_a_program(scene, sign):
+    test_killed_jobs_row_lands_under_next_run(scene, (), sign, start_heir=start_program(scene))
+
+
+@known_bug(steady=False)
+def test_revoked_jobs_row_lands_under_a_program(scene):
+    def revoke_keeper(url, job):
+        scene.attempt("revoke", "--grace", 0, "--pid", job.pid, url)
+
+    test_killed_jobs_row_lands_under_next_run(scene, (), None, start_heir=start_program(scene),
+                                              strike=revoke_keeper)

@@ -288,16 +288,20 @@ class Keeper {
                                 detail::Access::holding(guard)->hold().grant().cargo};
     const std::shared_ptr<detail::Holding> holding = detail::Access::take(guard);
     return holding->call([&] {
-      const detail::OwnDeadline bounded(holding->fabric(),
-                                        Clock::now() + job_.lease() + detail::kGuardsPatience);
+      const detail::Time end_of_lease = Clock::now() + job_.lease();
+      const detail::OwnDeadline bounded(holding->fabric(), end_of_lease + detail::kGuardsPatience);
       const detail::Member& member = *holding->tenure().member;
-      if (outcome.dirty &&
-          revoke_exited_peers(member.pool, member.fabric, member.layout, member.seat, child_.own_kernel()))
-        detail::ring_roster_bell(member.platform, member.fabric);
+      if (outcome.dirty) end_peers_of_job(member, holding->entry().index, end_of_lease);
       recorded_ = false;
       job_line(member).post_end(member.fabric);
       holding->release(outcome);
     });
+  }
+
+  void end_peers_of_job(const detail::Member& member, detail::DomainIndex domain, detail::Time deadline) {
+    if (revoke_exited_peers(member.pool, member.fabric, member.layout, member.seat, child_.own_kernel()))
+      detail::ring_roster_bell(member.platform, member.fabric);
+    drain_revoked_peers(member.pool, member.fabric, member.layout, *member.office_drain, domain, deadline);
   }
 
   int lost(Guard& guard, const Error& error) {

@@ -4,7 +4,6 @@
 #include <thread>
 
 #include "fabric/access.hpp"
-#include "lock/office/drain.hpp"
 #include "offer/drain.hpp"
 #include "platform/interruption.hpp"
 #include "platform/proc.hpp"
@@ -19,6 +18,15 @@ using namespace detail;
 constexpr std::chrono::seconds kSignOfAStranger{1};
 constexpr std::chrono::seconds kLongestLook{10};
 
+// Of the seat's lives that have ended.
+bool are_final(Pool& pool, Fabric& fabric, const Layout& layout, OfficeDrain& offices,
+               const Lineage& lineage) {
+  if (!lineage.state.peer_needs_sweep()) return true;
+  const EndedLives lives{lineage.seat, lineage.state.swept, last_ended(lineage.state.revoked)};
+  return !holder_of_offers(pool, fabric, layout, lives.seat, lives.swept, lives.revoked) &&
+         offices.is_final(lives);
+}
+
 class LastJob {
  public:
   LastJob(Member& member, DomainIndex domain) : member_(member), domain_(domain) {}
@@ -29,7 +37,8 @@ class LastJob {
     bool all_final = true;
     for (const Lineage& lineage : read_lineages(member_.fabric, seats)) {
       if (!lineage.may_be_under(domain_)) continue;
-      all_final &= (lineage.life <= lineage.state.revoked || is_a_stranger(lineage)) && are_final(lineage);
+      all_final &= (lineage.life <= lineage.state.revoked || is_a_stranger(lineage)) &&
+                   are_final(member_.pool, member_.fabric, member_.layout, *member_.office_drain, lineage);
     }
     return all_final;
   }
@@ -40,15 +49,6 @@ class LastJob {
     const Beat beat = read_beats(member_.fabric, member_.layout, {&lineage.seat, 1}).front();
     if (beat.life != lineage.life) return false;
     return first_counts_.try_emplace({lineage.seat, lineage.life}, beat.count).first->second != beat.count;
-  }
-
-  // Of the seat's lives that have ended.
-  bool are_final(const Lineage& lineage) const {
-    if (!lineage.state.peer_needs_sweep()) return true;
-    const EndedLives lives{lineage.seat, lineage.state.swept, last_ended(lineage.state.revoked)};
-    return !holder_of_offers(member_.pool, member_.fabric, member_.layout, lives.seat, lives.swept,
-                             lives.revoked) &&
-           member_.office_drain->is_final(lives);
   }
 
   Member& member_;
@@ -82,6 +82,22 @@ bool revoke_exited_peers(Pool& pool, Fabric& fabric, const Layout& layout, Seat 
     }
   });
   return revoked;
+}
+
+void drain_revoked_peers(Pool& pool, Fabric& fabric, const Layout& layout, OfficeDrain& offices,
+                         DomainIndex domain, Time deadline) {
+  const auto is_drained = [&] {
+    const ScopedDeadline bounded(fabric, deadline);
+    bool all_final = true;
+    for (const Lineage& lineage : read_lineages(fabric, read_seats(fabric, pool, layout))) {
+      if (lineage.may_be_under(domain)) all_final &= are_final(pool, fabric, layout, offices, lineage);
+    }
+    return all_final;
+  };
+  std::ignore = attempt([&] {
+    while (!is_drained() && Time::clock::now() < deadline)
+      std::this_thread::sleep_for(OfficeDrain::kInterval);
+  });
 }
 
 bool await_rows_of_last_job(Member& member, DomainIndex domain, Time deadline) {

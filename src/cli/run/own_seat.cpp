@@ -1,5 +1,6 @@
 #include "cli/run/own_seat.hpp"
 
+#include "catalogue/catalogue.hpp"
 #include "cli/run/last_job.hpp"
 #include "fabric/job_line.hpp"
 #include "inspect/seats.hpp"
@@ -9,6 +10,9 @@
 
 namespace fablock::cli {
 namespace {
+
+// No signal can end that wait. A steward that is silent is revoked after a second.
+constexpr std::chrono::seconds kLongestWaitForRows{5};
 
 std::optional<detail::JobRecord> record_in(const inspect::Region& region, const inspect::SeatView& seat) {
   return detail::JobLine(region.layout.salt(), seat.seat, seat.occupant->life).read(*region.fabric).record;
@@ -31,6 +35,18 @@ bool is_known_to_have_ended(const inspect::Region& region, const inspect::SeatVi
   return record && detail::has_left_word(*job, *record);
 }
 
+void end_peers_of_job(const Job& job, const inspect::Region& region, detail::Seat keeper) {
+  if (revoke_exited_peers(*region.pool, *region.fabric, region.layout, keeper))
+    detail::ring_roster_bell(detail::system_platform(), *region.pool->administer());
+  const auto entry =
+      detail::attempt([&] { return detail::find_domain(*region.fabric, region.layout, job.domain); });
+  if (!entry || !*entry) return;
+  detail::OfficeSpaces spaces(region.layout);
+  detail::OfficeDrain offices(detail::system_platform(), *region.pool, *region.fabric, spaces);
+  drain_revoked_peers(*region.pool, *region.fabric, region.layout, offices, (*entry)->index,
+                      detail::Time::clock::now() + kLongestWaitForRows);
+}
+
 }  // namespace
 
 void give_up_seat(const Job& job, const JobOwner& owner, detail::Cause cause) {
@@ -39,7 +55,7 @@ void give_up_seat(const Job& job, const JobOwner& owner, detail::Cause cause) {
     for (const inspect::SeatView& seat : live_seats(region)) {
       const bool own = seat.occupant->process == owner.process;
       if (!own && !is_known_to_have_ended(region, seat)) continue;
-      if (own) revoke_exited_peers(*region.pool, *region.fabric, region.layout, seat.seat);
+      if (own) end_peers_of_job(job, region, seat.seat);
       const detail::Cause why = own ? cause : detail::Cause::exited;
       const detail::Seat by = why == detail::Cause::by_operator ? detail::kNoSeat : seat.seat;
       region.pool->revoke(seat.seat, {seat.occupant->life, by, why});
