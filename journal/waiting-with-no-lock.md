@@ -42,4 +42,4 @@ fetched them ahead. It now does so only over a network. Real memory has no timeo
 - A removal, a growth or a `truncate_all` that an outage meets in mid-change [keeps its locks](bugs/change-in-outage-keeps-locks.md).
 - A recovery after a crash begins only once every stripe answers. If one falls silent after that, it keeps the catalogue.
 - The root has room for one writer. A growth that meets a second stripe's outage meanwhile keeps the catalogue, as before.
-- A creation of many domains leaves all the stripes that it wrote unsettled, so their domains cannot be grown or removed until the silent one is back.
+- A creation of many domains leaves all the stripes that it wrote unsettled, so their domains cannot be grown or removed until the silent one is back. [They can be locked meanwhile](bugs/unsettled-stripe-keeps-changes-domain-locked.md).

@@ -45,7 +45,7 @@ void check_words(Change& view, DomainIndex highest, Faults& faults) {
 }
 
 // These agree with each other only between changes.
-void check_structure(Change& view, std::span<const DomainEntry> domains, Faults& faults) {
+void check_structure(Change& view, std::span<const DomainEntry> domains, Stripes unsettled, Faults& faults) {
   for (const DomainEntry& entry : domains) {
     note_damage(faults, [&] {
       const std::optional<DomainEntry> found = Chain(view, entry.name).find();
@@ -54,6 +54,7 @@ void check_structure(Change& view, std::span<const DomainEntry> domains, Faults&
     });
   }
   for (std::uint32_t stripe = 0; stripe < view.layout().geometry().stripes; ++stripe) {
+    if ((unsettled & only_stripe(stripe)) != 0) continue;  // Its free lists will be built again.
     note_damage(faults, [&] { ExtentAllocator(view, stripe).audit(domains); });
   }
 }
@@ -69,9 +70,9 @@ std::vector<std::string> check_catalogue(Fabric& fabric, const Layout& layout) {
     const std::vector<DomainEntry> domains = list_domains(fabric, layout, &faults);
     Change view(fabric, layout);
     check_words(view, highest_index(fabric, layout), faults);
-    if (!faults.empty() || before->changing() || before->unsettled.stripes != 0) return;
+    if (!faults.empty() || before->changing()) return;
     Faults structural;
-    check_structure(view, domains, structural);
+    check_structure(view, domains, before->unsettled.stripes, structural);
     if (read_root(fabric, layout).version == before->version) faults = std::move(structural);
   });
   std::ranges::sort(faults);

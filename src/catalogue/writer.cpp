@@ -120,7 +120,7 @@ void with_catalogue(LockTable& locks, Time deadline, const std::function<void(Ho
   while (!run_in_one_hold(locks, deadline, body, gives_up)) {
     if (gives_up) require_answer_of_catalogue(locks.member());
     platform.sleep_until(std::min(deadline, platform.now() + kBetweenTries));
-    if (!platform.expired(std::min(deadline, kFarOff))) continue;
+    if (!gives_up && !platform.expired(std::min(deadline, kFarOff))) continue;
     const std::string trouble = locks.member().fabric.trouble();
     fail(Errc::timeout, "the change of the catalogue waits for a stripe: ",
          trouble.empty() ? "another peer has writes on their way there" : trouble);

@@ -114,6 +114,45 @@ TEST(Outages, AnAbandonedGrowthNeverOverwritesTheNextDomain) {
   EXPECT_GT(unsettled, 0);
 }
 
+// Only the creator is cut off, and its writes to stripe 1 stay on their way.
+void unsettle(Trial& trial, detail::DomainIndex next) {
+  trial.process.before_write(trial.world.layout().domain(next).record(), [&] { trial.stall(1, 10s); });
+  ASSERT_TRUE(trial.table.domain("new", kPage, 100ms).is(Errc::timeout));
+  ASSERT_TRUE(trial.is_unsettled());
+}
+
+TEST(Outages, UnsettledStripeKeepsChangesDomainLocked) {
+  for (const bool removes : {false, true}) {
+    Trial trial;
+    sim::Process& changer = trial.world.start_process();
+    const Table table = changer.open().value();
+    const Domain theirs = trial.rival.find("far").value();
+    unsettle(trial, 3);
+    auto change =
+        changer.async([&] { return removes ? table.remove("far") : table.find("far")->grow(2 * kPage); });
+    for (int turn = 0; turn < 3; ++turn) {
+      trial.world.run_for(300ms);
+      EXPECT_TRUE(theirs.lock(250ms));
+    }
+    EXPECT_FALSE(change.done());
+    EXPECT_TRUE(change.get());
+    EXPECT_THAT(trial.faults(), IsEmpty());
+  }
+}
+
+TEST(Outages, UnsettledStripeHidesDamageFromCheck) {
+  Trial trial;
+  const detail::Layout& layout = trial.world.layout();
+  const detail::Address bucket = bucket_line(layout, bucket_of(layout, "later"));
+  const detail::Line older = read_line(trial.world.memory(), bucket);
+  trial.rival.domains(Texts{"later", "even"}, kPage).value();
+  unsettle(trial, 5);
+  EXPECT_THAT(trial.faults(), IsEmpty());
+  write_line(trial.world.memory(), bucket, older);
+  trial.world.memory().complete();
+  EXPECT_THAT(trial.faults(), testing::Contains(testing::HasSubstr("'later' cannot be found")));
+}
+
 TEST(Outages, ALockerFindsAGrowthWithoutStripeZero) {
   Trial trial;
   write_text(trial.far, 0, "old");
