@@ -1,6 +1,8 @@
 #include "steward/pass.hpp"
 
+#include "catalogue/column_lines.hpp"
 #include "column/head_plan.hpp"
+
 namespace fablock::detail {
 namespace {
 
@@ -29,6 +31,16 @@ Position StewardPass::end_of(const ServedColumn& column) const {
   return has_grown(column) ? journal_.tails[column.place_in_pass].tail : column.held->tail();
 }
 
+// Whether the column's owner would refuse them too. With a limit it might make room, and across a restore's
+// gap only it can count the lines.
+bool StewardPass::is_full_for(const ServedColumn& column, std::uint64_t lines) const {
+  const Position at = end_of(column);
+  if (at + lines <= column.limit || column.may_have_limit() || column.pack_at) return false;
+  const DomainEntry entry{{}, column.index, column.generation, column.held->place().extent, column.origin};
+  const std::uint64_t used = at - decode_head(map_.layout(), entry, column.held->lines()[0]);
+  return used <= column.capacity && used + lines > column.capacity;
+}
+
 // Retention drops only committed rows, so a column with a limit takes one lap in a pass.
 bool StewardPass::has_room_for(const SoundParcel& parcel) const {
   bool fits = lines_ < kLinesOfAFullPass &&
@@ -55,7 +67,7 @@ void StewardPass::judge(Seat sender, const SoundParcel& parcel, Time now) {
   parcel.for_each_run([&](const RunHeader& run, PackedRows rows) {
     RunVerdict verdict{RunVerdict::deleted};
     if (ServedColumn* const column = columns_.find(run.index)) {
-      verdict.kind = obstacle(*column, sender, run, parcel.cover().floor, now);
+      verdict.kind = obstacle(*column, sender, run, rows, parcel.cover().floor, now);
       if (verdict.kind == RunVerdict::committed) verdict = place(*column, run, rows, names[number], now);
       if (verdict.kind == RunVerdict::send_again) verdict.epoch = columns_.epoch_of_others(*column);
       column->set_follows_on(sender, verdict.kind == RunVerdict::committed);
@@ -65,15 +77,18 @@ void StewardPass::judge(Seat sender, const SoundParcel& parcel, Time now) {
   });
 }
 
-RunVerdict::Kind StewardPass::obstacle(ServedColumn& column, Seat sender, const RunHeader& run, Epoch floor,
-                                       Time now) {
+RunVerdict::Kind StewardPass::obstacle(ServedColumn& column, Seat sender, const RunHeader& run,
+                                       PackedRows rows, Epoch floor, Time now) {
   if (!may_carry(run)) return RunVerdict::take_lock;  // [fenced-runs]
   const ServedColumns::Standing standing = columns_.want(column, run, floor, now);
   if (standing == ServedColumns::Standing::refused) return RunVerdict::take_lock;
   if (standing != ServedColumns::Standing::ready)
     return columns_.calls_for_repair(column) ? RunVerdict::take_lock : RunVerdict::send_again;
-  if (run.generation != column.generation) return RunVerdict::deleted;          // [run-generation]
-  if (!run.fresh && !column.follows_on(sender)) return RunVerdict::send_again;  // [fresh-runs]
+  if (run.generation != column.generation) return RunVerdict::deleted;  // [run-generation]
+  const bool in_order = run.fresh || column.follows_on(sender);
+  // Or a sender would be rid of only one call in a round trip. A source is closed by its first refusal.
+  if (!in_order && !run.stamped && is_full_for(column, lines_of(rows))) return RunVerdict::full;
+  if (!in_order) return RunVerdict::send_again;  // [fresh-runs]
   return RunVerdict::committed;
 }
 
@@ -95,7 +110,8 @@ RunVerdict StewardPass::place(ServedColumn& column, const RunHeader& run, Packed
       column.may_have_limit() ? columns_.retention().room_for(column, at + lines) : column.limit;
   if (!room || (at + lines > *room && ServedRetention::will_make_room(column, lines)))
     return {RunVerdict::send_again};
-  if (at + lines > *room) return {RunVerdict::full};  // [run-room]
+  // [run-room]
+  if (at + lines > *room) return {is_full_for(column, lines) ? RunVerdict::full : RunVerdict::take_lock};
   // No commit takes the place of more committed rows than one of its writes would.
   const std::uint64_t most = lines_to_join(column.capacity, column.kept_lines);
   if (at + lines > column.limit && (has_grown(column) || (run.joined && lines > most)))

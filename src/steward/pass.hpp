@@ -56,7 +56,9 @@ class StewardPass {
   bool has_grown(const ServedColumn& column) const;
   // With the runs that this pass has placed.
   Position end_of(const ServedColumn& column) const;
-  RunVerdict::Kind obstacle(ServedColumn& column, Seat sender, const RunHeader& run, Epoch floor, Time now);
+  bool is_full_for(const ServedColumn& column, std::uint64_t lines) const;
+  RunVerdict::Kind obstacle(ServedColumn& column, Seat sender, const RunHeader& run, PackedRows rows,
+                            Epoch floor, Time now);
   RunVerdict place(ServedColumn& column, const RunHeader& run, PackedRows rows, OfferName name, Time now);
   void write_frames(AccessBatch& batch, const GrownColumn& grown, Position end);
   void follow_journal(AccessBatch& batch);

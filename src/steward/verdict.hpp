@@ -14,7 +14,7 @@ struct RunVerdict {
     committed,
     send_again,  // Somebody else has the column, or the run before it was not committed in this term.
     take_lock,   // The office does not carry this run.
-    full,
+    full,        // The column has no room for the run, and would make none. Or a dataset has to be packed.
     deleted,
     // Damage has destroyed the verdict. The run is in the column whole, under its run_name(), or never will
     // be.

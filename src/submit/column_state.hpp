@@ -57,6 +57,7 @@ class ColumnState {
   std::uint32_t undecided = 0;            // Runs.
   bool listed = false;                    // The path knows that it has jobs to send.
   bool bounced = false;                   // The office has failed to commit a run, so no more may follow it.
+  bool is_full = false;                   // For its last run. Each job then gets a verdict of its own.
 
  protected:
   Jobs waiting;  // Only the queue changes it.

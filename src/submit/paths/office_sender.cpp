@@ -58,7 +58,7 @@ bool OfficeSender::pack_run(Lock& lock, ColumnState& column) {
   std::uint64_t lines = 0;
   const auto takes = [&](const Job& job) {
     const bool first = std::exchange(lines, lines + job.lines) == 0;
-    return (first || lines <= most_lines) && carries(job);
+    return (first || (lines <= most_lines && !column.is_full)) && carries(job);
   };
   JobRun& jobs = runs_.emplace_back(UndecidedRun{&column, {}, column.undecided == 0}).jobs;
   jobs = rows_.take(lock, column, Job::Place::offered, std::min(outbox.room(), most), takes);
@@ -119,7 +119,22 @@ KeptFates OfficeSender::decide(Lock& lock, std::span<const RunVerdict> verdicts,
   return to_keep;
 }
 
-// A visit finds out which of the jobs a full column has room for, and words the error of a deleted one.
+// Senders that all queued for a full column's lock would keep out whoever is to truncate it. So the verdict
+// is the answer for a lone job, and the jobs of a longer run go again one by one.
+RunAnswer OfficeSender::answer_for_full(UndecidedRun& run) {
+  ColumnState& column = *run.column;
+  column.is_full = true;
+  column.tries = {};
+  column.queued_for = {};
+  column.bounced = run.jobs.size() > 1 || run.jobs.any_abandoned();
+  if (column.bounced) return RunAnswer::not_committed();
+  return RunAnswer::not_committed(
+      Error(Errc::column_full, text("the column '", column.entry().name, "' is full: the row needs ",
+                                    run.jobs.front().lines * kLineBytes, " bytes, and fewer are free")));
+}
+
+// A visit packs a dataset, and words the errors of a deleted column and of a job that no truncation would let
+// in.
 RunAnswer OfficeSender::answer_for(UndecidedRun& run, const RunVerdict& verdict, Time now) const {
   ColumnState& column = *run.column;
   if (verdict.kind == RunVerdict::committed) {
@@ -128,11 +143,12 @@ RunAnswer OfficeSender::answer_for(UndecidedRun& run, const RunVerdict& verdict,
     const std::uint64_t period = kRunsToASpareRoom * column.spare_lines;
     if (period != 0 && verdict.position / period != column.last_tail.tail / period) column.spare_lines = 0;
     column.last_tail = {.tail = verdict.position};
+    column.is_full = false;
     column.queued_for = {};
     column.patient_turns = pacing::kPatientTurns;
     return {.outcome = Outcome::committed, .by_steward = true};
   }
-  column.bounced = true;
+  const bool follows_a_bounce = std::exchange(column.bounced, true);
   if (verdict.kind == RunVerdict::in_doubt) {
     run.jobs.leave_unplaced(/*dirty=*/false);
     return RunAnswer::in_doubt(run.jobs.front().offer_token);
@@ -140,6 +156,9 @@ RunAnswer OfficeSender::answer_for(UndecidedRun& run, const RunVerdict& verdict,
   // The queue may get them back much later, and a caller who left meanwhile would have a token with no
   // verdict.
   for (Job& job : run.jobs) job.seal(Job::Fate::left_out);  // [bounce-is-no]
+  if (verdict.kind == RunVerdict::full && !column.entry().dataset &&
+      run.jobs.front().lines <= column.least_capacity)
+    return follows_a_bounce ? RunAnswer::not_committed() : answer_for_full(run);
   Tries& tries = column.tries;
   tries.bounced_since = std::min(tries.bounced_since, now);
   if (run.fresh) ++tries.bounces;

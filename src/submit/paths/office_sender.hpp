@@ -74,6 +74,7 @@ class OfficeSender {
   bool pack_run(Lock& lock, ColumnState& column);
   // False if it has no runs.
   bool cut(Time now);
+  static RunAnswer answer_for_full(UndecidedRun& run);
   RunAnswer answer_for(UndecidedRun& run, const RunVerdict& verdict, Time now) const;
   void end_oldest_run(Lock& lock, const RunAnswer& answer, Time now);
   void let_go(Lock& lock, ColumnState& column, Time now);
