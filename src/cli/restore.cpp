@@ -116,8 +116,9 @@ class RestoreCommand {
       refuse_early(pool, here_, options_);
       files_.note(pool_id_, pool_losses_);
     };
+    if (!is_copy_) jobs_to_end_ = OldJobs::all;
     const auto rewrite = [&](Pool& pool) {
-      if (!is_copy_) end_old_jobs(system_platform(), pool);
+      dismiss_jobs(pool);
       rewrite_table(pool);
     };
     restore_file(path_, open_, rewrite, look);
@@ -146,10 +147,10 @@ class RestoreCommand {
     // Servers that are out of service may have a copy. A file that has only been served has no stamp to say.
     const bool original = remote ? in_service : !is_copy_ || is_served_original_;
     if (original && in_service) refuse_if_in_own_job(*open_pool(url, open_));
+    jobs_to_end_ = original ? OldJobs::all : OldJobs::orphaned;
     files_.note(pool_id_, pool_losses_);
     word::restore_pool(url, open_, [&](Pool& pool, auto...) {
-      // Every life is revoked by now, and a second try could not tell whose the jobs are.
-      end_old_jobs(system_platform(), pool, original ? OldJobs::all : OldJobs::orphaned);
+      dismiss_jobs(pool);  // Even if it is refused now, since a second try could not tell whose they are.
       refuse_losses_in(pool, "Its data is unchanged, but its servers take no clients until a restore ends");
       rewrite_table(pool);
     });
@@ -185,7 +186,7 @@ class RestoreCommand {
   }
 
   static void refuse_if_in_own_job(Pool& pool) {
-    if (is_in_an_old_job(system_platform(), pool)) refuse_own_job();
+    if (is_in_an_old_job(pool)) refuse_own_job();
   }
 
   // For a pool that nobody else can write.
@@ -203,12 +204,16 @@ class RestoreCommand {
          lines_of(losses), state, ". Put back a better copy, or run this again with --accept-loss");
   }
 
-  // The jobs go first, in case it is cut short, and again from a table that could not be read until then.
+  // Every life must have been revoked.
+  void dismiss_jobs(Pool& pool) const {
+    if (jobs_to_end_) end_old_jobs(system_platform(), pool, *jobs_to_end_);
+    forget_old_jobs(pool);
+  }
+
   void rewrite_table(Pool& pool) {
     RegionNotes notes(here_, pool);
-    forget_old_jobs(pool);
     restored_ = restore_table(system_platform(), pool, notes, options_);
-    forget_old_jobs(pool);
+    dismiss_jobs(pool);  // Those that a damaged header has hidden until now.
   }
 
   // With those of any restore that was cut short.
@@ -248,6 +253,7 @@ class RestoreCommand {
   RestoreOptions options_;
   bool is_copy_ = false;
   bool is_served_original_ = false;
+  std::optional<OldJobs> jobs_to_end_;
   std::uint64_t pool_id_ = 0;      // Of servers. Their table cannot be read while they are out of service.
   std::vector<Loss> pool_losses_;  // Those that servers and marks know of, and the table does not show.
   Restored restored_;

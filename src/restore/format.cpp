@@ -46,8 +46,7 @@ FoundFloors floors_in(Pool& pool, Fabric& fabric, const Layout& layout) {
 OldTable table_in(Pool& pool) {
   const std::unique_ptr<Fabric> fabric = observe_as_current(system_platform(), pool);
   const Layout layout = read_layout(*fabric, pool.spec());
-  return {layout.salt(), floors_in(pool, *fabric, layout), has_every_write(pool),
-          is_in_an_old_job(system_platform(), pool)};
+  return {layout.salt(), floors_in(pool, *fabric, layout), has_every_write(pool), is_in_an_old_job(pool)};
 }
 
 // Its peers go on until they are revoked, so it needs a margin even if they have been granted nothing yet.

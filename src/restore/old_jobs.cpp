@@ -6,7 +6,6 @@
 #include "fabric/access.hpp"
 #include "fabric/job_line.hpp"
 #include "membership/seats.hpp"
-#include "migrate/preview.hpp"
 #include "platform/job_inquiry.hpp"
 #include "platform/proc.hpp"
 #include "region/header.hpp"
@@ -26,7 +25,10 @@ std::map<Seat, Occupant> unswept_occupants(Fabric& fabric, const Layout& layout)
   return unswept;
 }
 
-std::vector<OldJob> jobs_in(Platform& platform, Fabric& fabric, const Layout& layout, OldJobs which) {
+// Every format has the same occupants. A preview of an older one would fail while it has peers, or retired
+// seats.
+std::vector<OldJob> jobs_in(Platform& platform, Fabric& fabric, const PoolSpec& spec, OldJobs which) {
+  const Layout layout = read_header(fabric, spec).layout;
   std::vector<OldJob> jobs;
   for (const auto& [seat, occupant] : unswept_occupants(fabric, layout)) {
     const std::optional<JobName> job = JobName::of_peer(occupant.name_in(layout));
@@ -39,10 +41,10 @@ std::vector<OldJob> jobs_in(Platform& platform, Fabric& fabric, const Layout& la
 
 }  // namespace
 
-bool is_in_an_old_job(Platform& platform, Pool& pool) {
+bool is_in_an_old_job(Pool& pool) {
   const Result<bool> inside = attempt([&] {
-    const std::unique_ptr<Fabric> fabric = observe_as_current(platform, pool);
-    const Layout layout = read_layout(*fabric, pool.spec());
+    const std::unique_ptr<Fabric> fabric = pool.observe();
+    const Layout layout = read_header(*fabric, pool.spec()).layout;
     const auto includes_me = [&](const auto& seated) {
       const Occupant& occupant = seated.second;
       const std::optional<JobName> job = JobName::of_peer(occupant.name_in(layout));
@@ -60,7 +62,7 @@ void refuse_own_job() {
 }
 
 std::vector<OldJob> read_old_jobs(Platform& platform, Fabric& fabric, const PoolSpec& spec) {
-  return jobs_in(platform, fabric, read_header(fabric, spec).layout, OldJobs::all);
+  return jobs_in(platform, fabric, spec, OldJobs::all);
 }
 
 void forget_old_jobs(Pool& pool) {
@@ -90,10 +92,8 @@ void end_old_jobs(std::span<const OldJob> jobs) {
 }
 
 void end_old_jobs(Platform& platform, Pool& pool, OldJobs which) {
-  const Result<std::vector<OldJob>> jobs = attempt([&] {
-    const std::unique_ptr<Fabric> fabric = observe_as_current(platform, pool);
-    return jobs_in(platform, *fabric, read_layout(*fabric, pool.spec()), which);
-  });
+  const Result<std::vector<OldJob>> jobs =
+      attempt([&] { return jobs_in(platform, *pool.observe(), pool.spec(), which); });
   if (jobs || jobs.is(Errc::unavailable)) end_old_jobs(jobs.value());
 }
 

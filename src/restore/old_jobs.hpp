@@ -29,7 +29,7 @@ void end_old_jobs(std::span<const OldJob> jobs);
 void forget_old_jobs(Pool& pool);
 
 // Such a process would be killed half way, so it is refused before anything has changed. Not for a copy.
-bool is_in_an_old_job(Platform& platform, Pool& pool);
+bool is_in_an_old_job(Pool& pool);
 [[noreturn]] void refuse_own_job();
 
 }  // namespace fablock::detail

@@ -8,7 +8,7 @@ import time
 import pytest
 
 from cgroups import needs_cgroups
-from files import copy
+from files import copy, flip
 from known import known_bug, needs_namespaces, needs_root, promised
 from machines import empty_the_memory
 from peers import CONTAINER, STUCK, Peer
@@ -20,6 +20,7 @@ SHAPE = "--peers", 8, "--domains", 64, "--size", "256M"  # A served region keeps
 ACCEPTING_TOOLS = pytest.mark.parametrize("tool", [["restore", "--accept-loss"], ["init", "--force", *SHAPE]],
                                           ids=["restore", "format"])
 
+HEADER = 2 << 20  # Its place in the file.
 USER, OTHER = 61211, 61212  # They own nothing.
 WAITING = "sleep 600 & echo $PPID; wait"
 # Each step starts the next and exits, until the test takes its file away.
@@ -156,6 +157,14 @@ def test_restore_of_refused_file_spares_command(scene, tool):
     server.process.end(signal.SIGTERM)
     lose_marks(scene, region)
     scene.fablock(*tool, "--above", 2**32, region)
+    promised(job.gone(), "the command goes on")
+
+
+def test_restore_of_damaged_header_spares_command(scene):
+    job = Job(scene, region := scene.region())
+    job.kill_guardians()
+    flip(region, HEADER, 200)
+    scene.fablock("restore", "--accept-loss", "--above", 9, region)
     promised(job.gone(), "the command goes on")
 
 

@@ -224,7 +224,8 @@ TEST(Jobs, PeersOfOneJobStopEachOther) {
 }
 
 // Gives whether the command of the first region's job outlives the jobs that `named_in` shows.
-bool outlives_a_seat(const std::string& region, const std::string& named_in) {
+bool outlives_a_seat(const std::string& region, const std::string& named_in,
+                     const std::function<void(Pool&, const Layout&)>& then = nullptr) {
   const auto layout_of = [](Pool& pool) { return read_layout(*pool.observe(), pool.spec()); };
   const ProcessId keeper = system_platform().process();
   const JobName job = JobName::of_keeper(layout_of(*open_pool(region, {})).salt(), keeper, 0);
@@ -235,8 +236,20 @@ bool outlives_a_seat(const std::string& region, const std::string& named_in) {
   const auto pool = open_pool(named_in, {});
   write_occupant(*pool->administer(), layout_of(*pool), 0,
                  {kLifeStep, keeper, "", JobName::lifeline_for(getpid(), 0)});
+  if (then) then(*pool, layout_of(*pool));
   end_old_jobs(system_platform(), *pool);
   return is_unharmed(*command);
+}
+
+// A format has retired every seat by the time that it looks for jobs.
+TEST_F(Suspects, FormatSparesOlderReleasesCommand) {
+  const std::string region = folder_.file("older");
+  Table::format(region, small_table()).value();
+  EXPECT_FALSE(outlives_a_seat(region, region, [](Pool& pool, const Layout& layout) {
+    write_header(*pool.administer(), layout.geometry(), Format::version_4);
+    for (Seat seat = 0; seat < layout.seats(); ++seat)
+      pool.revoke(seat, {kRetiredLife, kNoSeat, Cause::by_operator});
+  }));
 }
 
 TEST_F(Suspects, SeatNamesAnotherRegionsJob) {
