@@ -84,12 +84,18 @@ def with_index(source: Any) -> object:
     index = getattr(source, "index", None) if "pandas" in _makers(source) else None
     if index is None:
         return source
-    for name in index.names:
-        if name is not None and name in source and not _is_a_copy(source[name], index.get_level_values(name)):
+    evenly_spaced = []
+    for name in (name for name in index.names if name is not None):
+        if index.names.count(name) > 1:
+            raise InvalidArgument(f"two levels of the index are named '{name}'")
+        level = index.get_level_values(0 if index.nlevels == 1 else name)  # A name may be a number.
+        if name in source and not _is_a_copy(source[name], level):
             raise _differing_index(name)
-    if type(index).__name__ != "RangeIndex":
+        if name not in source and type(level).__name__ == "RangeIndex":
+            evenly_spaced.append(name)
+    if not evenly_spaced:
         return source
-    return source.reset_index() if index.name is not None and index.name not in source else source
+    return source.reset_index(level=None if index.nlevels == 1 else evenly_spaced)
 
 
 def batches_of(reader: Any) -> Callable[[], object]:

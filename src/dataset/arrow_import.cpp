@@ -72,25 +72,27 @@ bool is_unnamed_index(std::string_view name) {
   return name.starts_with("__index_level_") && name.ends_with("__");
 }
 
-// pandas exports an index of evenly spaced numbers only as metadata, in JSON. This gives the name of such an
-// index, as JSON spells it, unless it has none or a column has the same.
+// pandas exports each level of an index that has evenly spaced numbers only as metadata, in JSON. This gives
+// the name of the first such level, as JSON spells it, that has a name and no column of the same.
 std::optional<std::string_view> index_without_values(const ArrowSchema& schema) {
   constexpr std::string_view kBeforeName = R"("kind": "range", "name": )";
   const std::span fields = fields_of(schema);
   const std::string_view json = metadata_of(schema, "pandas").value_or("");
-  const std::size_t at = json.find(kBeforeName);
-  if (at == std::string_view::npos) return {};
-  std::string_view rest = json.substr(at + kBeforeName.size());
-  if (rest.starts_with("null")) return {};
-  const char end = rest.starts_with('"') ? '"' : ',';  // A name may be a number.
-  if (end == '"') rest.remove_prefix(1);
-  std::size_t size = 0;
-  while (size < rest.size() && rest[size] != end) size += rest[size] == '\\' ? 2 : 1;
-  const std::string_view name = rest.substr(0, size);
-  const bool is_a_column =
-      json.find(text(R"("field_name": ")", name, "\"")) != std::string_view::npos ||
-      std::ranges::any_of(fields, [&](const ArrowSchema* field) { return name_of(*field) == name; });
-  return is_a_column ? std::nullopt : std::optional(name);
+  for (std::size_t at = json.find(kBeforeName); at != std::string_view::npos;
+       at = json.find(kBeforeName, at + 1)) {
+    std::string_view rest = json.substr(at + kBeforeName.size());
+    if (rest.starts_with("null")) continue;
+    const char end = rest.starts_with('"') ? '"' : ',';  // A name may be a number.
+    if (end == '"') rest.remove_prefix(1);
+    std::size_t size = 0;
+    while (size < rest.size() && rest[size] != end) size += rest[size] == '\\' ? 2 : 1;
+    const std::string_view name = rest.substr(0, size);
+    const bool is_a_column =
+        json.find(text(R"("field_name": ")", name, "\"")) != std::string_view::npos ||
+        std::ranges::any_of(fields, [&](const ArrowSchema* field) { return name_of(*field) == name; });
+    if (!is_a_column) return name;
+  }
+  return {};
 }
 
 Shape import_shape(const ArrowSchema& schema) {

@@ -168,6 +168,19 @@ def test_an_evenly_spaced_index_counts_only_where_pyarrow_would_restore_it(table
     assert stored(counts) == {"user": list(range(9))}
 
 
+def test_second_range_level_stored_as_nulls(table):
+    sales = table.dataset("sales", {"order": "int64", "cents": "int64"})
+    serial, plain = pandas.RangeIndex(10, 13, name="order"), pandas.DataFrame({"cents": [5, 9, 2]})
+    sales.append(frame := plain.set_index(serial, append=True))
+    sales.append(plain.set_axis(pandas.MultiIndex.from_arrays([plain.index, serial])))
+    sales.append(pandas.concat({7: plain.set_axis(serial)}))
+    with pytest.raises(errors.InvalidArgument, match="'order' was a pandas index"):
+        sales.append(pa.table(frame))
+    with pytest.raises(errors.InvalidArgument, match="two levels"):
+        sales.append(plain.set_axis(pandas.MultiIndex.from_arrays([[1, 5, 2], serial], names=["order"] * 2)))
+    assert stored(sales) == {"order": [10, 11, 12] * 3, "cents": [5, 9, 2] * 3}
+
+
 def test_half_float_column_that_is_the_index_crashes_append(table):
     levels = table.dataset("levels", {"level": "float16"})
 
