@@ -2,27 +2,29 @@
 
 #include <bit>
 
+#include "platform/shared_clock.hpp"
 #include "table/holder.hpp"
 
 namespace fablock::detail {
 namespace {
 
-// The second note of a hold's line has its holder's kernel, its end on that kernel's clock, and its length.
+// The second note of a hold's line has the name of its holder's clock, its end on that clock, and its length.
 // So no two holds of one life are alike, and a release that is tried again cannot clear the next.
 RetentionLines::Note note_of_time(Platform& platform, const RetentionLines& lines, Address line, Time until) {
   const Duration length = std::max(until - platform.now(), Duration{});
-  return lines.seal(line + sizeof(RetentionLines::Note),
-                    {platform.process().kernel, static_cast<std::uint64_t>(until.time_since_epoch().count()),
-                     static_cast<std::uint64_t>(length.count())});
+  return lines.seal(
+      line + sizeof(RetentionLines::Note),
+      {shared_clock_name(platform), static_cast<std::uint64_t>(until.time_since_epoch().count()),
+       static_cast<std::uint64_t>(length.count())});
 }
 
 bool is_over(Peer& peer, const RetentionLines& lines, Address line, const RetentionLines::Note& note) {
   const auto words = lines.unseal(line + sizeof note, note);
   if (!words) return false;
-  const auto [kernel, end, length] = *words;
+  const auto [clock, end, length] = *words;
   const Time now = peer.platform().now();
-  const Time latest =
-      kernel == peer.platform().process().kernel ? Time(Duration(end)) : Deadline(Duration(length)).from(now);
+  const Time latest = clock == shared_clock_name(peer.platform()) ? Time(Duration(end))
+                                                                  : Deadline(Duration(length)).from(now);
   return now >= peer.timekeeping.holds.note_end(line, note.checksum, latest);
 }
 

@@ -3,9 +3,10 @@ import asyncio
 import time
 
 import fablock
+import pytest
 from fablock import aio
 
-from known import needs_namespaces, promised, promised_outcome
+from known import needs_namespaces, promised, promised_outcome, works
 from links import Link, serve_stripes
 from peers import CONTAINER, STUCK, Peer
 from scene import PATIENCE, eventually, within
@@ -24,6 +25,19 @@ def dataset_with_a_row(scene, region):
     events = scene.enter_context(fablock.Table(region)).dataset("events", {"text": "string"}, 64 << 20)
     events.append(("first",))
     return events
+
+
+def test_time_namespace_ends_hold_early(scene):
+    """The writer's steady clock is a day ahead of the holder's."""
+    own_clock = "unshare", "--time", "--fork", "--kill-child", "--monotonic", "86400"
+    if not works(*own_clock, "true"):
+        pytest.skip("needs time namespaces")
+    dataset_with_a_row(scene, region := scene.region())
+    holder, writer = Peer(scene, region, lease=600), Peer(scene, region, inside=own_clock, lease=600)
+    holder.run("held = table.dataset('events').snapshot(hold=3600)")
+    promised_outcome(writer.attempt("table.dataset('events').drop_before(1)"), "Busy", bug="done")
+    holder.run("held.release()")
+    eventually(lambda: writer.attempt("table.dataset('events').drop_before(1)") == "done")
 
 
 def test_paused_holder_outlasts_its_hold(scene):
