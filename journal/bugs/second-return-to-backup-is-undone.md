@@ -1,6 +1,6 @@
 # second-return-to-backup-is-undone
 
-State: partly fixed.
+State: fixed.
 
 **Who found it.** A model that followed the manual's recipes.
 
@@ -19,8 +19,8 @@ The first try left one old file and one empty mirror stuck after the operator ha
 
 **Cost.** None.
 
-**What is left.** An era is the restore's date, or else above the last that the place's marks remember. So a restore on a new machine whose clock is behind the earlier restore is not told apart.
-`test_second_return_to_backup_is_undone_by_a_clock_that_is_behind` is an expected failure.
+**A clock that is behind.** An era is the restore's date, or else above the last that the place's marks remember. So that first fix missed a restore on a new machine whose clock was behind. Now such a file refuses every other era, and the dates only choose the wording. It accepts the era of a term that it has adopted itself, so that a restart in the middle of a founding goes on. `test_second_return_to_backup_is_undone_by_a_clock_that_is_behind` is the test.
 
-Refusing every other era, and not only earlier ones, would need no clock. It was weighed, and not tried. A restore through the URL also begins a later era, so a mirror that comes back with its file from before the founding would then be refused, and its message would point at the two good files.
-Telling those two cases apart seems to need the founding restore's number in each report, which changes the protocol.
+The price is one wait that was not needed: a mirror comes back with its file from before the founding, after a restore through the URL has begun a later era. Its report and those of the others are just as after a clock that was behind, so it waits, and the message gives both ways on. The other two go on serving.
+
+Two restores in the same millisecond of their clocks still share an era. And once the new stripe is founded, a file of the given-up one that is put back outranks it, if its era is the later. Neither has been shown, and the second needs the restore's own name in each report.

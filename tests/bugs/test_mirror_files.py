@@ -5,7 +5,7 @@ import socket
 import pytest
 
 from files import copy, overwrite, watching_departures
-from known import known_bug, promised
+from known import promised
 from machines import Machine
 from mirrors import Mirrors, unpack
 from scene import FABLOCK, eventually
@@ -111,7 +111,6 @@ def test_second_return_to_backup_is_undone(scene, left):
     assert scene.fablock("cat", mirrors.start(1, 2).settle().url, "c") == "saved\n"
 
 
-@known_bug
 def test_second_return_to_backup_is_undone_by_a_clock_that_is_behind(scene):
     """The second restore runs on a new machine, where no mark remembers the first."""
     mirrors = Mirrors(scene).init().start().settle()
@@ -132,8 +131,13 @@ def test_second_return_to_backup_is_undone_by_a_clock_that_is_behind(scene):
     scene.fablock("restore", "--above", 2000, mirrors.files[0], env=machine.own["env"] | behind)
     mirrors.start()
     eventually(lambda: "another region" in mirrors.said(0) or mirrors.settled())
-    if "another region" not in mirrors.said(0):
-        promised(scene.fablock("cat", mirrors.url, "c") == "saved\n", "the restored file was refilled")
+    promised("another region" in mirrors.said(0), mirrors.look())
+    for number in 1, 2:
+        mirrors.stop(number)
+    for number in 1, 2:
+        mirrors.files[number].unlink()
+    url = mirrors.start(1, 2).settle().url
+    assert scene.fablock("cat", url, "c", **machine.own) == "saved\n"
 
 
 @pytest.mark.parametrize("left", [[1, 2], [2]], ids=["two", "one"])

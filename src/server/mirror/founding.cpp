@@ -64,6 +64,14 @@ bool Founding::replaces(const Report& other) const {
   return !founded_ && replica_.has_log() && era != 0 && era < era_of_file();
 }
 
+// Eras are dates, so a later one may only show that this file's restore had a clock that was behind.
+bool Founding::may_replace(const Report& other) const {
+  const Term own =
+      std::max({era_of_file(), era_of(kFirstMirroredTerm), era_of(replica_.saved().ballot.term)});
+  return !founded_ && replica_.has_log() && replica_.store().was_mapped() && era_of_file() != 0 &&
+         era_of(other.remains.term) > own;
+}
+
 bool Founding::is_new_beside_empty(const Report& other) const {
   const bool is_empty = other.remains.index == 0 && other.pledged == 0 && !other.vouches_for(self_);
   return !founded_ && replica_.has_log() && era_of_file() != 0 && is_empty;

@@ -12,6 +12,7 @@
 //                alone when the first copy ends, and that copy has all that it committed so.
 //   5. Left over. Restored copies of one backup are one region, and Raft would refill a new one from the logs
 //                of an earlier one. So it does not speak to their mirrors until they have been emptied.
+//                No clock can say which is the earlier, so that holds for every other era.
 #pragma once
 
 #include "server/mirror/group_reports.hpp"
@@ -42,6 +43,8 @@ class Founding {
 
   // Whether this file has been restored since that mirror's stripe was founded, and has founded none itself.
   bool replaces(const Report& other) const;
+  // The same may be so, or else this is an old file of that mirror's stripe. Only the operator can tell.
+  bool may_replace(const Report& other) const;
   // An empty mirror may only be repeating the starts that such a one recalls, by which this file would look
   // old. So they count only once the third has reported, and is no such one.
   bool may_repeat_left_over(const Report& other) const;

@@ -83,12 +83,15 @@ void Mirror::on_report(ConnectionId connection, const Report& report, View body)
   const auto [last_write, address] = ReportBody::decode(report, body);
   const StoreOptions& store = replica_.store().options();
   const bool foreign = report.region != store.label.id;
-  const bool left_over = !raft_ && founding_.replaces(report);
+  const bool in_doubt = !raft_ && founding_.may_replace(report);
+  const bool left_over = in_doubt || (!raft_ && founding_.replaces(report));
   const bool misplaced = report.stripe != store.stripe || report.mirror >= kMirrors || report.mirror == self_;
   if (foreign || misplaced || left_over) {
     if (!foreign && !misplaced) founding_.note_left_over(report);
     refused_ = text("the server at ", address, " is mirror ", report.mirror, " of stripe ", report.stripe,
                     foreign     ? " of another region, or only one of the two files is a backup"
+                    : in_doubt  ? " of another region, which another restore made. That has a later date, so "
+                                  "empty this mirror instead, unless its restore's clock was behind"
                     : left_over ? " of another region, which an earlier restore of this backup made"
                                 : "");
     links_.send_on(connection, this->report(), std::as_bytes(std::span(addresses_[self_])));
