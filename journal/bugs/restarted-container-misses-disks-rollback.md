@@ -1,6 +1,6 @@
 # restarted-container-misses-disks-rollback
 
-State: open.
+State: partly fixed.
 
 Found by a model that tried the known issues and limits on real processes.
 
@@ -10,4 +10,6 @@ Found by a model that tried the known issues and limits on real processes.
 
 **What was tried.** Take run A, in which the container is killed at the moment of the snapshot, and run B, in which it confirms a row first and is killed before its next visit to the state folder. After the rollback the file, its mark and the state folder are the same in both, and the memory is empty in both. The next peer must go on after A, which is a plain killed container. So it goes on after B. Only a write to the state folder before each confirmation makes the two differ. That was built once, and [a frozen](frozen-state-disk-revokes-peers.md) or [failed](failed-state-disk-kills-peers.md) home disk then cost every peer its locks. The part that differs is caught: a snapshot that is more than a second old, and any snapshot if `/dev/shm` lasts, now under any user, path or state folder.
 
-**Test.** `test_restarted_container_misses_disks_rollback` is the expected failure.
+**Fix, in part.** A write now wakes the marks' thread, which copies the counts of writes into the state folder's mark. Nobody waits for that. It then rests for 50 times as long as that took, and at most 20 ms. So only the writes of the last few milliseconds have no witness, where it was up to a second. It costs a busy peer about 2% of a core, and an idle one a wake-up for each heartbeat.
+
+**Test.** `test_restarted_container_notices_writes_between_two_visits` is for that part. `test_restarted_container_misses_disks_rollback` is the expected failure.

@@ -79,6 +79,7 @@ class StripeServer::Parts {
     if (options_.restores_a_copy) marks_->stage();
     store.watch = [this] {
       if (!file_->medium().still_named()) fail(Errc::bad_region, options_.region, " was deleted or replaced");
+      marks_->look_at_file();
     };
     store.table_id = stamped_table_id(file_->medium());
     if (!secret_) {

@@ -1,11 +1,13 @@
 """A command does not start while one runs under an earlier file of the region's name."""
 import os
 import shutil
+import subprocess
 
 import pytest
 
-from known import known_bug, promised, promised_outcome
+from known import promised, promised_outcome
 from peers import Peer
+from scene import eventually
 from servers import Server
 
 SMALL = dict(name="live/region", peers=4, domains=8, size="16M")
@@ -40,8 +42,8 @@ def test_recreated_file_runs_two_commands(scene, way):
 @pytest.mark.parametrize("way", [
     "os.unlink(region)",
     "os.rename(other, region)",
-    pytest.param("os.rename(region, region + '.old'); os.rename(other, region)",
-                 marks=known_bug(steady=False)),
+    "os.rename(region, region + '.old'); os.rename(other, region)",
+    "os.link(region, region + '.old'); os.unlink(region)",
 ])
 def test_appends_confirmed_into_deleted_file(scene, way, row, backend):
     (scene.folder / "live").mkdir()
@@ -71,3 +73,24 @@ def test_a_deleted_files_guards_are_lost_once_the_name_is_formatted_again(scene)
     os.unlink(region)
     scene.region(**SMALL)
     promised(peer.attempt("guard.write(0, b'late'); guard.check()") != "done", "the old guard still works")
+
+
+@pytest.mark.parametrize("options", [[], ["--memory"]], ids=["disk", "memory"])
+@pytest.mark.parametrize("source", ["/dev/null", "backup", "own copy"])
+def test_overwritten_file_still_confirms(scene, source, options):
+    """The server is paused meanwhile, so it never sees the file half written."""
+    region = scene.region(peers=4, domains=8, size="16M")
+    server = Server(scene, region, *options).start()
+    peer = Peer(scene, server.url)
+    peer.run("events = table.column('events'); events.append(b'first')")
+    other = scene.folder / source
+    if source == "backup":
+        scene.fablock("backup", server.url, other)
+    elif source == "own copy":
+        subprocess.run(["cp", "--sparse=always", region, other], check=True)
+    peer.run("events.append(b'second')")
+    server.process.pause()
+    subprocess.run(["cp", "--sparse=always", other, region], check=True)
+    server.process.resume()
+    promised(peer.attempt("events.append(b'after', 1)") != "done", "a row was confirmed")
+    eventually(lambda: "written over" in server.said())

@@ -1,15 +1,16 @@
 """A disk that went back is noticed by whatever on its machine remembers more, under any name and user."""
 import os
+import pathlib
 import shutil
 import signal
 
 import pytest
 
-from files import copy
+from files import copy, peek
 from known import known_bug, needs_root, promised
 from machines import Machine, empty_the_memory, twins_of
 from peers import Peer
-from scene import within
+from scene import eventually, within
 from servers import Server, url_of
 from volumes import fill, needs_volumes, small_disk
 
@@ -150,9 +151,28 @@ def test_status_vouches_for_unwritten_second_mark(scene, monkeypatch, served):
     expect_refused(use(scene, region, served=False))
 
 
+def test_restarted_container_notices_writes_between_two_visits(scene):
+    def counts_of_writes(file, page, tag_bits=0):
+        return [word >> tag_bits for word in memoryview(peek(file, page, 4096)).cast("Q")[8::8]]
+
+    disk = Machine(scene)
+    peer = Peer(scene, region := scene.region(name="machine/region", **SMALL))
+    peer.run("table.column('events').append(b'kept')")
+    peer.process.pause()
+    disk.snapshot()
+    peer.process.resume()
+    peer.run("table.column('events').append(b'lost')")
+    counted = sum(counts_of_writes(region, (2 << 20) - 8192))
+    [second_mark] = pathlib.Path(os.environ["XDG_STATE_HOME"]).rglob("files/*")
+    eventually(lambda: sum(counts_of_writes(second_mark, 0, tag_bits=16)) >= counted)
+    peer.process.end()
+    disk.go_back()
+    expect_refused(use(scene, region, served=False))
+
+
 @known_bug(steady=False)
 def test_restarted_container_misses_disks_rollback(scene):
-    """The state folder hears of a visit twice a second, which now and then falls between the two rows."""
+    """It shows only if the kill comes before the state folder has heard of the second row."""
     disk = Machine(scene)
     peer = Peer(scene, region := scene.region(name="machine/region", **SMALL))
     peer.run("table.column('events').append(b'kept')")

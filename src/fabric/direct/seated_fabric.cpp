@@ -182,7 +182,7 @@ bool SeatedFabric::is_here(const PoolFile& file, Seat seat, Life life) {
 
 void SeatedFabric::complete() {
   DirectFabric::complete();
-  file_.require_undeleted();
+  file_.require_named();
 }
 
 void SeatedFabric::check_access() {

@@ -191,7 +191,9 @@ Testimony Marks::read(Reach reach) const {
   if (beside) said.beside = *beside;
   if (said.beside) hear(*said.beside, path_);
   if (reach == Reach::all) {
-    for (const DistantMark& mark : {of_place(), of_file()}) hear(mark.read().value_or(Mark{}), mark.path());
+    hear(of_place().read().value_or(Mark{}), of_place().path());
+    const DistantMark second = of_file();
+    hear(said.counting.emplace_back(second.read().value_or(Mark{}), second).first, second.path());
     for (const DistantMark& mark : of_path_to_hear()) hear(mark.read().value_or(Mark{}), mark.path());
   }
   if (medium_.in_memory()) return said;
@@ -199,7 +201,7 @@ Testimony Marks::read(Reach reach) const {
     const std::optional<Mark> mark = twin.read();
     if (!mark) return false;
     hear(*mark, twin.path());
-    said.twins.emplace_back(*mark, twin);
+    said.counting.emplace_back(*mark, twin);
     return true;
   };
   const FileAccess access = medium_.access();

@@ -89,7 +89,7 @@ struct Testimony {
   std::optional<Mark> beside{};
   bool damaged = false;
 
-  std::vector<std::pair<Mark, DistantMark>> twins{};
+  std::vector<std::pair<Mark, DistantMark>> counting{};  // Those that may have counts of writes too.
   bool has_twin_of_place =
       false;  // If not, this user's memory has been emptied since the file was used here.
 
@@ -138,6 +138,8 @@ class Marks {
   OpenMarks write(const Mark& mark, Sync sync, Reach reach = Reach::all) const;
   // Those in the state folder alone, as far as they can be written.
   OpenMarks write_distant(const Mark& mark) const;
+  // The one there that goes by the file itself. Nothing if it is missing.
+  Descriptor open_of_file() const { return of_file().open(); }
   // The path's alone. A format gives the file that it has replaced its own rank here.
   void mark_path(const Mark& mark) const;
 

@@ -182,13 +182,27 @@ void PoolFile::admit(Life life, Life revoked) {
   const bool apart = write_backs_.value().needs_a_thread();
   if (apart) tending_ = std::make_unique<Errand>("fablock-disk", WriteBacks::kTendPeriod, tend);
   // The state folder's disk may stall, which no access and no heartbeat must feel.
+  const auto visit = [this, tend, apart, visits = 0U]() mutable {
+    if (fate_ != Fate::present) return;
+    if (++visits % kVisitsOfAReservation == 0) mapping_.forget_reservations();
+    if (!apart) tend();
+    visits_->tell_state_folder();
+  };
   distant_visits_ =
-      std::make_unique<Errand>("fablock-marks", kVisitPeriod, [this, tend, apart, visits = 0U]() mutable {
-        if (fate_ != Fate::present) return;
-        if (++visits % kVisitsOfAReservation == 0) mapping_.forget_reservations();
-        if (!apart) tend();
-        visits_->tell_state_folder();
-      });
+      std::make_unique<Errand>("fablock-marks", kVisitPeriod, visit, wrote_, [this] { tell_of_writes(); });
+  awaits_a_write_ = true;
+}
+
+// It rests afterwards, so that a busy peer spends only a small share of a core on this.
+void PoolFile::tell_of_writes() const {
+  constexpr int kRestPerEffort = 50;
+  constexpr std::chrono::milliseconds kLongestRest{20};
+  Platform& platform = system_platform();
+  const Time began = platform.now();
+  awaits_a_write_ = true;
+  if (fate_ == Fate::present) visits_->tell_state_folder_of_writes();
+  const Time now = platform.now();
+  platform.sleep_until(now + std::min<Duration>(kRestPerEffort * (now - began), kLongestRest));
 }
 
 void PoolFile::require_no_server() const {
@@ -199,6 +213,7 @@ void PoolFile::require_no_server() const {
 void PoolFile::count_write(Seat seat) const {
   if (!visits_) return;
   const bool counted = visits_->count_write(seat);
+  if (awaits_a_write_ && awaits_a_write_.exchange(false)) wrote_.raise();
   if (is_lost()) fate_ = Fate::lost;
   if (Fate present = Fate::present; counted || !fate_.compare_exchange_strong(present, Fate::replaced))
     return;
@@ -226,12 +241,10 @@ void PoolFile::require_present(Errc code) const {
   if (joined_) keep_visits_rising(now);
 }
 
-// A file that never had a name may still have a path, as in /proc.
-void PoolFile::require_undeleted() const {
-  struct stat status {};
-  if (!visits_ || fstat(medium_.descriptor(), &status) != 0 || status.st_nlink != 0) return;
-  if (Fate present = Fate::present; !medium_.still_named())
-    fate_.compare_exchange_strong(present, Fate::replaced);
+void PoolFile::require_named() const {
+  if (!visits_ || medium_.still_named()) return;
+  Fate present = Fate::present;
+  fate_.compare_exchange_strong(present, Fate::replaced);
   require_present(Errc::revoked);
 }
 

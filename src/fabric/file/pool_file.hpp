@@ -6,6 +6,8 @@
 #include "fabric/file/revocation_word.hpp"
 #include "fabric/file/write_backs.hpp"
 #include "fabric/file/writers_lock.hpp"
+#include "platform/signal.hpp"
+#include "platform/system.hpp"
 #include "platform/this_process.hpp"
 
 namespace fablock::detail {
@@ -110,9 +112,9 @@ class PoolFile {
   // Fails with `code` once the file has been deleted, moved, overwritten or cut short, or its disk has
   // refused a write. It looks a few times a second.
   void require_present(Errc code) const;
-  // A life calls it before it confirms anything. It fails with Errc::revoked at once if the file has lost its
-  // last name, which only a system call can tell.
-  void require_undeleted() const;
+  // A life calls it before it confirms anything. It fails with Errc::revoked at once if the path no longer
+  // leads to the file, which only a system call can tell.
+  void require_named() const;
   // Whether the mapping, or that of a mark, has been given up.
   bool is_lost() const { return mapping_.lost() || (visits_ && visits_->lost_a_mark()); }
   // Whether this is the same file and pool as that one, and no older than it was last seen to be.
@@ -138,6 +140,7 @@ class PoolFile {
   Fate look_for_file() const;
   void keep_visits_rising(Duration now) const;
   bool note_visits(Duration now) const;
+  void tell_of_writes() const;
 
   Medium medium_;
   const Label label_;
@@ -158,6 +161,8 @@ class PoolFile {
   mutable std::atomic<std::uint64_t> visits_seen_ = 0;
   mutable std::atomic<Duration> visits_rose_at_{};
   mutable std::atomic<Fate> fate_ = Fate::present;
+  mutable std::atomic<bool> awaits_a_write_ = false;  // The marks' thread does, and so wants `wrote_` raised.
+  mutable Signal wrote_{system_platform()};
   std::unique_ptr<Errand> distant_visits_, tending_;
 };
 

@@ -38,7 +38,7 @@ std::optional<Doubt> Visits::doubt_by(const Testimony& said, std::uint64_t marke
   std::optional<Doubt> doubt = said.doubt({rank, marked_at, 0, stints, floors});
   if (doubt && doubt->shows_later_state()) return doubt;
   if (said.beside && lacks_writes(*said.beside, said.path)) return Doubt{Doubt::Kind::outranked, said.path};
-  for (const auto& heard : said.twins) {
+  for (const auto& heard : said.counting) {
     const Result<bool> lacks = attempt([&] { return lacks_writes(heard.first, heard.second.open()); });
     if (lacks && *lacks) return Doubt{Doubt::Kind::outranked, heard.second.path()};
   }
@@ -157,6 +157,11 @@ void Visits::add(Vouched vouched, Marks::Reach reach) const {
 
 void Visits::tell_state_folder() const {
   marks_.write_distant(mark_after(testimony_for_latest(Vouched::yes, Marks::Reach::all)));
+}
+
+void Visits::tell_state_folder_of_writes() const {
+  if (const Descriptor file = marks_.open_of_file())
+    put_write_counts(file, {.pool_id = label_.id, .rank = {restore_number(medium_)}}, counts_);
 }
 
 void Visits::hand_over() const { marks_.write(mark_after(marks_.read()), Marks::Sync::yes); }

@@ -2,8 +2,8 @@
 //
 // Its count is of visits: each join and each close adds one, and so does a peer that stays, once a second or
 // more often. Between visits, each write is counted in its seat's line of the file, and then in that line of
-// the near marks, which are mapped. None of this is synced, since a file that was open is refused after a
-// restart in any case.
+// the near marks, which are mapped. The state folder hears of those a moment later. None of this is synced,
+// since a file that was open is refused after a restart in any case.
 #pragma once
 
 #include "fabric/file/label.hpp"
@@ -35,6 +35,8 @@ class Visits {
   void add(Vouched vouched, Marks::Reach reach) const;
   // Tells the state folder of the count as it is. It may wait for that disk.
   void tell_state_folder() const;
+  // The same for the counts of writes, which a container's twins do not outlast.
+  void tell_state_folder_of_writes() const;
   // Fails if this user may not write the mark beside the file.
   void require_writable() const { marks_.require_writable(); }
   // Tells the mark of the file without counting a visit, for a server that takes it over.

@@ -39,6 +39,14 @@ bool has_later_writes(const Descriptor& mark_file, const Mark& mark, CountPage f
   return true;
 }
 
+void put_write_counts(const Descriptor& mark_file, const Mark& mark, CountPage file) {
+  const std::uint64_t tag = tag_of(mark);
+  std::array<Line, kCountLines - 1> marked{};
+  for (std::size_t line = 1; line < kCountLines; ++line) marked[line - 1][0] = tagged(file[line].count, tag);
+  if (pwrite(mark_file.get(), marked.data(), sizeof marked, kLineBytes) < 0)
+    fail_errno("cannot write a mark");
+}
+
 MarkedWrites::~MarkedWrites() {
   faults_.reset();
   if (page_ != nullptr) munmap(page_, kMarkBytes);

@@ -20,6 +20,9 @@ using CountPage = std::span<CountLine, kCountLines>;
 // Whether the mark, which must be of this very file, has counted a write that the file has not.
 bool has_later_writes(const Descriptor& mark_file, const Mark& mark, CountPage file);
 
+// Gives such a mark the file's counts, without mapping it. A writer that was held up may lower them.
+void put_write_counts(const Descriptor& mark_file, const Mark& mark, CountPage file);
+
 // A mark's page, mapped. Until it follows one, it remembers nothing.
 class MarkedWrites {
  public:

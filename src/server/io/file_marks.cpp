@@ -17,6 +17,7 @@ FileMarks::FileMarks(StripeFile& file, std::uint32_t stripe, std::optional<std::
       stint_(system_platform().random() | 1),
       table_floors_(std::move(table_floors)),
       siblings_(medium_, disk_, file.label(), stripe),
+      tally_(medium_, stripe),
       mark_{.pool_id = file.label().id, .floors = testimony_.floors} {}
 
 void FileMarks::stage() {
@@ -24,6 +25,10 @@ void FileMarks::stage() {
   mark_.staged = !testimony_.damaged && std::ranges::all_of(testimony_.of_this_pool, [](const auto& heard) {
     return heard.first.staged;
   });
+}
+
+void FileMarks::look_at_file() {
+  if (const std::unique_lock lock(mutex_, std::try_to_lock); lock) tally_.require_unchanged();
 }
 
 std::optional<std::string> FileMarks::mark_of_later_copy(const Claim& copy) const {
@@ -51,6 +56,7 @@ std::uint64_t FileMarks::begin_stint(std::span<const Stint> earlier) {
 
 void FileMarks::save(CopyRank rank) {
   const std::lock_guard lock(mutex_);
+  tally_.raise();
   if (mark_.written.stint == 0 || rank.restore > mark_.rank.restore) mark_.written = last_write_at(rank);
   mark_.rank = std::max(mark_.rank, rank);
   write();
@@ -92,6 +98,7 @@ void FileMarks::make_missing_marks() {
 // A mark that the power takes back is only behind the file, which is allowed.
 void FileMarks::note_flush(std::uint64_t end, bool writes) {
   const std::lock_guard lock(mutex_);
+  tally_.raise();
   if (writes && !writes_stamped_) {
     disk_.write_through(taken_writes_offset(), word::message(std::uint64_t{1}));
     writes_stamped_ = true;

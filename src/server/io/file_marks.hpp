@@ -6,6 +6,7 @@
 #include "server/core/stripe_marks.hpp"
 #include "server/io/siblings.hpp"
 #include "server/io/stripe_file.hpp"
+#include "server/io/write_tally.hpp"
 
 namespace fablock::detail::server {
 
@@ -17,6 +18,8 @@ class FileMarks final : public StripeMarks {
 
   // For a server that only a restore will use. Its marks say that nothing has been used here, if that is so.
   void stage();
+  // Fails if the file has been written over. It does not wait for a flush, which looks for itself.
+  void look_at_file();
 
   const Testimony& testimony() const override { return testimony_; }
   std::optional<std::string> mark_of_later_copy(const Claim& copy) const override;
@@ -46,6 +49,7 @@ class FileMarks final : public StripeMarks {
 
   std::mutex mutex_;
   Siblings siblings_;
+  WriteTally tally_;
   Mark mark_;
   std::vector<Stint> recent_;
   OpenMarks open_;
