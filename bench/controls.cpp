@@ -86,7 +86,9 @@ std::unique_ptr<Protocol> make_broken_lock() { return std::make_unique<Control<B
 
 void trust_the_record(const Domain& domain) {
   OpenDomain& open = *Access::open(domain);
-  open.bind(open.peer().tenure(kNever), kNever)->attachment.get<ColumnMemory>().trusts_the_record = true;
+  const std::shared_ptr<Holding> holding = open.bind(open.peer().tenure(kNever), kNever);
+  holding->on_disk = false;
+  holding->attachment.get<ColumnMemory>().checked_tail_in = 1;
 }
 
 }  // namespace fablock::bench

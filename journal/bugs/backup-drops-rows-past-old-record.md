@@ -1,6 +1,6 @@
 # backup-drops-rows-past-old-record
 
-State: partly fixed.
+State: fixed.
 
 **Who found it.** A model that tested backups, `check` and the moves of mirrors.
 
@@ -14,4 +14,6 @@ State: partly fixed.
 
 **Cost.** By path, one more read for each copy of a column that is made with no lock.
 
-**What is left.** `--no-locks` cannot tell a record that is one hold behind from a holder who has yet to commit. That scene is an expected failure.
+**One hold behind.** At first `check` and `--no-locks` could not tell such a record from a holder who has yet to commit. But whoever enters a free record says so in its slot before it stores a row, and until the record has moved on. So rows of the next epoch, with no such slot and a record that has not changed meanwhile, prove that the page went back. That reads every seat's slot, and only when such rows are there. The test's scene with one hold now passes, and so does that of `test_check_passes_page_that_went_back`.
+
+If the page does show a holder, it is that of a crash before the commit: see [page-that-went-back-repeats-epochs](page-that-went-back-repeats-epochs.md).

@@ -16,4 +16,15 @@ Found by a model that ran the journal's own list of known losses.
 
 **Cost.** By path, two reads for each life and column, one of them under the lock.
 
-**What is left.** A life that already has the column open does not look again, and nor does a steward by path. Nor does a bare lock if the page is from before the column's first row, since that read would take a page of memory for every unused domain. For a domain with no rows no fix is possible, since the region is byte for byte that of a history with no later grant. `test_page_that_went_back_repeats_epochs_of_a_domain_with_no_rows` is the expected failure.
+**Peers that have the domain open.** On a disk, every grant of a column that has had rows now reads past its tail, and so does the first row of each hold in any other. A life also refuses an epoch that is not above its own last one there, which covers a domain with no rows. `test_page_that_went_back_passes_a_peer_that_has_the_column_open` and `test_page_that_went_back_repeats_a_peers_own_epoch` are the tests. It costs one read for each such grant. Looking only at a hold's first row would not do, since a bare lock spends the epoch that shows a loss of one hold.
+
+**What cannot be told from an ordinary history.**
+
+| The page | The ordinary history with the same file |
+|---|---|
+| Is of a domain with no rows, and no life that had a later grant comes back | The same peers joined and left, and took no such grant. A grant writes only that domain's lines and its peer's counts. The marks count writes, but so many heartbeats give the same count |
+| Shows a holder, and only that hold's rows lie past the tail | That holder was killed, or left, between storing its row and its commit. The next owner is told that the domain is dirty |
+
+Only a second copy of each record, on another page and written before each grant and receipt, would make those differ. The table has no room for one, and both pages can go back. `test_page_that_went_back_repeats_epochs_of_a_domain_with_no_rows` is the expected failure.
+
+**What is left, and could be told.** A bare lock does not look if the page is from before the column's first row, since that read would take a page of memory for every unused domain. A steward looks only once it has taken the column, and gives it up to a sender. That spends three epochs, so a loss of up to three holds then passes for an abandoned draft.

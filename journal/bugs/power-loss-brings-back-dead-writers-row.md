@@ -16,4 +16,12 @@ Found by a model that recorded the core under faults, by reading. It was shown l
 
 **Cost.** None outside a restore.
 
-**What is left.** Only the cuts in the head line are used, and a draft that is abandoned logs none. Within one hold no rule could tell: the disk is that of a history in which the abandoned row was the one committed. So the restore cannot name it either. Only the writer could prevent it, by erasing an abandoned draft and syncing that before the next row, or by keeping a line of each draft back until its commit. The second adds a write to every commit. Neither is built. `test_power_loss_brings_back_abandoned_draft` is the expected failure.
+**Abandoned drafts.** Such a draft logs no cut, and within one hold no rule of the restore could tell: the disk is that of a history in which the abandoned row was the one committed. So the writer prevents it. By path on a disk, each grant of a column reads the line at its tail. If rows lie there that no cut accounts for, their headers are erased and synced before the next row is stored. A second draft in one hold does the same to the first. A steward leaves such a column to a sender.
+
+`PowerLossAfterADraft` has the tests, for the same hold, the next one and a transaction. They replace `test_power_loss_brings_back_abandoned_draft`, which had no drafts and so took the frame out of the writer's sight. The steward's part has no test of its own.
+
+It costs one more read for each grant of a column on a disk, and a sync under the lock after each abandoned draft. Keeping a line of each draft back until its commit would need no sync, but adds a write to every commit.
+
+**A trap.** A draft's header survives if a plain write begins just after it. Erasing it would then change plain bytes, so a domain that has any is left alone.
+
+**What is left.** A dead writer's rows are not erased, so that no reclaim waits for the disk. They come back unnamed if the head line has since lost their cut to later ones, or if the writer was a steward. So can a draft that a truncation has zeroed, with no sync, before the next row. The first is the test's expected failure, and the others were found by reading.

@@ -4,9 +4,30 @@
 
 #include "catalogue/frame_header.hpp"
 #include "fabric/access.hpp"
+#include "lock/census.hpp"
+#include "membership/seats.hpp"
 #include "platform/fail.hpp"
 
 namespace fablock::detail {
+namespace {
+
+// A torn record may hide a grant.
+bool still_stands(const LostCommits& column, const Record& record) {
+  Cell cell(column.layout.domain(column.entry.index).record(), column.layout.salt());
+  return unpack<Record>(cell.read(column.fabric)) == record && !cell.torn();
+}
+
+// Whoever enters a free record says so in its slot before it stores a row, and until the record has moved on.
+// The next life in its seat inherits that.
+bool shows_no_holder(const LostCommits& column, const Record& record) {
+  if (record.owned || record.let_go()) return false;
+  const Census census = take_census(
+      column.fabric, column.layout, {&column.entry.index, 1}, every_seat(column.layout),
+      [](Seat) { return Life{0}; }, Depth::every_slot)[0];
+  return census.record == record && census.holders.empty() && census.damage.empty();
+}
+
+}  // namespace
 
 bool LostCommits::has_rows_past(std::uint64_t tail, Epoch epoch) const {
   if (pool.costs().network) return false;
@@ -26,22 +47,27 @@ bool LostCommits::has_rows_past(std::uint64_t tail, Epoch epoch) const {
   return false;
 }
 
-// An office keeps a column's epochs in its journal, and a torn record may hide a grant.
+// An office keeps a column's epochs in its journal.
 bool LostCommits::went_back(const Record& record) const {
-  if (record.delegated() || !has_rows_past(tail_of(record.cargo), record.holder_epoch() + 1)) return false;
-  Cell cell(layout.domain(entry.index).record(), layout.salt());
-  return unpack<Record>(cell.read(fabric)) == record && !cell.torn();
+  const std::uint64_t tail = tail_of(record.cargo);
+  if (record.delegated() || !has_rows_past(tail, record.holder_epoch())) return false;
+  return (has_rows_past(tail, record.holder_epoch() + 1) || shows_no_holder(*this, record)) &&
+         still_stands(*this, record);
 }
 
 Epoch LostCommits::first_sound_epoch(const Record& record) const {
-  if (record.delegated() || !has_rows_past(tail_of(record.cargo), record.holder_epoch())) return 0;
-  return went_back(record) ? std::numeric_limits<Epoch>::max() : record.holder_epoch() + 1;
+  const std::uint64_t tail = tail_of(record.cargo);
+  if (record.delegated() || !has_rows_past(tail, record.holder_epoch())) return 0;
+  const bool is_sure = has_rows_past(tail, record.holder_epoch() + 1) && still_stands(*this, record);
+  return is_sure ? std::numeric_limits<Epoch>::max() : record.holder_epoch() + 1;
 }
 
 Error LostCommits::error() const {
-  return {Errc::corrupt,
-          text("the record of the column '", entry.name,
-               "' is older than its rows, so its disk has lost a write: run `fablock restore`")};
+  return {
+      Errc::corrupt,
+      text(
+          "the record of the domain '", entry.name,
+          "' is older than its rows or its last grant, so its disk has lost a write: run `fablock restore`")};
 }
 
 }  // namespace fablock::detail

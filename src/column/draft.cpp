@@ -42,7 +42,7 @@ Guard& decider_of(std::span<Guard> guards) { return *std::ranges::min_element(gu
 
 Position store_row(Owner& owner, Bytes row, FrameHeader header = {}, Position link = 0) {
   owner.ring.fabric.catch_up(owner.ring.entry.extent.address);
-  owner.note_draft(owner.tail() + frame_lines(row.size() + (link != 0 ? kLinkBytes : 0)));
+  owner.begin_draft(owner.tail() + frame_lines(row.size() + (link != 0 ? kLinkBytes : 0)));
   return owner.store(owner.tail(), header, row, link);
 }
 

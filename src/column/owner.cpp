@@ -127,17 +127,22 @@ void Owner::resume_erasure() {
 
 void Owner::prepare_for_rows(Time deadline) {
   repair(deadline);
-  require_no_lost_commits();
+  check_past_tail();
   if (tail() != ring.entry.origin || ring.entry.dataset || ring.capacity() == 0) return;
   const Position first = first_position();
   if (first != tail() && !holding_.blank().was_written(grant().epoch))
     holding_.hold().commit(cargo_with(first));
 }
 
-void Owner::require_no_lost_commits() {
-  if (memory.trusts_the_record) return;
-  if (holding_.lost_commits().has_rows_past(tail(), grant().epoch)) holding_.condemn_record(holding_.hold());
-  memory.trusts_the_record = true;
+// Memory loses no writes by itself, so there a life looks only once.
+void Owner::check_past_tail() {
+  if (holding_.on_disk ? memory.checked_tail_in == grant().epoch : memory.checked_tail_in != 0) return;
+  if (holding_.nothing_past_tail_in != grant().epoch) {
+    if (holding_.lost_commits().has_rows_past(tail(), grant().epoch))
+      holding_.condemn_record(holding_.hold());
+    erase_leftover_rows();
+  }
+  memory.checked_tail_in = grant().epoch;
 }
 
 Position Owner::first_position() const {

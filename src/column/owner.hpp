@@ -27,7 +27,7 @@ struct ColumnMemory {
       written{};  // Covers the plain bytes that this grant has written since it last counted a rewrite.
   std::uint64_t rewrites = 0;
   bool expects_promises = false;  // The head line is known to say so.
-  bool trusts_the_record = false;
+  Epoch checked_tail_in = 0;      // The last grant that has been prepared for rows.
   std::uint64_t lives_ended = 0;  // In the whole table, when it last looked for an erasure that was left.
   bool left_an_erasure = false;   // It found one then, and had no time to finish it.
 };
@@ -83,6 +83,8 @@ class Owner {
   void store_frames(Position at, Bytes frames);
   // Says that this grant will store rows up to there.
   void note_draft(Position end);
+  // The same, for rows that start at the tail, and so take the place of any earlier draft.
+  void begin_draft(Position end);
   // For rows that a full disk has refused. It ends the draft, and frees the whole pages that it may have
   // taken.
   void give_up_draft();
@@ -137,8 +139,9 @@ class Owner {
   // `at` are stored.
   void drop_for_room(Position at, Position end);
   void drop_at_once(Position head);
-  // Once in a life, before its first row. See lost_commits.hpp.
-  void require_no_lost_commits();
+  // Before a grant's first row. See lost_commits.hpp, and leftover_rows.cpp.
+  void check_past_tail();
+  void erase_leftover_rows();
   void adopt_rows_of_the_dead();
   void adopt_erasure_of_the_dead();
   // Empty if there is nothing to erase.

@@ -5,6 +5,7 @@
 
 #include "column/cuts.hpp"
 #include "column/damage.hpp"
+#include "column/gaps.hpp"
 #include "column/owner.hpp"
 #include "table/guard_call.hpp"
 
@@ -23,12 +24,16 @@ constexpr int kHexadecimal = 16;
        " has been deleted, or lost in a restore");
 }
 
-bool is_withdrawn(const Ring& ring, Position position, const FrameHeader& header) {
-  if (header.partner == 0) return false;
+// A restore may have withdrawn a row whose header is intact, or left the rest of it damaged. That is no
+// answer either way, unless an erasure explains it.
+bool is_in_force(const Owner& owner, Position position, const FrameHeader& header) {
+  const bool was_restored = owner.grant().epoch >= kLeastRestoredEpoch;
+  if (header.partner == 0 && !was_restored) return true;
   std::vector<std::byte> frame(frame_lines(header.size) * kLineBytes);
-  ring.read(position, frame);
-  const auto body = decode_body(ring, position, frame);
-  return body && body->withdrawn();
+  owner.ring.read(position, frame);
+  const auto body = decode_body(owner.ring, position, frame);
+  if (!body && was_restored && position >= owner.bounds().head) fail_no_row(owner.ring, position);
+  return !body || !body->withdrawn();
 }
 
 // The token's hold wrote a row at its position, which the tail has passed. The row that is there is either
@@ -40,7 +45,7 @@ bool has_row(const Owner& owner, const Token& token, const HoldsEnd& end) {
     if (header->epoch != token.epoch) return false;
     // A restore takes a dataset's append out by moving the head past its frame, which is erased only later.
     if (ring.entry.dataset && !end.sure && token.position < owner.bounds().head) fail_dropped(ring);
-    return !is_withdrawn(ring, token.position, *header);
+    return is_in_force(owner, token.position, *header);
   }
   const Bounds bounds = owner.bounds();
   if (token.position < bounds.head) {
@@ -56,6 +61,8 @@ std::optional<Position> find_offer(const Owner& owner, const Costs& costs, const
                                    const Offered& offer, const HoldsEnd& end) {
   const Result<std::optional<Position>> found =
       attempt([&] { return search_rows(owner.ring, owner.bounds(), hold, offer.name, end); });
+  if (found && *found && owner.grant().epoch >= kLeastRestoredEpoch)
+    return has_row(owner, token_at(hold, **found), end) ? *found : std::nullopt;
   if (!found.is(Errc::corrupt) || hold.position >= owner.bounds().head) return *found;
   const Verdict verdict = search_verdicts(owner.ring, costs, hold, offer, end.tail);
   if (verdict.kind == Verdict::unreadable) fail_dropped(owner.ring);

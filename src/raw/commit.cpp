@@ -271,7 +271,7 @@ class Commit {
     const bool linked = &column != &partner;
     const FrameHeader header{.decider = column.redo.decider, .partner = linked ? partner.entry().index : 0};
     Position end = owner.tail();
-    owner.note_draft(column.redo.bounds.tail);  // First, since a store that fails has spoilt any Draft too.
+    owner.begin_draft(column.redo.bounds.tail);  // First, since a store that fails has spoilt any Draft too.
     for (const Bytes row : column.share->rows)
       end = owner.store(end, header, row, linked ? partner.redo.bounds.tail : 0);
     owner.ring.publish(owner.tail(), end);

@@ -1,5 +1,6 @@
 #include "steward/served_columns.hpp"
 
+#include "catalogue/lost_commits.hpp"
 #include "column/annex.hpp"
 #include "column/gaps.hpp"
 #include "column/promise.hpp"
@@ -27,12 +28,18 @@ std::uint64_t most_lines_used(const Bounds& bounds, std::uint64_t capacity) {
   return may_have_gaps(bounds.head, bounds.tail) ? (distance - 1) % capacity + 1 : capacity;
 }
 
+// For Owner::prepare_for_rows() to erase or to report. Only an office has the epoch just below `held`.
+bool is_anothers_row(const std::optional<FrameHeader>& header, Epoch held) {
+  return header && !header->promises && header->epoch != held - 1 && header->epoch != held;
+}
+
 }  // namespace
 
 ServedColumns::ServedColumns(Term& term, std::function<bool(Seat, Life)> known_revoked)
     : platform_(term.platform()),
       map_(term.map()),
       erases_in_turns_(!term.pool().costs().network),
+      on_disk_(LostCommits::can_happen(term.pool())),
       locks_(term.platform(), term.pool(), term.fabric(), map_,
              {std::bind_front(&ServedColumns::admit, this), std::move(known_revoked)}),
       retention_(term),
@@ -121,6 +128,7 @@ void ServedColumns::move_in(ServedColumn& column, Time now) {
     column.limit -= std::min<Position>(column.limit, kManifestLines);
   }
   column.state = held.dirty() ? State::checking : State::ready;  // [dirty-tail]
+  if (on_disk_) column.state = State::checking;
   if (column.state == State::checking) to_check_.push_back(&column);
 }
 
@@ -188,7 +196,9 @@ void ServedColumns::see_checks(Time now) {
     if (of_openings || column->state != State::checking) continue;
     const Line line = line_of(batch_, read);
     const FrameHome home{map_.salt(), column->index, column->generation};
-    if (line == Line{} || decider_named_by(home, column->held->tail(), line) == 0) {
+    const Position tail = column->held->tail();
+    const bool needs_an_owner = on_disk_ && is_anothers_row(decode_header(home, tail, bytes_of(line)), epoch);
+    if (!needs_an_owner && (line == Line{} || decider_named_by(home, tail, line) == 0)) {
       column->state = State::ready;
     } else {
       refuse(*column, now);

@@ -17,7 +17,7 @@ namespace fablock::detail {
 struct ServedColumn {
   enum class State : std::uint8_t {
     absent,
-    checking,  // It is held and dirty, and its tail has yet to be looked at.
+    checking,  // It is held, and is dirty or on a disk. Its tail has yet to be looked at.
     ready
   };
 
@@ -132,6 +132,7 @@ class ServedColumns {
   Platform& platform_;
   const OfficeMap map_;
   const bool erases_in_turns_;
+  const bool on_disk_;
   OfficeColumns locks_;
   std::deque<ServedColumn> columns_;
   // Its indices all leave that remainder.

@@ -11,7 +11,8 @@ namespace fablock::detail {
 
 Holding::Holding(std::shared_ptr<Peer> peer, std::shared_ptr<Tenure> tenure, DomainEntry entry,
                  std::weak_ptr<LatestEntry> latest)
-    : peer_(std::move(peer)),
+    : on_disk(LostCommits::can_happen(tenure->member->pool)),
+      peer_(std::move(peer)),
       tenure_(std::move(tenure)),
       latest_(std::move(latest)),
       entry_(std::move(entry)),
@@ -71,7 +72,7 @@ bool Holding::keep(Hold hold, Time deadline) {
     alive.value();
     fail_deleted();
   }
-  if (grant.epoch < first_sound_epoch_) condemn_record(hold);
+  if (record_went_back(grant)) condemn_record(hold);
   shared_ = grant.epoch > std::exchange(existed_at_, grant.epoch) + 1;
   // A dead writer's phase would keep readers with no lock out for the whole of this hold.
   if (phase_of(grant.cargo) == Phase::writing && !may_await_a_row(grant.cargo))
@@ -79,6 +80,18 @@ bool Holding::keep(Hold hold, Time deadline) {
   hushes_at_grant_.store(tenure_->member->hush.heard(), std::memory_order_relaxed);
   hold_.emplace(std::move(hold));
   return true;
+}
+
+// A read past the tail of a domain with no rows would take a page of memory for every unused one.
+bool Holding::record_went_back(const Grant& grant) {
+  if (grant.epoch < first_sound_epoch_) return true;
+  if (!on_disk) return false;
+  first_sound_epoch_ = grant.epoch + 1;
+  const std::uint64_t tail = tail_of(grant.cargo);
+  if (tail == entry_.origin) return false;
+  if (lost_commits().has_rows_past(tail, 0)) return lost_commits().has_rows_past(tail, grant.epoch);
+  nothing_past_tail_in = grant.epoch;
+  return false;
 }
 
 LostCommits Holding::lost_commits() const {

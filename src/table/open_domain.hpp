@@ -80,6 +80,8 @@ class Holding : public std::enable_shared_from_this<Holding> {
   // Leaves a chore to one of the peer's tasks.
   void do_later(Chore rest);
 
+  bool on_disk;                    // See LostCommits::can_happen().
+  Epoch nothing_past_tail_in = 0;  // The last grant that began with no frame at its tail, if it looked.
   Attachment attachment;
   Epoch writing_in = 0;                  // The last grant whose own record has said that it writes.
   Epoch repaired_in = 0;                 // The last grant in which its column was repaired.
@@ -99,6 +101,7 @@ class Holding : public std::enable_shared_from_this<Holding> {
   void finish_chore(Cargo cargo);
   // False unless some of it is left, which it has waited for in vain.
   bool work_in_turns(Chore& rest);
+  bool record_went_back(const Grant& grant);
   bool may_await_a_row(const Cargo& cargo) const;
   Grant as_left(Grant outcome) const;
   void note_annex(const Line& head);
@@ -116,7 +119,7 @@ class Holding : public std::enable_shared_from_this<Holding> {
   std::shared_ptr<Tie> tie_;
   std::shared_ptr<Notice> loss_notice_;
   Epoch existed_at_ = 0;
-  Epoch first_sound_epoch_ = 0;  // See LostCommits. It is as this life found it when it opened the domain.
+  Epoch first_sound_epoch_ = 0;  // See LostCommits. It is also above this life's last grant.
   std::atomic<std::uint32_t> hushes_at_grant_ = 0;
   bool shared_ = false;  // Others have had the domain between this grant and the last.
   Blank blank_{*tenure_->member, entry_};

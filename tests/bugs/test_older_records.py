@@ -3,7 +3,7 @@ import fablock
 import pytest
 
 from files import find_all, overwrite, peek
-from known import known_bug, promised
+from known import known_bug, promised, promised_outcome
 from peers import Peer
 from records import LINE, TABLE, record_of
 
@@ -54,11 +54,12 @@ def test_page_that_went_back_repeats_epochs(scene, later_holds):
     assert rows_of(region) == confirmed and scene.grant(region, "events")[0] > highest
 
 
-def test_check_passes_page_that_went_back(scene):
-    region, _, _ = region_whose_page_went_back(scene, 5)
+@pytest.mark.parametrize("later_holds, rows", [(1, "1 row"), (5, "5 rows")])
+def test_check_passes_page_that_went_back(scene, later_holds, rows):
+    region, _, _ = region_whose_page_went_back(scene, later_holds)
     status, said = scene.attempt("check", region)
     promised(status == 1 and "older than its rows" in said, said)
-    assert "5 rows" in scene.attempt("restore", region)[1]
+    assert rows in scene.attempt("restore", region)[1]
     scene.restore_with_loss(region)
     scene.fablock("check", region)
 
@@ -72,8 +73,8 @@ def test_backup_hides_old_record_from_append(scene):
     assert rows_of(region) == confirmed
 
 
-@pytest.mark.parametrize("later_holds, options", [
-    (1, []), (5, []), (5, ["--no-locks"]), pytest.param(1, ["--no-locks"], marks=known_bug())])
+@pytest.mark.parametrize("later_holds", [1, 5])
+@pytest.mark.parametrize("options", [[], ["--no-locks"]])
 def test_backup_drops_rows_past_old_record(scene, later_holds, options):
     region, _, _ = region_whose_page_went_back(scene, later_holds)
     scene.fablock("backup", *options, region, backup := scene.folder / "backup")
@@ -143,7 +144,8 @@ def test_offset_stored_ahead_of_a_drop_stays_too_high(scene):
     promised(Peer(scene, region).run("table.column('events').sources()") == {"log": 0}, "no row was dropped")
 
 
-def test_power_loss_brings_back_dead_writers_row(scene):
+@pytest.mark.parametrize("later_deaths", [0, pytest.param(8, marks=known_bug())])
+def test_power_loss_brings_back_dead_writers_row(scene, later_deaths):
     region = scene.region(domains=4, size="16M")
     writer = Peer(scene, region).holding("events")
     record = record_of(region, writer)
@@ -154,6 +156,10 @@ def test_power_loss_brings_back_dead_writers_row(scene):
     page = find_all(region, b"never committed")[0] // PAGE * PAGE
     on_disk = peek(region, page, PAGE)
     scene.fablock("append", region, "events", stdin="next")
+    for _ in range(later_deaths):
+        writer = Peer(scene, region).holding("events")
+        writer.run(f"guard.append(bytes({PAGE}))")
+        writer.process.end()
     overwrite(region, page, on_disk)
     status, said = scene.attempt("restore", region)
     promised(status == 65 and "never committed" in said, said)
@@ -184,17 +190,42 @@ def test_restore_drops_log_rows_and_keeps_their_offsets(scene):
     promised(rows.count("after the gap") == 1, rows)
 
 
-@known_bug
-def test_power_loss_brings_back_abandoned_draft(scene):
-    """Python has no drafts. So an append makes the frame, and all of that append is then undone."""
-    scene.fablock("append", region := scene.region(domains=256, size="64M"), "events", stdin="first")
-    page = find_all(region, b"first")[0] // PAGE * PAGE
-    table, rows = peek(region, TABLE, 1 << 20), peek(region, page, PAGE)
-    scene.fablock("append", region, "events", stdin="draft")
-    on_disk = peek(region, page, PAGE)
-    overwrite(region, TABLE, table), overwrite(region, page, rows)
-    scene.fablock("append", region, "events", stdin="next")
-    assert rows_of(region) == [b"first", b"next"]
-    overwrite(region, page, on_disk)
-    status, said = scene.attempt("restore", region)
-    promised(status == 65, said)
+@pytest.mark.parametrize("call", ["events.append(b'next')", "table.lock('events')"], ids=["append", "lock"])
+@pytest.mark.parametrize("later_holds", [1, 5])
+def test_page_that_went_back_passes_a_peer_that_has_the_column_open(scene, later_holds, call):
+    peer = Peer(scene, region := scene.region(domains=256, size="64M")).holding("events")
+    page = record_of(region, peer) // PAGE * PAGE
+    peer.run("guard.unlock(); events = table.column('events')")
+    old = peek(region, page, PAGE)
+    writer = Peer(scene, region)
+    writer.run(f"for _ in range({later_holds}): table.column('events').append(b'late')")
+    overwrite(region, page, old)
+    promised_outcome(peer.attempt(call), "Corrupt", bug="done")
+    for each in peer, writer:
+        each.process.end()
+    scene.restore_with_loss(region)
+    assert rows_of(region) == [b"row"] * 2 + [b"late"] * later_holds
+
+
+def test_page_that_went_back_repeats_a_peers_own_epoch(scene):
+    peer = Peer(scene, region := scene.region(domains=256, size="64M"))
+    peer.run("job = table.domain('job'); guard = job.lock()")
+    page = record_of(region, peer) // PAGE * PAGE
+    peer.run("guard.unlock()")
+    old = peek(region, page, PAGE)
+    peer.run("for _ in range(5): job.lock().unlock()")
+    overwrite(region, page, old)
+    promised_outcome(peer.attempt("job.lock()"), "Corrupt", bug="done")
+
+
+def test_settle_confirms_row_that_restore_left_damaged(scene):
+    writer = Peer(scene, region := scene.region(domains=4, size="64M"))
+    token = writer.run("table.column('events').append(b'MIDDLE'.center(20_000)).token")
+    sound = writer.run("table.column('events').append(b'sound').token")
+    writer.process.end()
+    [middle] = find_all(region, b"MIDDLE")
+    overwrite(region, middle // PAGE * PAGE, bytes(PAGE))
+    scene.restore_with_loss(region)
+    asker = Peer(scene, region)
+    assert asker.run(f"table.settle({sound!r})")
+    promised_outcome(asker.attempt(f"table.settle({token!r})"), "Corrupt", bug="done")

@@ -1,5 +1,6 @@
 // The power goes at many moments, and the disk keeps any mixture of the pages that were not synced.
 #include "fablock/raw.hpp"
+#include "fablock/source.hpp"
 #include "tests/dataset/ids.hpp"
 #include "tests/restore/unsynced_disk.hpp"
 
@@ -38,6 +39,86 @@ TEST_F(PowerLoss, LogsNextLapOvertakesItsBlock) {
 
 TEST_F(PowerLoss, LaterBlockHidesLogsSyncedRows) {
   expect_synced_rows_to_outlast(80, [](int batch) { return batch % 8 == 0 ? 60 : 1; });
+}
+
+using AfterDraft = std::function<void(Guard&, const Column&)>;
+
+struct PowerLossAfterADraft : testing::Test, Rig {
+  void expect_draft_to_stay_away(const AfterDraft& append_next) {
+    column("events").append(bytes("first")).value();
+    UnsyncedDisk disk(*this, "events");
+    {
+      const Column events(disk.open().domain("events").value());
+      Guard guard = events.domain().lock().value();
+      EXPECT_FALSE(Draft(guard, bytes("draft")).error());
+      disk.write_back();
+      append_next(guard, events);
+      disk.note_pages();
+    }
+    disk.lose_power(60, [&] {
+      std::ignore = restore();
+      const ColumnReader events = ColumnReader::open(path(), "events").value();
+      ASSERT_THAT(texts_of(events, {.skip_damage = true}), testing::Not(testing::Contains("draft")));
+    });
+  }
+};
+
+TEST_F(PowerLossAfterADraft, DoesNotBringItBackInTheSameHold) {
+  expect_draft_to_stay_away([](Guard& guard, const Column&) {
+    append(guard, bytes("next")).value();
+    guard.unlock().value();
+  });
+}
+
+TEST_F(PowerLossAfterADraft, DoesNotBringItBackInTheNextHold) {
+  expect_draft_to_stay_away([](Guard& guard, const Column& events) {
+    guard.unlock().value();
+    events.append(bytes("next")).value();
+  });
+}
+
+TEST_F(PowerLossAfterADraft, DoesNotBringItBackUnderATransaction) {
+  expect_draft_to_stay_away([](Guard& guard, const Column&) {
+    Transaction transaction;
+    transaction.append(guard, bytes("next"));
+    transaction.commit().value();
+    guard.unlock().value();
+  });
+}
+
+TEST_F(PowerLoss, LeavesNoSourceThatOpensAtAnOffsetWhichIsNotListed) {
+  column("events", 2 * kPage).append(bytes("first")).value();
+  UnsyncedDisk disk(*this, "events");
+  {
+    const Column events(disk.open().domain("events").value());
+    Column::Source log = events.source("log").value();
+    for (std::uint64_t offset = 1; offset <= 12; ++offset) {
+      log.append(bytes(std::string(1000, 'r')), offset).value();
+      disk.note_pages();
+      if (offset % 5 == 0) truncate_all(std::array{events}).value();
+    }
+  }
+  disk.lose_power(150, [&] {
+    std::ignore = restore();
+    const Column events = column("events");
+    const std::vector<SourceInfo> listed = events.sources().value();
+    ASSERT_EQ(events.source("log")->offset(), listed.empty() ? 0 : listed.front().offset);
+    ASSERT_TRUE(listed.empty() || listed.front().name == "log");
+  });
+}
+
+TEST_F(PowerLoss, PlainBytesBehindADraftsHeaderAreNotErased) {
+  std::ignore = column("plain");
+  UnsyncedDisk disk(*this, "plain");
+  const Domain plain = disk.open().domain("plain").value();
+  Guard guard = plain.lock().value();
+  EXPECT_FALSE(Draft(guard, bytes("draft")).error());
+  guard.write(32, bytes("kept")).value();
+  guard.unlock().value();
+  EXPECT_TRUE(Column(plain).append(bytes("row")).is(Errc::invalid_argument));
+  std::string found(4, ' ');
+  plain.lock()->read(32, std::as_writable_bytes(std::span(found))).value();
+  EXPECT_EQ(found, "kept");
 }
 
 }  // namespace

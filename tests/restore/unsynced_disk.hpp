@@ -4,6 +4,7 @@
 
 #include <random>
 
+#include "catalogue/offices.hpp"
 #include "table/assemble.hpp"
 #include "tests/restore/rig.hpp"
 #include "tests/restore/watched_pool.hpp"
@@ -18,8 +19,11 @@ class UnsyncedDisk {
     for (const detail::Address line :
          {rig.layout.domain(entry.index).record(), head_line(rig.layout, entry.index)})
       pages_[line / Rig::kPage * Rig::kPage];
-    for (std::uint64_t offset = 0; offset < entry.extent.size; offset += Rig::kPage)
-      pages_[entry.extent.address + offset];
+    const inspect::Region region(rig.path());
+    for (const detail::Extent part : {entry.extent, annex_extent(*region.fabric, rig.layout, entry.index)}) {
+      for (detail::Address at = part.address; at < part.address + part.size; at += detail::kLineBytes)
+        pages_[at / Rig::kPage * Rig::kPage];
+    }
     note_pages();
   }
 
@@ -36,8 +40,8 @@ class UnsyncedDisk {
     }
     moments_.push_back(pages_);
   }
-  // No loss of power comes before this.
-  void keep_power_so_far() { moments_.clear(); }
+  // The kernel has written every page.
+  void write_back() { sync({0, rig_.layout.stripe_bytes()}); }
 
   // For once the tables are closed. Each call of `judge` finds the region as some loss of power has left it.
   void lose_power(int times, const std::function<void()>& judge) const {
@@ -53,8 +57,6 @@ class UnsyncedDisk {
       judge();
     }
   }
-
-  int syncs() const { return syncs_; }
 
  private:
   using Page = std::vector<std::byte>;
@@ -72,7 +74,6 @@ class UnsyncedDisk {
   };
 
   void sync(detail::AddressRange range) {
-    ++syncs_;
     note_pages();
     for (auto& [address, versions] : pages_) {
       if (address < range.end && range.begin < address + Rig::kPage) versions = {versions.back()};
@@ -82,7 +83,6 @@ class UnsyncedDisk {
   const Rig& rig_;
   Pages pages_;
   std::vector<Pages> moments_;
-  int syncs_ = 0;
 };
 
 }  // namespace fablock::test
