@@ -15,7 +15,10 @@ A seventh, to queue only among few peers, fails from 8 peers on.
 **The rest of the fix.** The queue was never the trouble. On a crowded core an append that had been overtaken went on to *serve*, so the others left the queue to offer, missed the hold, and queued again. Now an append always queues, and on a crowded
 core it does not serve: see [convoys.md](../convoys.md#the-queue-was-not-the-trouble).
 
-**What is left.** One that leaves the queue to offer its row, and is not served, starts at the back, at most twice. `LeavingTheQueue.AppendThatIsNotServedIsPassedMoreThanNTimes` is an expected failure, in which up to 11 grants pass it among six peers.
+**Among long holds.** One that leaves the queue to offer its row, and is not served, starts at the back, at most twice. Among six peers that held for 120 ms, up to 11 grants passed it. On memory it now stays in the queue once a hold of over 20 ms has passed it, since such a holder will soon end any serving. The hold that it first met does not count, or a crowd behind one truncation would not be served. A limit of 1 ms worked too, but a holder that loses its core takes longer than that. With 32 appenders of one column on 4 cores of a busy machine, neither limit changed the rate beyond the noise. `LeavingTheQueue.AppendThatIsNotServedIsPassedMoreThanNTimes` shows that.
+
+**What is left.** Among shorter holds it still leaves, and up to 15 grants pass it: `LeavingTheQueue.AppendAmongShortHoldsIsPassedMoreThanNTimes` is an expected failure. Through servers nothing has changed. A commit on a slow disk looks like a long hold there, so by reading, appenders would keep each other in the queue and the steward out.
+A whole fix must make the offer before it leaves the queue, and withdraw only at the verdict. But a serving holder ends its hold for any waiter, so the slot would have to say that its waiter also offers. That changes the lock's protocol, and was not built.
 
 **Test.** `Order.AppendPassedMoreThanNTimes` and `test_crowded_append_passed_more_than_n_times`.
 

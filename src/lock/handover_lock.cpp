@@ -104,6 +104,7 @@ bool HandoverLock::lock(const Call& call) {
     const bool may_enter = poll();
     if (may_enter && try_enter()) return true;
     if (record_.holder_epoch() != pace.epoch()) {
+      if (queues) note_long_hold(pace.epoch());
       pace.moved(record_.holder_epoch(), queues ? view_.seats_ahead(record_.cursor) : 0);
       attempt_.behind_since = view_.now();
       if (attempt_.visit.passed != 0 && call.has_another_way && call.has_another_way()) return leave_queue();
@@ -265,7 +266,19 @@ bool HandoverLock::stays_outside() const {
 }
 
 bool HandoverLock::rows_are_taken() {
-  return (attempt_.visit.record && attempt_.visit.record->delegated()) || served_by_the_living();
+  if (attempt_.visit.record && attempt_.visit.record->delegated()) return true;
+  return !attempt_.keeps_its_place && served_by_the_living();
+}
+
+// A caller that leaves the queue to offer may miss that hold, and then its turn. Among peers that hold for
+// long this would cost it a slow round, and they soon end any serving. The hold that it first met does not
+// count, since a crowd that has gathered behind one needs to be served. Nor does it apply to a task, for
+// which no caller waits, or over a network, where a mere commit can take that long.
+void HandoverLock::note_long_hold(Epoch ended) {
+  constexpr std::chrono::milliseconds kLongHold{20};  // A holder that only loses its core is back sooner.
+  if (view_.tuning().network() || member_.platform.in_task() || ended <= attempt_.first_seen) return;
+  const bool was_one_hold = record_.holder_epoch() == ended + 1;
+  if (was_one_hold && view_.now() - attempt_.behind_since > kLongHold) attempt_.keeps_its_place = true;
 }
 
 // The record names no life. Unless the seat has an unswept death, it can only be the present one.

@@ -51,6 +51,7 @@ class HandoverLock final : public DomainLock {
     Seat turns_end = 0;       // The slots after this seat's, up to here, came with the last look.
     Epoch hurried = 0;        // The last epoch after the office's for which it has skipped its patience.
     AskingPace asking{};
+    bool keeps_its_place = false;  // It does not leave the queue for a holder that serves.
   };
   struct Tenancy {
     Time since{};
@@ -84,6 +85,7 @@ class HandoverLock final : public DomainLock {
   bool stays_outside() const;
   bool served_by_the_living();
   bool rows_are_taken();
+  void note_long_hold(Epoch ended);
   bool leave_queue();
   bool ask_office(const Call& call);
   bool needs_repair(Manner manner);

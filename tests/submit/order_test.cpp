@@ -239,11 +239,11 @@ TEST_F(Order, AppendPassedMoreThanNTimes) {
   scene.world.run_for(10ms);
 }
 
+constexpr int kLockers = 4, kPeers = kLockers + 2;
+
 // A submitter has queued behind long holds, and so serves once it has the lock. The append leaves the queue
 // for that hold, and then loses its core until the hold is over. Its own turn would have been the next.
-TEST(LeavingTheQueue, AppendThatIsNotServedIsPassedMoreThanNTimes) {
-  if (kSanitized) GTEST_SKIP() << "too slow under a sanitizer";
-  constexpr int kLockers = 4, kPeers = kLockers + 2;
+int most_grants_past_an_append(detail::Duration hold) {
   Scene scene(1, {.peers = kPeers, .domains = 4, .size = 64 << 20, .dead_after = 2s});
   std::array<const Peer*, kPeers> by_seat{};
   for (int joined = 0; joined < kPeers; ++joined) {
@@ -268,7 +268,7 @@ TEST(LeavingTheQueue, AppendThatIsNotServedIsPassedMoreThanNTimes) {
       while (!ended) {
         const Guard guard = domain.lock().value();
         ++grants;
-        peer->process.sleep_for(120ms);
+        peer->process.sleep_for(hold);
       }
     }));
   }
@@ -280,16 +280,28 @@ TEST(LeavingTheQueue, AppendThatIsNotServedIsPassedMoreThanNTimes) {
   });
   int most_grants = 0;
   for (int call = 0; call < 8; ++call) {
-    scene.world.run_for(call * 70ms);
+    scene.world.run_for(call * hold * 7 / 12);
     grants = 0;
     left_the_queue = false;
     column.append(bytes("mine")).value();
     EXPECT_LE(grants, left_the_queue ? 3 * kPeers : kPeers) << "a known issue has become worse";
     most_grants = std::max(most_grants, grants);
   }
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(most_grants, kPeers), "most_grants");
   ended = true;
   for (auto& rival : rivals) rival.get();
+  return most_grants;
+}
+
+TEST(LeavingTheQueue, AppendThatIsNotServedIsPassedMoreThanNTimes) {
+  if (kSanitized) GTEST_SKIP() << "too slow under a sanitizer";
+  EXPECT_LE(most_grants_past_an_append(120ms), kPeers);
+  EXPECT_LE(most_grants_past_an_append(30ms), kPeers);
+}
+
+TEST(LeavingTheQueue, AppendAmongShortHoldsIsPassedMoreThanNTimes) {
+  if (kSanitized) GTEST_SKIP() << "too slow under a sanitizer";
+  const int most_grants = most_grants_past_an_append(500us);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(most_grants, kPeers), "most_grants");
 }
 
 TEST_F(Order, AnAppendUnderAGuardGivesUpBehindItsOwnRowForSeveralColumns) {
