@@ -18,6 +18,8 @@ That left the first two appends after a steward or a serving holder had had the 
 
 **Cost.** On memory, blocking appends alone no longer bring a column to a steward. That was not measured.
 
-**What is left.** Appends that no holder can serve [kept the steward out](guarded-appenders-keep-steward-out.md), so for them the fix was undone. Through servers their first two after a steward still lose their turn: `LateSteward.GuardedAppendAfterAStewardLosesItsTurn` is an expected failure.
+**What is left.** Appends that no holder can serve [kept the steward out](guarded-appenders-keep-steward-out.md), so for them the fix was undone. Through servers their first two after a steward still lose their turn, if another peer's row has shown in the column in the last 10 s: `LateSteward.GuardedAppendToASharedColumnLosesItsTurn` is an expected failure. A column's only writer keeps no steward out, so it now queues at once. It knows that from where its own rows land.
 
-**Tests.** `test_append_resent_to_steward_loses_its_turn` and `LateSteward.FirstAppendAfterAStewardLosesItsTurn`.
+We first took only rows between two of the peer's own grants as a sign of other appenders, and forgot it at each steward's commit. The tests passed, but by reading, every truncation would then have cost a crowd two rounds of the lock before the steward came back. A sender cannot tell a queue of lockers from one of appenders, since a bounce gives only an epoch.
+
+**Tests.** `test_append_resent_to_steward_loses_its_turn`, `LateSteward.GuardedAppendAfterAStewardLosesItsTurn` and `LateSteward.FirstAppendAfterAStewardLosesItsTurn`.

@@ -18,4 +18,6 @@ Found by a model that tested promises 4 and 5.
 
 That changes D2, D4 and F2, so it needs `spec/office` and a search with two tables first. Until then the delay is the lesser harm.
 
+A second design was worked out against the code, and not built either. The sender's table hands each run to the guard's table, as one job of that table's own, so no line or protocol changes. But a caller that gives up needs the run's token, which only the other queue has. Both tables' closes, losses and waits for their own guards would also have to know of such jobs. Each slip there makes `settle` or a flush answer wrongly.
+
 **Test.** `LateSteward.UnrelatedGuardKeepsRowsFromSteward` is an expected failure. `GuardedSender.TakesTheLockForAnotherTablesGuard` requires today's route, so a fix has to change it.

@@ -43,9 +43,10 @@ class ColumnState {
   bool may_be_served = true;       // Nothing has shown otherwise since its last target, or its first use.
   bool has_long_lease = false;     // At its last visit this peer's lease was too long for it to serve.
   std::uint8_t patient_turns = 0;  // See pacing::kPatientTurns.
-  Duration queued_for{};           // At recent visits, unless a steward has committed since.
-  Epoch served_in = 0;             // The last hold that was seen to serve, which may have been this peer's.
-  std::uint64_t last_append = 0;   // The serial of the last job whose caller waits.
+  OwnRows own_rows;
+  Duration queued_for{};          // At recent visits, unless a steward has committed since.
+  Epoch served_in = 0;            // The last hold that was seen to serve, which may have been this peer's.
+  std::uint64_t last_append = 0;  // The serial of the last job whose caller waits.
 
   // For the paths that send parcels. The first three are the entry's, which lies in another page.
   const DomainIndex index = entry().index;

@@ -107,6 +107,8 @@ inline constexpr Duration kLongestCommit = 20ms;  // For that sum. A steward tha
 // where none can, they wait for the office as other rows do, for so many turns after a sign that only senders
 // want the column.
 inline constexpr std::uint8_t kPatientTurns = 2;
+// A column's only writer keeps no office out. It counts as that once no other's row has shown for so long.
+inline constexpr Duration kSharedFor = 10s;
 // On memory the senders give up one at a time, this far apart. The office never queues, and a queue of them
 // all would never empty, since each has to get a core in its turn.
 inline constexpr Duration kBetweenSendersThatQueue = 20ms;

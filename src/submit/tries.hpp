@@ -25,6 +25,19 @@ struct SeenTail {
   Position tail = 0;
 };
 
+// Whether a column takes other peers' rows too, from where this peer's have landed. It may err towards yes.
+class OwnRows {
+ public:
+  void note_commit(Position first, Position end, Time now) {
+    if (std::exchange(end_, end).value_or(first) != first) shared_until_ = now + pacing::kSharedFor;
+  }
+  bool are_among_others(Time now) const { return now < shared_until_; }
+
+ private:
+  std::optional<Position> end_;
+  Time shared_until_ = Time::min();
+};
+
 // A column's tries since one of its jobs was last decided.
 struct Tries {
   // Whether brief tries will not do, so that a thread or a task must wait for the column.

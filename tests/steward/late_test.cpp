@@ -107,8 +107,8 @@ TEST(LateSteward, PollingStandbyDelaysReclaimBySeconds) {
   }
 }
 
-void expect_appends_to_keep_their_turn(const sim::WorldOptions& options, bool guarded = false,
-                                       int calls = 5) {
+void expect_appends_to_keep_their_turn(const sim::WorldOptions& options, bool guarded = false, int calls = 5,
+                                       bool shared = false) {
   StewardScene scene(options, {.peers = 5, .domains = 4, .size = 256 << 20, .dead_after = 5s});
   scene.column("x");
   scene.start_steward();
@@ -116,6 +116,8 @@ void expect_appends_to_keep_their_turn(const sim::WorldOptions& options, bool gu
   const Column column = sender.column("x");
   std::optional<Guard> own;
   if (guarded) own.emplace(sender.table.domain("own", kPage)->lock().value());
+  if (shared) column.append(bytes("first")).value();
+  if (shared) scene.owner.column("x").append(bytes("other's")).value();
   for (int row = 0; row < 20; ++row) column.append(bytes("row")).value();
   int grants = 0;
   std::atomic<bool> locking = true;
@@ -168,8 +170,13 @@ TEST(LateSteward, AppendBehindSubmitEndsUnknown) {
 }
 
 TEST(LateSteward, GuardedAppendAfterAStewardLosesItsTurn) {
+  expect_appends_to_keep_their_turn({.servers = {{}}}, /*guarded=*/true);
+}
+
+TEST(LateSteward, GuardedAppendToASharedColumnLosesItsTurn) {
   const sim::WorldOptions served{.servers = {{}}};
-  EXPECT_NONFATAL_FAILURE(expect_appends_to_keep_their_turn(served, /*guarded=*/true, /*calls=*/1), "call 0");
+  EXPECT_NONFATAL_FAILURE(
+      expect_appends_to_keep_their_turn(served, /*guarded=*/true, /*calls=*/1, /*shared=*/true), "call 0");
 }
 
 TEST(LateSteward, UnrelatedGuardKeepsRowsFromSteward) {

@@ -33,9 +33,10 @@ void OfficePath::more_jobs(Lock& lock, ColumnState& column) {
 
 // Whether the column's first job is an append whose like no holder would clear from the lock's queue by
 // serving them. See pacing::kPatientTurns.
-bool OfficePath::gives_up_its_turn(const ColumnState& column) const {
+bool OfficePath::gives_up_its_turn(const ColumnState& column, Time now) const {
   const Job& first = *column.first();
   if (!context_.over_network || !first.blocking || column.patient_turns == 0) return false;
+  if (!column.own_rows.are_among_others(now)) return false;
   return !first.may_offer_to_peer() || exceeds_mailbox(column, first) || column.has_long_lease;
 }
 
@@ -49,7 +50,7 @@ bool OfficePath::sends_again(const ColumnState& column, Time now) const {
   if (first.deadline - now <= pacing::look_for(costs) / 2) return false;  // It would only end in doubt.
   const Duration age = now - tries.bounced_since;
   const Duration usual = pacing::send_again_for(costs);
-  if (column.has_append() && !gives_up_its_turn(column))
+  if (column.has_append() && !gives_up_its_turn(column, now))
     return first.blocking && !tries.passed_at_office && age < usual;
   if (!context_.over_network) return age < usual + link_of(column).place() * pacing::kBetweenSendersThatQueue;
   if (age < pacing::stay_away_for(column.queued_for, link_of(column).commits_of_all())) return true;

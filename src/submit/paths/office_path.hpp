@@ -55,7 +55,7 @@ class OfficePath final : public Path {
     std::uint32_t meetings = 0;
   };
 
-  bool gives_up_its_turn(const ColumnState& column) const;
+  bool gives_up_its_turn(const ColumnState& column, Time now) const;
   bool sends_again(const ColumnState& column, Time now) const;
   OfficeLink& link_of(const ColumnState& column) {
     return stripes_[context_.layout.stripe_of(column.index)].link;
