@@ -4,7 +4,9 @@
 //   pipeline-stages roll-up REGION        follows `sales`, and adds what each shop has sold to `totals`
 //
 // Neither has any state of its own, or any code for recovery. stages.py is the same in Python.
+#include <algorithm>
 #include <array>
+#include <deque>
 #include <fablock/fablock.hpp>
 #include <filesystem>
 #include <fstream>
@@ -62,22 +64,30 @@ std::optional<std::int64_t> first_sale(std::ifstream& log) {
   return lines.empty() ? std::nullopt : std::optional(sale_in(lines.front().text).number);
 }
 
-// Returns once the log has been rotated. The offset is a place in the log that starts with the same sale.
-void copy_log(const fablock::Table& table, const std::filesystem::path& partition) {
-  std::ifstream log(partition);
-  if (!log) throw std::runtime_error("cannot read " + partition.string());
-  const std::optional<std::int64_t> first = first_sale(log);
-  if (!first) return;
+struct Log {
+  std::int64_t first = 0;  // Its first sale.
+  std::ifstream file;
+};
+
+// An open file can still be read after the next rotation. It counts once it has a sale, since until then its
+// writer may go on with the one before.
+void keep_if_new(std::ifstream present, std::deque<Log>& logs) {
+  const std::optional<std::int64_t> first = first_sale(present);
+  if (first && std::ranges::count(logs, *first, &Log::first) == 0)
+    logs.push_back({*first, std::move(present)});
+}
+
+// Returns once that log has been rotated. The offset is a place in the log that starts with the same sale.
+void copy_oldest(const fablock::Table& table, const std::filesystem::path& partition, std::deque<Log>& logs) {
+  auto& [first, log] = logs.front();
   const Dataset sales = Dataset::find(table, "sales").value(),
                 totals = Dataset::find(table, "totals").value();
   const Dataset::Source source =
-      sales.source(partition.filename().string() + '@' + std::to_string(*first)).value();
+      sales.source(partition.filename().string() + '@' + std::to_string(first)).value();
   for (std::uint64_t offset = source.offset();;) {
-    std::ifstream present(partition);
-    // Its writer may go on with the old file until the new one has a sale.
-    const bool rotated = first_sale(present).value_or(*first) != first;
+    keep_if_new(std::ifstream(partition), logs);
     const std::vector<LogLine> lines = lines_of(log, offset, kBurst);
-    if (first_sale(log) != first || (rotated && lines.empty())) return;
+    if (first_sale(log) != first || (logs.size() > 1 && lines.empty())) return logs.pop_front();
     if (lines.empty() || sales.bounds()->end > rolled_up(totals) + kMostLag) {
       std::this_thread::sleep_for(10ms);
       continue;
@@ -91,7 +101,12 @@ void copy_log(const fablock::Table& table, const std::filesystem::path& partitio
 }
 
 void ingest(const fablock::Table& table, const std::filesystem::path& partition) {
-  for (;; std::this_thread::sleep_for(10ms)) copy_log(table, partition);
+  for (std::deque<Log> logs;; std::this_thread::sleep_for(10ms)) {
+    std::ifstream present(partition);
+    if (!present) throw std::runtime_error("cannot read " + partition.string());
+    keep_if_new(std::move(present), logs);
+    while (!logs.empty()) copy_oldest(table, partition, logs);
+  }
 }
 
 struct Sum {

@@ -44,17 +44,26 @@ def first_sale(log: BinaryIO) -> int | None:
     return next((sale_in(line)[0] for line, _ in lines_of(log, 0)), None)
 
 
-def copy_log(table: fablock.Table, partition: Path, log: BinaryIO, first: int) -> None:
-    """Returns once the log has been rotated. The offset is a place in the log that starts with that sale."""
+def keep_if_new(partition: Path, logs: dict[int, BinaryIO]) -> None:
+    """An open file can still be read after the next rotation. It counts once it has a sale, since until then
+    its writer may go on with the one before."""
+    present = partition.open("rb")
+    if (first := first_sale(present)) is None or logs.setdefault(first, present) is not present:
+        present.close()
+
+
+def copy_oldest(table: fablock.Table, partition: Path, logs: dict[int, BinaryIO]) -> None:
+    """Returns once that log has been rotated. The offset is a place in the log that starts with its sale."""
+    first, log = next(iter(logs.items()))
     sales, totals = table.dataset("sales"), table.dataset("totals")
     source = sales.source(f"{partition.name}@{first}")
     offset = source.offset
     while True:
-        rotated = False  # Its writer may go on with the old file until the new one has a sale.
-        with contextlib.suppress(FileNotFoundError), partition.open("rb") as present:
-            rotated = first_sale(present) not in (first, None)
+        with contextlib.suppress(FileNotFoundError):
+            keep_if_new(partition, logs)
         lines = list(itertools.islice(lines_of(log, offset), BURST))
-        if first_sale(log) != first or (rotated and not lines):
+        if first_sale(log) != first or (len(logs) > 1 and not lines):
+            logs.pop(first).close()
             return
         if not lines or sales.bounds()[1] - totals.sources().get("roll-up", 0) > MOST_LAG:
             time.sleep(0.01)
@@ -65,10 +74,11 @@ def copy_log(table: fablock.Table, partition: Path, log: BinaryIO, first: int) -
 
 
 def ingest(table: fablock.Table, partition: Path) -> None:
+    logs: dict[int, BinaryIO] = {}  # By their first sales, oldest first.
     while True:
-        with partition.open("rb") as log:
-            if (first := first_sale(log)) is not None:
-                copy_log(table, partition, log, first)
+        keep_if_new(partition, logs)
+        while logs:
+            copy_oldest(table, partition, logs)
         time.sleep(0.01)
 
 

@@ -95,6 +95,9 @@ Receipt append_once(const Table& table, const Column& column, Bytes row, Deadlin
         receipt.epoch = located->row.epoch;
         return receipt;
       }
+      // The receipt's own words would say that the row may still land.
+      if (receipt.is(Errc::timeout))
+        fail(Errc::timeout, "the row was not appended, since no answer came in time");
     }
     if (receipt.outcome == Outcome::committed) return receipt;
     if (!receipt.is(Errc::revoked)) receipt.value();

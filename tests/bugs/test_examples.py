@@ -5,6 +5,7 @@ import sys
 import time
 
 import fablock
+import psutil
 import pytest
 
 from known import promised
@@ -169,3 +170,20 @@ def test_pipeline_example_loses_sales_at_rotation(scene, language):
             old.write(b"%d 4 5\n" % sale)
     ingest.log.write_bytes(b"5 4 5\n")
     promised(ingest.comes_to(*(f"{sale},4,5" for sale in range(1, 6))), ingest.sales())
+
+
+@in_both_languages
+def test_pipeline_example_skips_rotated_log(scene, language):
+    ingest = Ingest(scene, language, b"1 4 5\n")
+    assert ingest.comes_to("1,4,5")
+    with fablock.Table(ingest.region) as table:
+        sales = table.dataset("sales")
+        sales.submit_many([(0, 0, 0)] * 20_000).wait()  # The consumer is far behind, so the worker pauses.
+        sales.drop_before(sales.bounds()[1])
+        worker = psutil.Process(ingest.worker.pid)
+        for sale in 2, 3, 4:
+            ingest.log.rename(scene.folder / f"before {sale}")
+            ingest.log.write_bytes(b"%d 4 5\n" % sale)
+            within(PATIENCE / 3, lambda: str(ingest.log) in [file.path for file in worker.open_files()])
+        table.dataset("totals").source("roll-up").append((4,), sales.bounds()[1])
+    promised(ingest.comes_to("2,4,5", "3,4,5", "4,4,5"), ingest.sales())
