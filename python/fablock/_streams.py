@@ -86,6 +86,8 @@ def with_index(source: Any) -> object:
         return source
     evenly_spaced = []
     for name in (name for name in index.names if name is not None):
+        if source.ndim == 1:
+            raise InvalidArgument(f"a Series does not export its index '{name}': make it a frame first")
         if index.names.count(name) > 1:
             raise InvalidArgument(f"two levels of the index are named '{name}'")
         level = index.get_level_values(0 if index.nlevels == 1 else name)  # A name may be a number.

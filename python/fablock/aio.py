@@ -101,9 +101,10 @@ def _placing(column: _Target, row: Any, under: Guard | None, offset: int | None)
         if offset is not None:
             raise InvalidArgument("only a source takes an offset")
         return functools.partial(column._place, Caller(), row, under)
+    if offset is not None:
+        column._expect(offset)  # Already, in case the call is refused, or its task cancelled before it starts.
     if offset is None or under is not None:
         raise InvalidArgument("a source needs an offset, and is tied only by opening it through under()")
-    column._expect(offset)  # Already, in case the task is cancelled before it starts.
     return functools.partial(column._place, Caller(), row, offset)
 
 

@@ -3,11 +3,34 @@
 #include "source/access.hpp"
 
 namespace fablock::python {
+
+struct Offset {
+  operator std::uint64_t() const { return number; }
+
+  std::uint64_t number = 0;
+};
+
+}  // namespace fablock::python
+
+// For a plain integer, pybind11 would cut the fraction off a Decimal or a numpy.float32.
+template <>
+class pybind11::detail::type_caster<fablock::python::Offset> {
+ public:
+  PYBIND11_TYPE_CASTER(fablock::python::Offset, const_name("int"));
+
+  bool load(handle source, bool convert) {
+    make_caster<std::uint64_t> whole;
+    if (!whole.load(source, convert)) return false;
+    value.number = cast_op<std::uint64_t>(whole);
+    return PyIndex_Check(source.ptr()) != 0 || source.equal(int_(value.number));
+  }
+};
+
+namespace fablock::python {
 namespace {
 
 using namespace py::literals;
 using detail::SourceAccess;
-using Offset = std::uint64_t;
 
 // The source must hear of a call even if an argument has the wrong type, so pybind11 converts only the
 // offset.

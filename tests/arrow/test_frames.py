@@ -207,3 +207,13 @@ def test_equal_pandas_index_is_refused(table):
         with pytest.raises(errors.InvalidArgument, match="their values differ"):
             users.append(frame(column, index))
     assert stored(users) == {"user": [0, 1, 2, 0, 1, 7, None]}
+
+
+def test_series_of_structs_loses_its_index(table):
+    sales = table.dataset("sales", {"order": "int64", "cents": "int64"})
+    structs = pandas.ArrowDtype(pa.struct({"cents": pa.int64()}))
+    series = pandas.Series([{"cents": 5}, {"cents": 9}, {"cents": 2}], dtype=structs)
+    with pytest.raises(errors.InvalidArgument, match="Series"):
+        sales.append(series.set_axis(pandas.Index([1, 7, 3], name="order")))
+    sales.append(series)
+    assert stored(sales) == {"order": [None] * 3, "cents": [5, 9, 2]}
