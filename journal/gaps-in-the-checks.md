@@ -41,7 +41,7 @@ These were checked by reading the marks.
 | 4.9 | Four accept only their bug's outcome, and the test of a ruined name is no longer an expected failure |
 | 4.10 | Mended: `expect_late` has a ceiling, and so has the test of a chain of reads |
 | 4.11 | Nothing was needed |
-| 4.12 | Rows of the README that say "None yet" have no test. Three of them are [overloads that the simulator cannot have](bugs/overload-fills-senders-memory.md#what-the-simulator-shows-of-the-rest) |
+| 4.12 | Every row of the README now has a test. Three of those show only a part of [overloads that the simulator cannot have](bugs/overload-fills-senders-memory.md#what-the-simulator-shows-of-the-rest) |
 
 ## The tables
 

@@ -1,6 +1,6 @@
 # senders-queue-for-full-column
 
-State: fixed.
+State: fixed. The same load has a second cause of long waits, which is open: [appends-keep-steward-from-hot-column](appends-keep-steward-from-hot-column.md).
 
 **Found by** the last check, with a recorder that an independent model wrote.
 
@@ -21,7 +21,7 @@ These are single runs at the full size. In those marked *, the host took a fifth
 | f7608145 * | As given | Of peers | 187,000 | 4.3 M | 8.8 s | 1,932 ms |
 | f7608145 | 16 times larger | Of peers | 391,000 | 0 | 0.66 s | 170 ms |
 
-So the release did the same, and I was wrong to look for a backlog that a fault had started. It needs no fault, and with room in the columns the faults did no harm.
+So the release did the same, and I was wrong to look for a backlog that a fault had started. It needs no fault, and with room in the columns and quiet cores, the faults of peers did no harm.
 
 **Cause.** A steward's verdict "full" sent the run to the column's lock, where a visit found out which of its calls fitted, and worded the error. So each of 62 senders queued for each full column, again and again.
 The consumer stood in the same queues, and its `lock` went from 0.1 s to its timeout of 3 s. It then truncated 5 columns a second, so more columns filled. The looks of all those waiters slowed every round trip, and with them the reclaims.
@@ -36,6 +36,11 @@ The steward also says "full" of the runs behind a bounce, so a whole backlog is 
 | The verdict gives the free room | It saves one round trip, and changes the format |
 
 **Test.** `FullColumn.SendersQueueForItsLock`. Among 24 senders a refusal took 930 ms, and the truncator's `lock` 328 ms. Both now take under 100. The other `FullColumn` tests check that only what does not fit is refused.
+
+On real processes, with 24 peers, a sixteenth of the rate and of the columns' sizes, and no faults, the 90th percentile of the consumer's `lock` had doubled after 16 s, and 57 columns had rows that waited over a second. With the fix it stayed level for 24 s, with at most 4 such columns, though 101 were full.
+
+**Not shown.** The fix has no quiet run at the full size. In one run with the faults of mirrors, the host took a third of the processor time. The consumer's median `lock` then stayed under 1 s, where it had reached 3.5, but rows waited up to 33 s, most likely for the second cause, and six reclaims took 0.4 to 1.2 s.
+Runs of the two first seeds met my limit of 90 s, which included the recorder's own checks, and their output was lost.
 
 **What is left.** These still take the lock when full: a dataset, a column whose rows span a restore's gap, a column with a limit whose drop has failed, and any column that no steward has.
 

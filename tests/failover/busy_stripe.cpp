@@ -10,14 +10,15 @@ namespace {
 
 using detail::Duration;
 
-constexpr std::uint32_t kColumns = 16;
 constexpr Duration kTimeToExecute = 5ms;
 
 }  // namespace
 
 BusyStripe::BusyStripe(const Load& load)
-    : world({.seed = load.seed, .servers = {{.round_trip = 2ms, .mirrors = 3}}}), held_back_(load.held_back) {
-  world.format({.peers = load.senders + 2, .domains = kColumns, .size = 4ULL << 30, .dead_after = 500ms});
+    : world({.seed = load.seed, .servers = {{.round_trip = 2ms, .mirrors = 3}}}),
+      held_back_(load.held_back),
+      columns_(load.columns) {
+  world.format({.peers = load.senders + 2, .domains = columns_, .size = 4ULL << 30, .dead_after = 500ms});
   for (std::uint32_t mirror = 0; mirror < hosts_.size(); ++mirror) {
     server(mirror).on_lead = [&host = hosts_.at(mirror)](std::uint64_t term) {
       host.lead = term;
@@ -27,8 +28,8 @@ BusyStripe::BusyStripe(const Load& load)
   }
   {
     const Table table = world.start_process().open().value();
-    for (std::uint32_t column = 0; column < kColumns; ++column)
-      table.domain(std::to_string(column), 16 << 20).value();
+    for (std::uint32_t column = 0; column < columns_; ++column)
+      table.domain(std::to_string(column), (256 << 20) / columns_).value();
   }
   while (senders_.size() < load.senders) {
     Sender& sender = senders_.emplace_back(Sender{world.start_process()});
@@ -50,7 +51,7 @@ BusyStripe::~BusyStripe() {
 void BusyStripe::send(Sender& sender, Duration between_rows) {
   const Table table = sender.process.open().value();
   std::vector<Column> columns;
-  while (columns.size() < kColumns) columns.emplace_back(table.find(std::to_string(columns.size())).value());
+  while (columns.size() < columns_) columns.emplace_back(table.find(std::to_string(columns.size())).value());
   const Receipts receipts(table);
   std::vector<TaggedReceipt> taken;
   for (++joined_; sending_; sender.process.sleep_for(between_rows)) {
@@ -58,7 +59,7 @@ void BusyStripe::send(Sender& sender, Duration between_rows) {
     const std::uint64_t row = sender.sent++;
     sender.waiting[row] = world.now();
     const std::string contents = detail::text(sender.process.number(), ":", row);
-    columns[row % kColumns].submit(bytes(contents), {.receipts = &receipts, .tag = row}).value();
+    columns[row % columns_].submit(bytes(contents), {.receipts = &receipts, .tag = row}).value();
     receipts.take(taken).value();
     for (const auto& [tag, receipt] : std::exchange(taken, {})) {
       if (receipt) longest_ = std::max(longest_, world.now() - sender.waiting.extract(tag).mapped());
@@ -131,14 +132,14 @@ bool BusyStripe::has_every_row() {
   sending_ = false;
   world.run_for(200ms);
   const Table reader = world.start_process().open().value();
-  for (std::uint32_t column = 0; column < kColumns; ++column) {
+  for (std::uint32_t column = 0; column < columns_; ++column) {
     std::map<std::uint32_t, std::uint64_t> found;
     for (const std::string& row : rows_unlocked(Column(reader.find(std::to_string(column)).value()))) {
       const auto process = static_cast<std::uint32_t>(std::stoul(row));
-      if (row != detail::text(process, ":", column + kColumns * found[process]++)) return false;
+      if (row != detail::text(process, ":", column + columns_ * found[process]++)) return false;
     }
     for (const Sender& sender : senders_) {
-      if (sender.process.alive() && column + kColumns * found[sender.process.number()] < sender.sent)
+      if (sender.process.alive() && column + columns_ * found[sender.process.number()] < sender.sent)
         return false;
     }
   }

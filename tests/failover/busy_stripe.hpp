@@ -13,6 +13,7 @@ class BusyStripe {
   struct Load {
     std::uint32_t senders = 8;
     detail::Duration between_rows = std::chrono::milliseconds(1);  // Of each sender.
+    std::uint32_t columns = 16;                                    // Each sender goes round them.
     std::uint64_t seed = 1;
     bool held_back = false;  // The senders join, and send nothing before send_first_rows().
   };
@@ -62,6 +63,7 @@ class BusyStripe {
   std::uint32_t joined_ = 0;
   bool sending_ = true;
   bool held_back_;
+  const std::uint32_t columns_;
   detail::Duration longest_{};
 };
 

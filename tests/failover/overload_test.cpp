@@ -66,6 +66,42 @@ TEST_F(SlowMirrors, FirstRowsOfACrowdWaitForSeconds) {
   stripe.expect_recovery();
 }
 
+// A pass writes a record and a part of its journal for each column, so scattered rows cost the log far more.
+// Slow links stand in for mirrors whose cores cannot take that much.
+Milliseconds longest_wait_among(std::uint32_t columns) {
+  BusyStripe stripe({.senders = 4, .between_rows = 500us, .columns = columns});
+  sim::Wires& wires = stripe.world.servers().wires();
+  stripe.longest_wait_after(500ms);
+  wires.set_byte_time(1us);
+  const Milliseconds longest(stripe.longest_wait_after(2s));
+  wires.set_byte_time(1ns);
+  const detail::Time limit = stripe.world.now() + 20s;
+  for (bool drained = false; !drained && stripe.world.now() < limit;)
+    drained = stripe.longest_wait_after(200ms) < 100;
+  EXPECT_TRUE(stripe.has_every_row());
+  return longest;
+}
+
+// The wait lasts as long as the load, and so has no ceiling.
+TEST_F(SlowMirrors, RowsForManyColumnsFallBehind) {
+  ASSERT_LT(longest_wait_among(1).count(), 500);
+  const Milliseconds scattered = longest_wait_among(2048);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(scattered.count(), 500), "scattered");
+}
+
+// The senders keep the cores, and the steward gets one for 10 ms in each 300.
+TEST_F(SlowMirrors, StewardOnACrowdedMachineIsRevoked) {
+  BusyStripe stripe({.senders = 8, .between_rows = 20ms});
+  for (int round = 0; round < 10; ++round) {
+    stripe.steward(0).pause_for(290ms);
+    stripe.world.run_for(300ms);
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(stripe.stewards_revoked, 0), "stewards_revoked");
+  EXPECT_EQ(stripe.peers_revoked, 0);
+  stripe.world.run_for(1s);
+  EXPECT_TRUE(stripe.has_every_row());
+}
+
 // The leader's machine counts the time that its host takes away as the process's own. With stalls that it
 // does not count, this is Leeway.StallingLeaderOfBusyStripeKeepsLead.
 TEST_F(SlowMirrors, LeaderWhoseTimeIsStolenKeepsTheLead) {

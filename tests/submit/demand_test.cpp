@@ -2,6 +2,7 @@
 #include "fablock/dataset.hpp"
 #include "submit/submitter.hpp"
 #include "tests/column/scene.hpp"
+#include "tests/support/known.hpp"
 
 namespace fablock::test {
 namespace {
@@ -115,6 +116,41 @@ TEST_F(StewardsOnMemory, ComeWhenVisitsFallBehindAndLeaveWithTheLoad) {
   EXPECT_GT(load(kLight, 1600ms), 2000);
   EXPECT_EQ(stewards.size(), 2);
   expect_each_row_once_and_in_order();
+}
+
+// In a crowd, whoever is granted a hot column's lock has first to get a core. A peer asks for stewards only
+// if most of its commits are late, and those are nearly all prompt ones at cold columns.
+TEST_F(StewardsOnMemory, DoNotComeForAHotColumnAmongColdOnes) {
+  if (kSanitized) GTEST_SKIP() << "too slow under a sanitizer";
+  join(7);
+  const detail::DomainIndex hot = detail::find_domain(world.memory(), world.layout(), names[0])->index;
+  world.on_mark([&](sim::Process& process, std::string_view branch, std::uint64_t column) {
+    if (branch == "submit.granted" && column == hot) process.pause_for(40ms);
+  });
+  const auto longest_wait_of_hot_rows = [&](Duration length) {
+    Duration longest{};
+    const detail::Time end = world.now() + length;
+    std::vector<sim::Task<void>> loads;
+    for (Sender& sender : senders) {
+      loads.push_back(sender.process.async([&] {
+        while (world.now() < end) {
+          const detail::Time sent = world.now();
+          const Submission row = sender.columns[0].submit(bytes("hot")).value();
+          for (; !row.done(); sender.process.sleep_for(500us)) sender.submit();
+          longest = std::max(longest, world.now() - sent);
+          sender.process.sleep_for(10ms);
+        }
+      }));
+    }
+    for (auto& each : loads) each.get();
+    return Milliseconds(longest);
+  };
+  longest_wait_of_hot_rows(1s);
+  expect_late(longest_wait_of_hot_rows(1s), 100ms, 5s);
+
+  for (const Sender& sender : senders) ask_for_stewards(sender);
+  longest_wait_of_hot_rows(400ms);
+  EXPECT_LT(longest_wait_of_hot_rows(200ms).count(), 100);
 }
 
 TEST_F(StewardsOnMemory, OneThatDiesIsReplaced) {
