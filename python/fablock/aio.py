@@ -102,7 +102,7 @@ def _placing(column: _Target, row: Any, under: Guard | None, offset: int | None)
             raise InvalidArgument("only a source takes an offset")
         return functools.partial(column._place, Caller(), row, under)
     if offset is not None:
-        column._expect(offset)  # Already, in case the call is refused, or its task cancelled before it starts.
+        column._expect(offset)  # Already, in case the call is refused, or cancelled before it starts.
     if offset is None or under is not None:
         raise InvalidArgument("a source needs an offset, and is tied only by opening it through under()")
     return functools.partial(column._place, Caller(), row, offset)
