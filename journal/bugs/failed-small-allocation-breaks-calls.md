@@ -1,26 +1,34 @@
 # failed-small-allocation-breaks-calls
 
-State: open. Some sites are fixed, in [bindings-lose-results-without-memory](bindings-lose-results-without-memory.md) and [failed-allocation-wedges-catalogue](failed-allocation-wedges-catalogue.md).
+State: partly fixed. Earlier sites are in [bindings-lose-results-without-memory](bindings-lose-results-without-memory.md) and [failed-allocation-wedges-catalogue](failed-allocation-wedges-catalogue.md).
 
 Found by a model that built the table of calls for Python, asyncio and C.
 
-**How it shows.** An allocation of a few dozen bytes fails, as it can under a limit on the address space. Over 70 of the table's 227 calls broke a promise at first, and 30 still do.
+**How it showed.** An allocation of a few dozen bytes fails, as it can under a limit on the address space. Over 70 of the table's calls broke a promise at first, and 30 of 229 still did after the first fixes.
 
-| Where it fails | What happens |
-|---|---|
-| pybind11 registers an object that a constructor has made: a `Table`, a reader, a `Transaction`, or the helpers of most calls of asyncio | The program is aborted |
-| pybind11 makes the object for a receipt, a submission or a source | `MemoryError`, though the call has taken effect |
-| A backup lists its folder, or Python's `close` first sets up the table's submissions | The program is aborted |
-| A thread's first `SeenThrough`, just after the grant in `VisitPath::visit` | The column's lock is kept |
-| `Backlog::report` adds a receipt to its queue | The receipt never comes |
-| One of the library's threads first uses the shim, whose cache takes over 64 KiB, as in the release of a hold. No cell covers this | The program is aborted |
+**Cause.** The library is written for a shortage where it copies rows, and not at every allocation. pybind11 makes a result's object after the call, and registers a constructor's outside its own `try`.
 
-**Cause.** The library is written for a shortage where it copies rows, and not at every allocation. pybind11 registers a constructor's object outside its own `try`.
+**Fixes.**
 
-**What was tried.** Each site needs its own change, and each change lets the sweep reach the next site. Making the Python object first worked for guards, and should for
-receipts, submissions and sources. It cannot work for constructors, which would have to become functions.
+| Where it failed | What happened | Fix |
+|---|---|---|
+| pybind11 registers an object | A constructor aborted the program, and any other object leaked what it held | The object is left out of pybind11's table, which nothing of ours needs: `python/native/objects.hpp` |
+| pybind11 makes the object for a receipt, a submission, a source, a domain or a dataset | `MemoryError`, though the call had taken effect | The object is made before the call |
+| A thread's first `SeenThrough`, just after a visit's grant | The column's lock was kept | The thread's state is made before the visit |
+| A receipt is added to its queue | It never came | Its room is made when the row is submitted |
+| The errand for an `aio.lock` block's unlock | The lock was kept until a collection | The block unlocks on the loop's own thread |
+| libstdc++ lists a folder, in a `noexcept` function | A backup aborted the program | `files_in()`, on `readdir` |
+| A close makes the error for its last rows | The program was aborted | That is made as the library is loaded |
 
-**A fix to try.** One reserve of memory that is given up when a small allocation fails would cover every site. But a library should not take the process's `new_handler`.
+**What is left.** Two cells of 229 failed in the last run, both by an abort. pybind11 marks an object as keeping another alive before it has noted which, so a failure in `column.domain` crashes at that object's end. To return a copy would end that, but `column.domain == column.domain` would then be false.
 
-**Test.** The column `one_failed_allocation` of the table of calls. Three cells are strict expected failures, and most others may fail. The sweep is not complete: it ends
-at the first try that changes the region or at the hundredth, and what a call sets up only once shifts the count for the next try.
+By reading, `Table.column`, `Table.domains` and `aio.source` can still give `MemoryError` after they have made what they open, and a row that fails needs memory for its error. The marks' folders are still listed by libstdc++. One of the library's threads can abort as it first uses the shim, whose cache takes over 64 KiB.
+
+In Python no library can rule out a `MemoryError` after a call's effect, since the interpreter allocates as the call returns to its caller.
+
+**What else was weighed.** One reserve of memory that is given up when a small allocation fails would pass every cell, since only one allocation fails there. But it would only put a real shortage off, and a library should not take the process's `new_handler`. A factory that returns its holder is registered inside pybind11's `try`, but by reading a failure there frees the value twice.
+
+**Cost.** While submissions are on their way, taking receipts moves them and no longer swaps two vectors. Nothing was timed. `objects.cpp` uses pybind11's `detail` namespace, and was built only against 2.10.
+
+**Test.** The column `one_failed_allocation` of the table of calls. `python Column.source`, `python Transaction.commit` and `python Table.close` must now pass. The cells for the other fixes, `c receipts_take`, `c back_up` and `asyncio lock`, failed before and pass now. They stay among those that may fail, since timing or a folder's contents decide which allocations they make.
+The sweep is not complete: it ends at the first try that changes the region or at the hundredth, and what a call sets up only once shifts the count for the next try.

@@ -9,6 +9,7 @@ from __future__ import annotations
 import asyncio
 import functools
 import sys
+import traceback
 from collections.abc import AsyncIterator, Awaitable, Callable, Coroutine, Iterable, Sequence
 from contextlib import AbstractAsyncContextManager, AsyncExitStack, asynccontextmanager, suppress
 from typing import Any, TypeVar, Union, overload
@@ -190,7 +191,7 @@ async def _result_of(
             errand.discard()
 
 
-async def _unlock(caller: Caller, guards: tuple[Guard, ...], dirty: bool) -> None:
+async def _unlock_in_errand(caller: Caller, guards: tuple[Guard, ...], dirty: bool) -> None:
     """A thread that the block has stopped waiting for may still be inside a call of one of the guards."""
     cancellation = None
     while (errand := _native.unlocking(caller, guards, dirty)) is None:
@@ -201,6 +202,19 @@ async def _unlock(caller: Caller, guards: tuple[Guard, ...], dirty: bool) -> Non
     await _result_of(errand)
     if cancellation is not None:
         raise cancellation
+
+
+async def _unlock(caller: Caller, guards: tuple[Guard, ...], dirty: bool) -> None:
+    """With no memory for an errand it blocks the loop, or the locks would stay until they were collected."""
+    try:
+        await _unlock_in_errand(caller, guards, dirty)
+    except MemoryError as error:
+        traceback.clear_frames(error.__traceback__)  # An errand that was never started has the guards.
+        for guard in guards:
+            with suppress(Error, RuntimeError):
+                guard.mark_dirty()
+                guard.unlock()
+        raise
 
 
 @asynccontextmanager

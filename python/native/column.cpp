@@ -1,5 +1,6 @@
 #include "appending.hpp"
 #include "column/scan.hpp"
+#include "objects.hpp"
 #include "platform/fail.hpp"
 #include "retention.hpp"
 #include "row_views.hpp"
@@ -193,13 +194,13 @@ HandleClass<Column> bind_column(py::module_& module, py::class_<SharedGuard>& gu
   HandleClass<Column> column(module, "Column");
   column.def(py::init(&open_column), "domain"_a, py::kw_only(), "mark_clean"_a = false)
       .def_property_readonly("domain", &Column::domain)
-      .def("append", append_alone, "row"_a, timeout, py::kw_only(), under)
+      .def("append", result_first(append_alone), "row"_a, timeout, py::kw_only(), under)
       .def("read", read_column, start, max_bytes, timeout, py::kw_only(), stop, skip_damage)
       .def("bounds", bounds_of, timeout)
       .def("truncate", truncate_alone, "position"_a = py::none(), timeout);
   define_retention(column);
   column.def("position_at", position_at, "time"_a, timeout);
-  module.def("append_all", append_to_all, "columns"_a, "rows"_a, timeout, py::kw_only(), under);
+  module.def("append_all", result_first(append_to_all), "columns"_a, "rows"_a, timeout, py::kw_only(), under);
   module.def("bounds_all", bounds_of_all, "columns"_a, timeout);
   module.def("read_all", rows_of_all, "columns"_a, timeout);
   module.def("truncate_all", truncate_together, "columns"_a, "positions"_a = py::none(), timeout);
@@ -210,7 +211,7 @@ HandleClass<Column> bind_column(py::module_& module, py::class_<SharedGuard>& gu
       .def("position_at", seatless_position_at, "time"_a)
       .def("read", read_seatless, start, max_bytes, py::kw_only(), stop, skip_damage);
 
-  guard.def("append", append_held, "row"_a)
+  guard.def("append", result_first(append_held), "row"_a)
       .def("rows", read_held, start, max_bytes, py::kw_only(), stop, skip_damage)
       .def("truncate", truncate_before, "position"_a)
       .def("truncate", truncate_whole);

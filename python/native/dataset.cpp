@@ -1,4 +1,5 @@
 #include "appending.hpp"
+#include "objects.hpp"
 #include "retention.hpp"
 #include "rows.hpp"
 
@@ -162,15 +163,15 @@ void bind_dataset(py::module_& module) {
       .def(
           "under", [](const Dataset& plain, SharedGuard& guard) { return tied(plain, &guard); }, "guard"_a)
       .def("independent", &Dataset::independent)
-      .def("append", append_rows, "rows"_a, timeout, py::kw_only(), "under"_a = py::none())
-      .def("submit", submit_rows, "rows"_a, timeout, py::kw_only(), "receipts"_a = py::none(), "tag"_a = 0,
-           "under"_a = py::none())
-      .def("submit_many", submit_many, "rows"_a, timeout, py::kw_only(), "receipts"_a = py::none(),
+      .def("append", result_first(append_rows), "rows"_a, timeout, py::kw_only(), "under"_a = py::none())
+      .def("submit", result_first(submit_rows), "rows"_a, timeout, py::kw_only(), "receipts"_a = py::none(),
            "tag"_a = 0, "under"_a = py::none())
+      .def("submit_many", result_first(submit_many), "rows"_a, timeout, py::kw_only(),
+           "receipts"_a = py::none(), "tag"_a = 0, "under"_a = py::none())
       .def("add_column", add_column, "name"_a, "type"_a, timeout)
       .def("drop_before", drop_before, "row"_a, timeout)
-      .def("_place", place_rows);
-  module.def("open_dataset", open_dataset);
+      .def("_place", result_first(place_rows));
+  module.def("open_dataset", result_first(open_dataset));
 }
 
 }  // namespace fablock::python

@@ -248,7 +248,7 @@ void bind_errand(py::module_& module) {
   using namespace py::literals;
 
   py::class_<Bell, std::shared_ptr<Bell>>(module, "Bell")
-      .def(py::init())
+      .def(py::init([] { return std::make_shared<Bell>(); }))
       .def("fileno", &Bell::descriptor)
       .def("_tags", &Bell::take);
   HandleClass<Errand>(module, "Errand")

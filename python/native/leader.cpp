@@ -8,8 +8,9 @@ namespace fablock::python {
 // The unlock destroys the guard's callback, and so breaks the promise.
 class LossWatch {
  public:
-  explicit LossWatch(SharedGuard& shared) : guard_(py::cast(&shared)) {
-    Guard& guard = shared.get();
+  explicit LossWatch(py::handle shared) : guard_(shared) {
+    if (!py::isinstance<SharedGuard>(shared)) throw py::type_error("on_loss() is a method of a Guard");
+    Guard& guard = shared.cast<SharedGuard&>().get();
     const auto promise = std::make_shared<std::promise<Error>>();
     cause_ = promise->get_future();
     guard.on_loss([promise](const Error& cause) { promise->set_value(cause); }).value();
@@ -50,7 +51,7 @@ void bind_leader(py::module_& module, py::class_<SharedGuard>& guard, HandleClas
 
   py::class_<LossWatch>(module, "LossWatch").def("wait", &LossWatch::wait);
 
-  const auto on_loss = [](SharedGuard& shared, const py::function& callback) {
+  const auto on_loss = [](py::handle shared, const py::function& callback) {
     call_python(py::module_::import("fablock.leader").attr("_call_back"),
                 py::make_tuple(LossWatch(shared), callback));
   };

@@ -1,7 +1,7 @@
 // fablock._native. Its signatures, and what they mean, are in fablock/_native.pyi.
 #include <pybind11/eval.h>
 
-#include "calls.hpp"
+#include "objects.hpp"
 
 namespace fablock::python {
 namespace {
@@ -55,6 +55,8 @@ PYBIND11_MODULE(_native, module) {
   bind_raw(module, guard);
   bind_errand(module);
   for (const auto& [name, value] : py::dict(module.attr("__dict__"))) {
-    if (py::isinstance<py::type>(value)) seal(value.cast<py::type>());
+    if (!py::isinstance<py::type>(value)) continue;
+    seal(value.cast<py::type>());
+    tolerate_shortage(value.cast<py::type>());
   }
 }

@@ -1,7 +1,7 @@
 // Transactions and reads with no lock.
 #include <thread>
 
-#include "calls.hpp"
+#include "objects.hpp"
 #include "platform/fail.hpp"
 #include "raw/peek.hpp"
 #include "table/open_domain.hpp"
@@ -194,7 +194,7 @@ void bind_transaction(py::module_& module) {
       .def("append", append, "guard"_a, "row"_a)
       .def("truncate", truncate, "guard"_a, "position"_a)
       .def("under", under, "guard"_a)
-      .def("commit", &SharedTransaction::commit);
+      .def("commit", result_first(+[](SharedTransaction& whole) { return whole.commit(); }));
 }
 
 }  // namespace

@@ -1,4 +1,5 @@
 #include "appending.hpp"
+#include "objects.hpp"
 #include "rows.hpp"
 #include "source/access.hpp"
 
@@ -112,7 +113,7 @@ HandleClass<typename Target::Source> define_sources(py::module_& module, const c
   };
   const py::arg_v timeout = "timeout"_a = py::none();
   HandleClass<Target>(module.attr(target))
-      .def("source", open, "name"_a, timeout)
+      .def("source", result_first(+open), "name"_a, timeout)
       .def("sources", list, timeout)
       .def("remove_source", remove, "name"_a, timeout);
   return HandleClass<Source>(module, name)
@@ -135,16 +136,17 @@ void bind_source(py::module_& module) {
   const py::arg_v timeout = "timeout"_a = py::none(), receipts = "receipts"_a = py::none(), tag = "tag"_a = 0;
   define_sources<Column>(module, "Column", "Source")
       .def_property_readonly("domain", [](const Column::Source& source) { return source.column().domain(); })
-      .def("append", append_row, "row"_a, "offset"_a, timeout)
-      .def("submit", submit_row, "row"_a, "offset"_a, timeout, py::kw_only(), receipts, tag)
-      .def("submit_many", submit_many, "rows"_a, "offset"_a, timeout, py::kw_only(), receipts, tag)
-      .def("_place", place_row);
+      .def("append", result_first(append_row), "row"_a, "offset"_a, timeout)
+      .def("submit", result_first(submit_row), "row"_a, "offset"_a, timeout, py::kw_only(), receipts, tag)
+      .def("submit_many", result_first(submit_many), "rows"_a, "offset"_a, timeout, py::kw_only(), receipts,
+           tag)
+      .def("_place", result_first(place_row));
   define_sources<Dataset>(module, "Dataset", "DatasetSource")
       .def_property_readonly("domain",
                              [](const Dataset::Source& source) { return source.dataset().domain(); })
-      .def("append", append_typed, "rows"_a, "offset"_a, timeout)
-      .def("submit", submit_typed, "rows"_a, "offset"_a, timeout, py::kw_only(), receipts, tag)
-      .def("_place", place_typed);
+      .def("append", result_first(append_typed), "rows"_a, "offset"_a, timeout)
+      .def("submit", result_first(submit_typed), "rows"_a, "offset"_a, timeout, py::kw_only(), receipts, tag)
+      .def("_place", result_first(place_typed));
 }
 
 }  // namespace fablock::python

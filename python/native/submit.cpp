@@ -1,5 +1,6 @@
 #include "appending.hpp"
 #include "dataset/input.hpp"
+#include "objects.hpp"
 #include "submit/calls.hpp"
 #include "table/open_domain.hpp"
 
@@ -162,10 +163,10 @@ void bind_submit(py::module_& module, HandleClass<Column>& column) {
            });
 
   const auto define = [](auto& scope, const char* name, auto function, auto... rows) {
-    scope.def(name, function, rows..., "timeout"_a = py::none(), py::kw_only(), "receipts"_a = py::none(),
-              "tag"_a = 0, "under"_a = py::none());
+    scope.def(name, result_first(function), rows..., "timeout"_a = py::none(), py::kw_only(),
+              "receipts"_a = py::none(), "tag"_a = 0, "under"_a = py::none());
   };
-  column.def("_place", place_row);
+  column.def("_place", result_first(place_row));
   define(column, "submit", submit_one, "row"_a);
   define(column, "submit_many", submit_many, "rows"_a);
   define(module, "submit_all", submit_to_all, "columns"_a, "rows"_a);

@@ -1,4 +1,4 @@
-#include "calls.hpp"
+#include "objects.hpp"
 #include "platform/fail.hpp"
 #include "submit/flush.hpp"
 
@@ -135,15 +135,9 @@ py::tuple counts(const Table& table) {
   return py::make_tuple(rows, offered, served, grants);
 }
 
-// When pybind11 runs out of memory it frees the value without destroying it, which would keep the lock for
-// good. So the guard goes into an object that is complete.
 py::object guard_object(Guard guard, bool waited = true) {
-  py::object object = py::cast(SharedGuard(Guard()));
-  auto* const place = object.cast<SharedGuard*>();
-  SharedGuard shared = SharedGuard::from_bare_lock(std::move(guard), waited);
-  std::destroy_at(place);
-  std::construct_at(place, std::move(shared));
-  return object;
+  ResultObject<SharedGuard> object;
+  return std::move(object).fill(SharedGuard::from_bare_lock(std::move(guard), waited));
 }
 
 py::object lock(const Domain& domain, Timeout timeout) {
@@ -196,7 +190,7 @@ void bind_table(py::module_& module) {
   const py::class_<FlushMark> mark(module, "FlushMark");
   HandleClass<Table>(module, "Peer")
       .def(py::init(&open))
-      .def("domain", domain)
+      .def("domain", result_first(domain))
       .def("domains", domains)
       .def("remove_all", remove_all)
       .def("back_up", back_up)

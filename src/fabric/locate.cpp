@@ -10,6 +10,7 @@
 #include "fabric/word/client.hpp"
 #include "fabric/word/word_pool.hpp"
 #include "platform/fail.hpp"
+#include "platform/folder.hpp"
 #include "platform/system.hpp"
 
 namespace fablock::detail {
@@ -146,13 +147,11 @@ void delete_if_abandoned(const std::string& draft) {
 }
 
 void delete_abandoned_drafts(const std::filesystem::path& folder) {
-  std::error_code unreadable;
-  for (std::filesystem::directory_iterator next(folder, unreadable), end; next != end;
-       next.increment(unreadable)) {
-    const std::string suffix = next->path().extension();
+  for (const std::filesystem::path& next : files_in(folder)) {
+    const std::string suffix = next.extension();
     if (suffix.starts_with(kDraftSuffix) && suffix.size() == kDraftSuffix.size() + 16 &&
         suffix.find_first_not_of("0123456789abcdef", kDraftSuffix.size()) == std::string::npos)
-      std::ignore = attempt([&] { delete_if_abandoned(next->path()); });
+      std::ignore = attempt([&] { delete_if_abandoned(next); });
   }
 }
 

@@ -13,6 +13,7 @@
 
 #include "platform/descriptor.hpp"
 #include "platform/fail.hpp"
+#include "platform/folder.hpp"
 #include "platform/hash.hpp"
 #include "platform/system.hpp"
 
@@ -28,13 +29,13 @@ void note_if_shortage(int error) {
 // The entries of a folder that are numbers.
 std::vector<pid_t> numbers_in(const std::string& folder) {
   std::vector<pid_t> all;
-  std::error_code error;
-  for (std::filesystem::directory_iterator entry(folder, error), end; entry != end; entry.increment(error)) {
-    const std::string name = entry->path().filename();
+  const std::vector<std::filesystem::path> entries = files_in(folder);
+  note_if_shortage(errno);
+  for (const std::filesystem::path& entry : entries) {
+    const std::string name = entry.filename();
     if (pid_t id = 0; std::from_chars(name.data(), name.data() + name.size(), id).ec == std::errc())
       all.push_back(id);
   }
-  note_if_shortage(error.value());
   return all;
 }
 

@@ -6,6 +6,7 @@
 #include <cstdlib>
 
 #include "platform/fail.hpp"
+#include "platform/folder.hpp"
 
 namespace fablock::detail {
 namespace {
@@ -34,10 +35,8 @@ fs::path memory_folder(std::string_view purpose) {
 std::vector<fs::path> others_memory_folders(std::string_view purpose) {
   const std::string prefix = memory_prefix(purpose), own = text(prefix, geteuid());
   std::vector<fs::path> folders;
-  std::error_code unreadable;
-  for (fs::directory_iterator next(fs::path(prefix).parent_path(), unreadable), end; next != end;
-       next.increment(unreadable)) {
-    if (next->path().native().starts_with(prefix) && next->path() != own) folders.push_back(next->path());
+  for (const fs::path& next : files_in(fs::path(prefix).parent_path())) {
+    if (next.native().starts_with(prefix) && next != own) folders.push_back(next);
   }
   return folders;
 }

@@ -66,6 +66,13 @@ Waiters& waiters_for(const Word* word) {
 
 Time now() { return std::chrono::steady_clock::now(); }
 
+// A stop needs no memory, and TaskLoop::idle() undoes it.
+void end_idling(asio::io_context& io) try {
+  asio::post(io, [] {});
+} catch (const std::bad_alloc&) {
+  io.stop();
+}
+
 }  // namespace
 
 // A waiter counts itself and then reads the word. A waker changes the word and then reads the count.
@@ -163,7 +170,7 @@ TaskLoop::~TaskLoop() {
   {
     const std::lock_guard lock(mutex_);
     stopping_ = true;
-    asio::post(io_, [] {});
+    end_idling(io_);
   }
   thread_.reset();
 }
@@ -172,7 +179,7 @@ void TaskLoop::make_ready(Task& task) {
   if (running_loop == this) return ready_.push_back(task);
   const std::lock_guard lock(mutex_);
   inbox_.push_back(task);
-  if (std::exchange(idle_, false)) asio::post(io_, [] {});
+  if (std::exchange(idle_, false)) end_idling(io_);
 }
 
 void TaskLoop::run() {
@@ -240,16 +247,22 @@ bool TaskLoop::make_timer() try {
 void TaskLoop::idle() {
   const Time next = alarms_.empty() ? kNever : alarms_.begin()->deadline_;
   const bool sleeps_long = kind_ == urgent && next != kNever && next > now() + kLongSleep;
-  const bool untimed = sleeps_long || (next != kNever && !make_timer());
+  bool untimed = sleeps_long || (next != kNever && !make_timer());
   if (!untimed && next < timer_set_for_) {
-    timer_->expires_at(timer_set_for_ = next);
-    timer_->async_wait([this](const std::error_code& moved) {
-      if (!moved) timer_set_for_ = kNever;
-    });
+    try {
+      timer_->expires_at(timer_set_for_ = next);
+      timer_->async_wait([this](const std::error_code& moved) {
+        if (!moved) timer_set_for_ = kNever;
+      });
+    } catch (const std::bad_alloc&) {
+      timer_set_for_ = kNever;
+      untimed = true;
+    }
   }
   untimed ? io_.run_one_until(next) : io_.run_one();
   const std::lock_guard lock(mutex_);
   idle_ = false;
+  if (io_.stopped()) io_.restart();
 }
 
 }  // namespace fablock::detail

@@ -73,7 +73,9 @@ void Sweeper::run_relief(Duties& duties, int rank) {
 void Sweeper::start_relief(std::unique_ptr<Activity>& relief, Duties& duties, int rank) {
   if (relief || rank == kMostThreadsInAPart || !member_.pool.costs().network) return;
   std::ignore = attempt([&] {
-    relief = member_.platform.start_thread("fablock-sweep", [=, this, &duties] { run_relief(duties, rank); });
+    relief = member_.platform.start_thread("fablock-sweep", [=, this, &duties] {
+      std::ignore = attempt_in_memory([&] { run_relief(duties, rank); });
+    });
   });
 }
 
@@ -83,7 +85,8 @@ void Sweeper::repeat(const std::function<Time()>& work) {
     if (stopping_ != 0) return;
     const Result<Time> next = attempt_in_memory(work);
     if (member_.over) return;
-    if (any_to_mark()) advanced_.raise();
+    if (const Result<bool> any = attempt_in_memory([&] { return any_to_mark(); }); !any || *any)
+      advanced_.raise();
     member_.roster.changed.wait(ticket, next ? *next : member_.platform.now() + Clearance::kLongestRetry);
   }
 }

@@ -8,6 +8,7 @@
 
 #include "fabric/locate.hpp"
 #include "platform/descriptor.hpp"
+#include "platform/folder.hpp"
 #include "platform/hash.hpp"
 
 namespace fablock::detail {
@@ -88,14 +89,6 @@ void raise_note(const fs::path& path, const FileAccess& asker, const Floors& flo
   if (!write_note(path, {found->note.table_id, found->note.floors.raised_to(floors)}, standing))
     fail(Errc::system, "cannot replace ", path.string(),
          ", which later restores would trust: free some space, run this as its owner, or delete it");
-}
-
-std::vector<fs::path> files_in(const fs::path& folder) {
-  std::vector<fs::path> files;
-  std::error_code unreadable;
-  for (fs::directory_iterator next(folder, unreadable), end; next != end; next.increment(unreadable))
-    files.push_back(next->path());
-  return files;
 }
 
 fs::path in_state_folder(const std::string& name) {

@@ -245,7 +245,11 @@ Result<> Submission::report_to(const Receipts& receipts, std::uint64_t tag) cons
   return submitter.maker.call([&] {
     const std::shared_ptr<ReceiptQueue>& queue = submitter.own_receipts(receipts);
     Lock lock(submitter.context.mutex);
-    if (job_->state != Job::kDone) return void(job_->later_receipts.emplace_back(queue, tag));
+    queue->make_room();
+    if (job_->state != Job::kDone) {
+      job_->later_receipts.emplace_back(queue, tag);
+      return queue->expect_job();
+    }
     queue->add(tag, job_->receipt);
     lock.note_progress();
   });

@@ -9,6 +9,8 @@ namespace {
 constexpr std::chrono::milliseconds kBetweenLooks{50};
 constexpr int kAccessesOfATask = 32;
 constexpr std::chrono::microseconds kWaitForAHelper{100};
+// Made as the library is loaded, since a close runs in a destructor, and memory may be short by then.
+const Error& kClosed = *new Error(closed_error());
 
 }  // namespace
 
@@ -26,9 +28,9 @@ void Submitter::close() {
   exit_hook_.reset();
   for (Path* path : paths_) path->stop();
   join_tasks();
-  for (Path* path : paths_) path->close(closed_error());
+  for (Path* path : paths_) path->close(kClosed);
   join_tasks();
-  const Losses unseen = queue.close(closed_error());
+  const Losses unseen = queue.close(kClosed);
   if (unseen.first && given_up_to != queue.backlog.last_serial())
     std::cerr << "fablock: a table was closed, and " << unseen.describe() << '\n';
 }

@@ -5,6 +5,7 @@
 #include <set>
 
 #include "platform/fail.hpp"
+#include "platform/folder.hpp"
 #include "platform/hash.hpp"
 #include "platform/proc.hpp"
 #include "platform/system.hpp"
@@ -31,8 +32,7 @@ std::uint64_t sign_of(const std::string& text, unsigned bits) {
 std::string lowest_permanent_address() {
   std::set<std::string> addresses;
   std::error_code ignored;
-  for (fs::directory_iterator card("/sys/class/net", ignored), end; card != end; card.increment(ignored)) {
-    const fs::path& folder = card->path();
+  for (const fs::path& folder : files_in("/sys/class/net")) {
     if (fs::exists(folder / "device", ignored) && file_contents(folder / "addr_assign_type") == "0\n")
       addresses.insert(file_contents(folder / "address"));
   }

@@ -8,6 +8,7 @@
 #include <algorithm>
 
 #include "platform/descriptor.hpp"
+#include "platform/folder.hpp"
 #include "platform/hash.hpp"
 #include "platform/state_folder.hpp"
 #include "platform/threads.hpp"
@@ -25,8 +26,7 @@ constexpr int kOpenFlags = O_CLOEXEC | O_NOFOLLOW | O_NONBLOCK;
 std::vector<fs::path> surplus_files(const fs::path& folder) {
   std::vector<std::pair<fs::file_time_type, fs::path>> files;
   std::error_code unreadable;
-  for (fs::directory_iterator next(folder, unreadable), end; next != end; next.increment(unreadable))
-    files.emplace_back(fs::file_time_type(), next->path());
+  for (fs::path& file : files_in(folder)) files.emplace_back(fs::file_time_type(), std::move(file));
   if (files.size() + std::size_t{2} * kMaxStripes <= kMaxPositionFiles) return {};
   for (auto& [written, path] : files) written = fs::last_write_time(path, unreadable);
   std::ranges::sort(files);

@@ -89,6 +89,7 @@ void VisitPath::visit(ColumnState& column, Job* leader, Time deadline) {
   const Result<> visited = attempt_in_memory([&] {
     std::optional<Call> call = plan_visit(column, member, asked_after, leader, deadline, borrowed);
     if (!call) return;
+    SilenceLimit::past(context_.platform, kNever);  // A thread's first takes memory, so not under a grant.
     if (borrowed) return visit_in(borrowed, column, member, *call, leader, deadline);
     const auto finds_steward = [&] {
       return mailboxes_.offices.finds_steward(member, column, context_.platform.now());

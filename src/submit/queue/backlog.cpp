@@ -43,6 +43,7 @@ bool Backlog::fits(const Job& job, std::size_t in_all) {
 void Backlog::add(Lock& lock, NewJob& made) {
   const std::shared_ptr<Job>& job = made.job;
   if (job->joint()) made.node.resize(1 + job->other_parts.size(), job);
+  if (job->receipts != nullptr) job->receipts->make_room();
   job->serial = change(serial_, 1);
   if (job->receipts != nullptr) job->receipts->expect_job();
   admit(lock, *job);
@@ -169,7 +170,10 @@ void Backlog::report(Job& job) {
     if (!job.withdrawn) own->add(job.tag, job.receipt);
     own->forget_job();
   }
-  for (const auto& [queue, tag] : std::exchange(job.later_receipts, {})) queue->add(tag, job.receipt);
+  for (const auto& [queue, tag] : std::exchange(job.later_receipts, {})) {
+    queue->add(tag, job.receipt);
+    queue->forget_job();
+  }
 }
 
 void Backlog::begin(const Lock& /*lock*/, Flush& flush) {

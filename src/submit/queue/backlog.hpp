@@ -11,6 +11,12 @@ namespace fablock::detail {
 // What stands behind Receipts. The queue's mutex guards it.
 class ReceiptQueue : public std::enable_shared_from_this<ReceiptQueue> {
  public:
+  // For one more than are ready or expected, since a shortage after a commit would lose its receipt.
+  void make_room() {
+    if (const std::size_t needed = ready.size() + expected_ + 1; needed > ready.capacity())
+      ready.reserve(2 * needed);
+  }
+  bool expects_any() const { return expected_ != 0; }
   void add(std::uint64_t tag, const Receipt& receipt) {
     if (ready.empty() && beacon) beacon->light();
     ready.push_back({tag, receipt});

@@ -21,12 +21,13 @@ std::size_t RowQueue::take_receipts(ReceiptQueue& queue, std::vector<TaggedRecei
   std::vector<std::shared_ptr<Job>> lost;
   wait_until(deadline, nullptr, [&](Lock& lock) {
     if (queue.ready.empty()) return bursts;
+    // Whatever may fail comes first, and the queue keeps the room that it has made.
+    if (into.empty() && !queue.expects_any()) into.swap(queue.ready);
+    into.insert(into.end(), std::move_iterator(queue.ready.begin()), std::move_iterator(queue.ready.end()));
+    queue.ready.clear();
     lost.swap(queue.lost);
     for (const auto& job : lost) backlog.losses(lock).acknowledge(job->loss);
     if (queue.beacon) queue.beacon->put_out();
-    if (into.empty()) into.swap(queue.ready);
-    std::ranges::move(queue.ready, std::back_inserter(into));
-    queue.ready.clear();
     return true;
   });
   return into.size() - before;

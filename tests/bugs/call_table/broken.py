@@ -18,7 +18,8 @@ def _cells(fault, names, bug):
 _WITHSTAND = {
     "c close", "c domain_open", "c domain_remove", "c column_source", "c follower_read",
     "c receipts_take when ready", "python Domain.lock", "python Table.lock_all", "python Moment.read",
-    "python Follower.read", "python Receipts.take when ready",
+    "python Follower.read", "python Receipts.take when ready", "python Column.source",
+    "python Transaction.commit", "python Table.close",
 }
 
 BROKEN = {
@@ -26,6 +27,4 @@ BROKEN = {
              Bug("refused-dataset-leaves-its-name")),
     **_cells("one_failed_allocation", ROWS.keys() - _WITHSTAND,
              Bug("failed-small-allocation-breaks-calls", steady=False)),
-    **_cells("one_failed_allocation", ["python Table", "python Column.source", "c back_up"],
-             Bug("failed-small-allocation-breaks-calls")),
 }
