@@ -105,18 +105,25 @@ py::tuple in_order(const Dataset& dataset, const SchemaLook& look, const py::dic
   return values;
 }
 
+std::vector<std::string> fields_of(py::handle row) {
+  std::vector<std::string> fields;
+  for (const py::handle field : py::getattr(row, "_fields", py::tuple())) fields.push_back(py::str(field));
+  return fields;
+}
+
 // Whether it is a named tuple with a field that names some other column than the one in its place, or that
 // does not name the added column in its place.
 //
 // A column that another program has added may have a field's name by chance. Such a name counts only in a
 // tuple that is too long for the handle's own columns, or that is plainly made of the names of columns. If
-// the handle has a schema without that column, the program may mean either, and the row is refused.
+// the handle has a schema without that column, or met these fields before there was one, the program may mean
+// either, and the row is refused.
 bool goes_by_name(const detail::Shape& shape, const detail::OwnColumns& own_columns, py::handle row) {
   if (PyTuple_CheckExact(row.ptr()) || !PyTuple_Check(row.ptr())) return false;
   using Named = std::optional<std::size_t>;
-  std::vector<Named> named;
-  for (const py::handle field : py::getattr(row, "_fields", py::tuple()))
-    named.push_back(shape.find(py::str(field).cast<std::string>()));
+  const std::vector<std::string> fields = fields_of(row);
+  std::vector<Named> named(fields.size());
+  std::ranges::transform(fields, named.begin(), [&](const std::string& field) { return shape.find(field); });
   const std::vector<std::size_t> own = own_columns.places(shape);
   const auto is_own = [&](const Named& column) { return column && std::ranges::count(own, *column) != 0; };
   const bool is_long = named.size() > own.size();
@@ -130,7 +137,8 @@ bool goes_by_name(const detail::Shape& shape, const detail::OwnColumns& own_colu
     if (place >= shape.original() || is_own(named[place])) return true;
     if (every_name_counts && named[place]) in_doubt = place;
   }
-  if (!in_doubt || is_long || !own_columns.was_declared()) return in_doubt.has_value();
+  if (!in_doubt || is_long) return in_doubt.has_value();
+  if (!own_columns.was_declared() && !own_columns.has_looked_for(fields)) return true;
   detail::fail(Errc::invalid_argument, "field '", shape.schema[named[*in_doubt].value()].name,
                "' of the row may be for column '", shape.schema[own[*in_doubt]].name,
                "', which has that place, or for the column of its name, which another program added: ",
@@ -142,13 +150,15 @@ bool goes_by_name(const detail::Shape& shape, const detail::OwnColumns& own_colu
 const detail::Shape& shape_for_fields(const Dataset& dataset, const SchemaLook& look, py::handle row) {
   const detail::Shape& known = detail::DatasetInput::shape_of(dataset);
   if (PyTuple_CheckExact(row.ptr()) || !PyTuple_Check(row.ptr())) return known;
-  std::vector<std::string> fields;
-  for (const py::handle field : py::getattr(row, "_fields", py::tuple())) fields.push_back(py::str(field));
-  const auto is_column = [&](const std::string& field) { return known.find(field).has_value(); };
+  std::vector<std::string> fields = fields_of(row);
+  const auto are_columns_of = [&](const detail::Shape& shape) {
+    return std::ranges::all_of(fields,
+                               [&](const std::string& field) { return shape.find(field).has_value(); });
+  };
   detail::OwnColumns& own = detail::DatasetInput::own_columns_of(dataset);
-  if (std::ranges::all_of(fields, is_column) || own.has_looked_for(fields)) return known;
+  if (are_columns_of(known) || own.has_looked_for(fields)) return known;
   const detail::Shape& fresh = fresh_shape_of(dataset, look);
-  own.note_look_for(std::move(fields));
+  if (!are_columns_of(fresh)) own.note_look_for(std::move(fields));
   return fresh;
 }
 

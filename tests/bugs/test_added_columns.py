@@ -99,6 +99,23 @@ def test_added_column_changes_a_named_tuples_meaning(scene):
     promised(stored == {"7,/home,"}, stored)
 
 
+def test_added_column_changes_a_named_tuples_meaning_on_one_handle(scene):
+    """The handle has no schema, and learns of the column from a dict that names it."""
+    row = collections.namedtuple("Row", "user country")(7, "/home")
+    with fablock.Table(region := scene.region()) as table:
+        table.dataset("events", {"user": "int64", "page": "string"})
+        events = table.dataset("events")
+        events.append(row)
+        table.dataset("events").add_column("country", "string")
+        events.append({"user": 7, "page": "/home", "country": None})
+        try:
+            events.append(row)
+        except InvalidArgument as error:
+            assert "'country' of the row may be for column 'page'" in str(error)
+    stored = set(scene.fablock("cat", region, "events").splitlines()[1:])
+    promised(stored == {"7,/home,"}, stored)
+
+
 @known_bug
 def test_added_column_changes_a_named_tuples_meaning_with_no_schema(scene):
     stored = append_around_an_added_country(scene, None)
