@@ -18,4 +18,4 @@ State: fixed for calls. Some of the library's own threads can still abort.
 counting thread now take a shortage as an error. `test_own_thread_aborts_on_memory_shortage` still failed with only those changed. With the heartbeat's thread too it passed, in one run, so it
 is still marked as one that may fail.
 
-A later survey failed each of the first allocations in turn. By path none of 260 aborted the program. Through a server 11 of 160 did: as a loop of tasks was woken or set its timer, and as a sweeper listed the seats. The loop now does without that memory, and so does a relief's thread, which a second survey found. That one also found a site that is left, in 2 tries of 279: `Repair`'s destructor writes its flag, which queues a request. The test has a served variant now, which failed at its first allocation before.
+A later survey failed each of the first allocations in turn. By path none of 260 aborted the program. Through a server 11 of 160 did: as a loop of tasks was woken or set its timer, and as a sweeper listed the seats. The loop now does without that memory, and so does a relief's thread, which a second survey found. That one also found a site that is left, in 2 tries of 279: `Repair`'s destructor writes its flag, which queues a request. The test has a served variant now, which still fails: in a library that was loaded late, as Python's is, glibc allocates a thread's own variables at their first use, and aborts if it cannot. So only the surveys show these fixes, and no test guards them.
