@@ -66,3 +66,6 @@ A simulation of hundreds of senders takes minutes, so these slow the mirrors dow
 | 256 peers by path | `StewardsOnMemory.DoNotComeForAHotColumnAmongColdOnes` | [The cause that was traced](../not-landed/crowds-on-memory.md): if each holder of a hot column loses its core, its rows wait half a second, and no steward comes. With stewards they wait 2 ms | The cores that looks and yields take, and the dataset's 256 writers |
 
 The whole of the last three needs hundreds of real processes, and their times would rest on whatever else the machine runs.
+
+**An attempt at the first.** A sender slows its packets to one in 100 ms at most. With 300 ms or 1 s for that bound, the crowd's rows waited exactly as long, and at 1 s the scene no longer recovered in time. With the same rows from 4 of the 32 peers, the longest wait was 1.1 s, against under 0.5 with those 4 alone.
+So idle peers already take much of that leader's time, and slower senders do not cure it. Nothing was kept.
