@@ -96,6 +96,7 @@ void Following::add(std::span<const Cursor> cursors, Deadline deadline) {
 void Following::remove(std::string_view name) {
   const std::scoped_lock lock(looking_, giving_);
   if (!forget(name)) fail(Errc::not_found, "'", name, "' is not being followed");
+  changed_.raise();  // The background may be waiting for that name's news to be taken.
 }
 
 bool Following::forget(std::string_view name) {

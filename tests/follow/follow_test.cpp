@@ -60,6 +60,16 @@ class Follow : public testing::TestWithParam<bool>, public FollowScene {
   const Column a = writer->column("a"), b = writer->column("b");
 };
 
+TEST_P(Follow, RemovedNameStopsFollower) {
+  follower->descriptor().value();
+  a.append(bytes("unread")).value();
+  world.run_for(100ms);
+  follower->remove("a").value();
+  b.append(bytes("row")).value();
+  EXPECT_TRUE(read(1s));
+  EXPECT_THAT(seen["b"], ElementsAre("row"));
+}
+
 TEST_P(Follow, GivesWhatWasCommittedBeforeItWasAskedEvenWithNoTime) {
   EXPECT_FALSE(read(0s));
   for (const detail::Duration quiet : {0ms, 1ms, 1500ms}) {
