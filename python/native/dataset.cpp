@@ -32,7 +32,7 @@ SharedSubmission submit_many(const Dataset& dataset, const std::vector<py::objec
 }
 
 void add_column(const Dataset& dataset, const std::string& name, const std::string& type, Timeout timeout) {
-  wait_in_line(timeout, [&](Deadline deadline) { return dataset.add_column(name, type, deadline); }).value();
+  wait_for_repeatable(timeout, [&](Deadline deadline) { return dataset.add_column(name, type, deadline); });
 }
 
 SharedSubmission place_rows(const Dataset& dataset, const SharedCaller& caller, py::handle rows,
@@ -56,7 +56,7 @@ Dataset open_dataset(const Table& table, const std::string& name, const py::obje
     return fields ? Dataset::open(table, name, *fields, size, deadline)
                   : Dataset::find(table, name, deadline);
   };
-  return wait_in_line(timeout, within).value();
+  return wait_for_repeatable(timeout, within);
 }
 
 DatasetReader open_reader(py::handle region, const std::string& name, py::handle secret_file) {

@@ -102,7 +102,7 @@ HandleClass<typename Target::Source> define_sources(py::module_& module, const c
                                                     const char* name) {
   using Source = typename Target::Source;
   const auto open = [](const Target& of, const std::string& source, Timeout timeout) {
-    return wait_in_line(timeout, [&](Deadline deadline) { return of.source(source, deadline); }).value();
+    return wait_for_repeatable(timeout, [&](Deadline deadline) { return of.source(source, deadline); });
   };
   const auto list = [](const Target& of, Timeout timeout) {
     return offsets_by_name(

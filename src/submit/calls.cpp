@@ -39,6 +39,7 @@ NewJob job_for(Submitter& submitter, const Column& column, const TiedCall& tied)
   Job& job = *made.job;
   job.part = part;
   job.fence = tied.fence();
+  job.has_tie = tied.tie() != nullptr;
   return made;
 }
 

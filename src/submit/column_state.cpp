@@ -8,7 +8,7 @@ Situation ColumnState::situation(const SubmitContext& context, Time now) const {
   const bool served = target && (context.over_network || now - target->confirmed <= pacing::kTargetLasts);
   return {.over_network = context.over_network,
           .lock_can_serve = context.lock_can_serve,
-          .blocking = job.blocking,
+          .blocking = job.blocking && !job.unattended,
           .may_offer = job.may_offer_to_peer(),
           .marks_clean = job.part.on_dirty == OnDirty::mark_clean,
           .holder = !served         ? Holder::none

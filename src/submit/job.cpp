@@ -22,6 +22,16 @@ void Job::lend_row(Bytes row) {
   may_offer = false;
 }
 
+// A bulk needs no copy, since its caller cannot leave until it has been stored.
+void Job::end_loan() {
+  if (lent && !bulk) {
+    rows.reserve(packed_size(*lent));
+    lines = row_count = 0;
+    add_row(*lent);
+  }
+  lent.reset();
+}
+
 void Job::add_bulk(std::shared_ptr<const Bulk> rows) {
   bulk = std::move(rows);
   lines = kManifestLines;

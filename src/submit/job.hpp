@@ -37,6 +37,8 @@ struct Job {
     return step ? SourceStamp{step.source->opening(), step.offset} : SourceStamp{};
   }
   void lend_row(Bytes row);
+  // Anybody may then write a row or a bulk that was lent.
+  void end_loan();
   void add_bulk(std::shared_ptr<const Bulk> rows);
   void lend_bulk(std::shared_ptr<const Bulk> rows);
   template <class Visit>
@@ -73,6 +75,7 @@ struct Job {
   Part part{};
   std::vector<Part> other_parts;
   bool blocking = false;  // Its caller waits in append().
+  bool has_tie = false;   // Its column is under() a guard.
   bool may_offer = true;
   SourceStep step;  // The queue's mutex guards what changes in it.
   Fence fence;
@@ -94,6 +97,7 @@ struct Job {
   Token offer_token{};         // The best that is known, while it is offered.
   bool abandoned = false;      // Its caller has left with that token, so it is never tried again.
   bool left_offered = false;   // That caller was in append(), and the job could still land.
+  bool unattended = false;     // Its caller is in append(), but leaves the work to tasks.
   std::uint32_t sleeping = 0;  // Threads that wait for `state` to change.
 
   Receipt receipt;  // Whoever has taken the job fills it in. It is final once `state` is kDone.

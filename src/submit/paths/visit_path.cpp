@@ -1,6 +1,7 @@
 #include "submit/paths/visit_path.hpp"
 
 #include "column/extent_copy.hpp"
+#include "submit/place_keeper.hpp"
 
 namespace fablock::detail {
 namespace {
@@ -430,7 +431,8 @@ void VisitPath::visit_failed(ColumnState& column, const Job* leader, Tenure* ten
                  [&](const Job& job) { return job.fence.is_tied() && job.serial <= asked_after; });
     column.tries.in_task = true;
   } else {
-    rows_.refuse(lock, column, error, [&](const Job& job) { return &job == leader; });
+    if (leader != nullptr && !PlaceKeeper::is_wanted(context_.platform, leader->deadline))
+      rows_.refuse(lock, column, error, [&](const Job& job) { return &job == leader; });
     if (leader == nullptr) column.tries.in_task = true;
   }
   rows_.hand_back(lock, column, now);

@@ -51,8 +51,10 @@ void RowQueue::wait_for_room(const std::shared_ptr<Job>& job, Deadline deadline)
   const Result<> may_wait = attempt([&] {
     if (until > context_.platform.now()) require_no_room_from_self(*job, Waiter::thread);
   });
-  if (!may_wait || !wait_until(until, nullptr, [&](Lock& lock) { return backlog.admit(lock, *job); }))
-    stop_waiting_for_room(job);
+  const auto wait = [&] {
+    return wait_until(until, nullptr, [&](Lock& lock) { return backlog.admit(lock, *job); });
+  };
+  if (!may_wait || !(wait() || keep_place(*job, until, std::cref(wait)))) stop_waiting_for_room(job);
   if (job->admitted) return;
   if (!may_wait) fail(may_wait.error().code(), queue_full(*job).what(), ", and ", may_wait.error().what());
   throw queue_full(*job);

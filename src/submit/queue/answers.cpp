@@ -74,7 +74,7 @@ void RowQueue::hand_back(Lock& lock, ColumnState& state, Time now) {
 
 void RowQueue::hand_back_failed(Lock& lock, ColumnState& column, const Error& error) {
   give_up_returned(lock, own(column), error);
-  refuse(lock, column, error, [](const Job& job) { return !job.blocking; });
+  refuse(lock, column, error, [](const Job& job) { return !job.blocking || job.unattended; });
   move_on(lock, own(column), {});
 }
 

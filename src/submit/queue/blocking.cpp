@@ -1,7 +1,9 @@
 // A blocking append. Its caller does a path's work when it is asked to, and waits otherwise.
 #include "column/offered.hpp"
 #include "column/tied_call.hpp"
+#include "platform/memory.hpp"
 #include "submit/left_offer.hpp"
+#include "submit/place_keeper.hpp"
 #include "submit/queue/queue.hpp"
 #include "submit/tied.hpp"
 
@@ -28,7 +30,9 @@ Receipt RowQueue::append(NewJob& made, Time deadline) {
     enqueue(lock, made, now);
   }
   if (may_wait_for_a_guard) keep_behind_joint_jobs(job, deadline);
-  if (!lead_or_wait(*job, *tenure->member, deadline)) {
+  const auto await_receipt = [&] { return wait(*job, deadline); };
+  if (!lead_or_wait(*job, *tenure->member, deadline) &&
+      !keep_place(*job, deadline, std::cref(await_receipt))) {
     if (std::optional<Receipt> left = give_up(*job, *tenure->member)) {
       LeftOffer::note(context_.peer, job, *left);
       return *std::move(left);
@@ -68,6 +72,35 @@ bool RowQueue::lead_or_wait(Job& job, Member& member, Time deadline) {
     job.part.column->path->work_as_caller(*job.part.column, job, deadline);
   }
   return true;
+}
+
+// A handler may wait for a later row, so the job must get on without its caller. One that is tied to a guard
+// cannot stay, since a handler's unlock of that guard would wait for this call.
+bool RowQueue::keep_place(Job& job, Time deadline, const std::function<bool()>& wait) {
+  Platform& platform = context_.platform;
+  if (!PlaceKeeper::is_wanted(platform, deadline) || job.has_tie) return false;
+  {
+    const Time now = platform.now();
+    Lock lock(context_.mutex);
+    if (job.state == Job::kDone || job.place == Job::Place::written) return false;
+    bool has_later = false;
+    job.for_each_part([&](const Job::Part& part) {
+      const Jobs& waiting = part.column->waiting;
+      has_later |= !waiting.empty() && waiting.back()->serial > job.serial;
+      has_later |= job.blocking && job.place == Job::Place::offered && part.column->pending != 0;
+    });
+    if (!has_later || !attempt_in_memory([&] { job.end_loan(); })) return false;
+    job.unattended = true;
+    if (job.state == Job::kLeading) {
+      job.state = Job::kWaiting;
+      move_on(lock, *job.part.column, now);
+    }
+  }
+  paths_.leave_work_to_tasks();
+  const bool done = PlaceKeeper::go_on(platform, wait);
+  if (context_.peer.forked())
+    fail(Errc::forked, "a signal's handler has forked this process during the call");
+  return done;
 }
 
 // The unlock of its tie waits for that verdict too, so the call need not end in doubt.

@@ -112,6 +112,9 @@ class RowQueue final : public RowSource {
   bool lead_or_wait(Job& job, Member& member, Time deadline);
   void keep_behind_joint_jobs(const std::shared_ptr<Job>& job, Time deadline);
   void await_steward(const Job& job);
+  // For a wait that has been cut short. If that was for a signal, and later jobs would pass this one, it runs
+  // the handlers and goes on with `wait`. See place_keeper.hpp.
+  bool keep_place(Job& job, Time deadline, const std::function<bool()>& wait);
   std::optional<Receipt> give_up(Job& job, Member& member);
   // Takes a job out at its deadline. Empty if this peer is committing it, unless it is to end in doubt
   // `at_any_cost` and has a token.
