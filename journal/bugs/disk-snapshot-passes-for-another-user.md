@@ -14,4 +14,6 @@ Found by a model that tried the known issues and limits on real processes.
 
 **Cost.** A listing of `/dev/shm` at each join and close, and twice a second on the marks' thread.
 
-**What is left.** After a restart of the machine only the first user's state folder remembers, and the second user may not read that.
+**What is left.** After a restart of the machine only the first user's state folder remembers, and the second user may not read that. All that the second can read is then as in a history where the first user never came back after the snapshot, and that one must go on. So no rule over today's marks can tell.
+
+A mark in a lasting folder that all users share, such as `/var/tmp`, would make the two differ wherever that folder is on another disk. That has not been tried.

@@ -8,7 +8,7 @@ Found by a model that tried the known issues and limits on real processes.
 
 **Cause.** The floor rises by 1,024 a second, and a domain can outrun it.
 
-**What was tried.** Nothing was built. The snapshot may be from before the domain became busy, so the floor must rise at the fastest rate for every domain. It has 2^39 epochs between two restores, since a restore of a backup that knows nothing of the floor must still pass it ([A floor for epochs](../clock-floor.md)). These were worked out:
+**What was tried.** The snapshot may be from before the domain became busy, so the floor must rise at the fastest rate for every domain. It has 2^39 epochs between two restores, since a restore of a backup that knows nothing of the floor must still pass it ([A floor for epochs](../clock-floor.md)). These were worked out, and the last was built:
 
 | Option | Verdict |
 |---|---|
@@ -27,6 +27,14 @@ Found by a model that tried the known issues and limits on real processes.
 
 With 48 bits, a larger margin only trades this against the number of restores: all 2^48 would last 21 years and allow none. More bits do not fit in the record, which must be one line. The only other way is to lower R, by making a domain wait for the clock.
 
-**Why the last option was not built.** It would protect those first 15 days. But the first lock after each election would wait for a read of every record, which takes 0.8 s for 262,144, and would fail while any stripe is out. Ordinary failovers would pay that, for a fault after which `fablock restore` already gives safe epochs.
+**The attempt.** The floor's line got a fifth word, the date of the last join. A start read every record, went above the highest, and added 131,072 for each second since that date. The scene above then passed: epoch 433,025 followed 19,994. It was taken out, since it broke three things that hold today:
+
+| Test | What went wrong |
+|---|---|
+| `ClockFloor.CostsADomainOneRoundTripOnce` | The first lock after a restart took 7.1 ms on a lone server and 13.7 ms on mirrors, where 6.9 and 12.0 are allowed. That was with one domain. By reading, it grows with their number, and fails while any stripe is out |
+| `ClockFloor.CoversADomainThatStartsAboveABusyOneThatWasRemoved` | A second used up about 145,000 epochs, where the test allows 102,400. That is step 1 of the proof. By the same rate, a service whose peers stay for 48 days spends the whole range at its next restart, and its slow domains then lose the protection that they have for 17 years today |
+| `test_a_wild_clock_neither_uses_up_the_epochs_nor_lowers_one` | The floor went 3 past its bound of 2^39, since it now counts from the highest record |
+
+The first and last could be lived with. The second trades the many slow domains, whose epochs are the fencing tokens, for the few busy ones. A cap on the fast share only moves that trade, since both come out of one range. `fablock restore` gives safe epochs after such a rollback.
 
 **Test.** `test_hot_domain_repeats_epochs_after_rollback` is the expected failure.

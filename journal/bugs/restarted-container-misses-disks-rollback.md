@@ -12,4 +12,16 @@ Found by a model that tried the known issues and limits on real processes.
 
 **Fix, in part.** A write now wakes the marks' thread, which copies the counts of writes into the state folder's mark. Nobody waits for that. It then rests for 50 times as long as that took, and at most 20 ms. So only the writes of the last few milliseconds have no witness, where it was up to a second. It costs a busy peer about 2% of a core, and an idle one a wake-up for each heartbeat.
 
+That does not cure the first scene, whose snapshot, rows and kill all fall within one rest: it failed 8 times of 8.
+
+**What else was built.** A confirmation can wait for that thread, for at most 20 ms. Times are for an append from Python on ext4, on a crowded machine:
+
+| Which confirmations wait | The first scene | An append | Beside 8 busy programs on 4 cores |
+|---|---|---|---|
+| None, as now | Failed 8 of 8 | 16 µs | 46 µs |
+| All | Passed 8 of 8 | 55-63 µs | 178 µs |
+| One in each millisecond | Passed 8 of 8 | 19 µs | 45 µs |
+
+Neither is whole. Each must give up when the state folder's disk stalls, or [peers stall with it](frozen-state-disk-revokes-peers.md), and the second leaves the last millisecond. Both passed the test of a frozen state folder. They were left out because they put a wait for another thread into every hold on a disk, and there was no time left to run the tests that judge times against that. So this is a fix left to finish, and not one that has failed.
+
 **Test.** `test_restarted_container_notices_writes_between_two_visits` is for that part. `test_restarted_container_misses_disks_rollback` is the expected failure.

@@ -12,4 +12,6 @@ State: fixed.
 
 **Test.** `test_settle_confirms_row_that_restore_left_damaged`.
 
+**A sibling lead that did not repeat.** `sources()` was once seen to show nothing for a source that still opened at its old offset. `PowerLoss.LeavesNoSourceThatOpensAtAnOffsetWhichIsNotListed` finds no such state in 150 losses of power. By reading, it comes about if the page of names is lost and that of the records is not: the restore then lists the source under its stand-in name. That page is synced, which the first emulation did not know.
+
 **Cost.** After a restore, `settle` reads the row. A token names only the first row of a submission, and one column's part, so damage to the others does not change the answer.
