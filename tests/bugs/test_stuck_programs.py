@@ -64,6 +64,14 @@ def test_asyncio_holder_waits_for_itself(scene, way):
     promised_outcome(peer.attempt("asyncio.run(main())", PATIENCE), "InvalidArgument", bug="hung")
 
 
+@known_bug
+def test_holder_waits_for_itself_through_second_table(scene):
+    peer = Peer(scene, region := scene.region(), lease=600)
+    peer.run(f"events = fablock.Table({region!r}, lease=600).column('events')")
+    promised_outcome(peer.attempt("with table.lock('events'): events.append(b'row')", STUCK),
+                     "InvalidArgument", bug="hung")
+
+
 def test_handler_of_second_table_keeps_catalogue(scene):
     url = Link(scene, Server(scene, scene.region(domains=1024), "--memory").start(), 0.02).url
     grower = Peer(scene, url)
