@@ -22,6 +22,6 @@ That does not cure the first scene, whose snapshot, rows and kill all fall withi
 | All | Passed 8 of 8 | 55-63 µs | 178 µs |
 | One in each millisecond | Passed 8 of 8 | 19 µs | 45 µs |
 
-Neither is whole. Each must give up when the state folder's disk stalls, or [peers stall with it](frozen-state-disk-revokes-peers.md), and the second leaves the last millisecond. Both passed the test of a frozen state folder. They were left out because they put a wait for another thread into every hold on a disk, and there was no time left to run the tests that judge times against that. So this is a fix left to finish, and not one that has failed.
+Neither is whole. Each must give up when the state folder's disk stalls, or [peers stall with it](frozen-state-disk-revokes-peers.md), and the second leaves the last millisecond. Both passed the test of a frozen state folder. They were left out because they put a wait for another thread into every hold on a disk, and the tests that judge times had not been run against that. So this is a fix left to finish, and not one that has failed.
 
 **Test.** `test_restarted_container_notices_writes_between_two_visits` is for that part. `test_restarted_container_misses_disks_rollback` is the expected failure.

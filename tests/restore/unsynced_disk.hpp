@@ -2,6 +2,7 @@
 // sync.
 #pragma once
 
+#include <mutex>
 #include <random>
 
 #include "catalogue/offices.hpp"
@@ -35,6 +36,7 @@ class UnsyncedDisk {
 
   // The kernel may write any page as it is now, and the power may go.
   void note_pages() {
+    const std::scoped_lock lock(mutex_);
     for (auto& [address, versions] : pages_) {
       versions.push_back(std::make_shared<Page>(rig_.copy(address, Rig::kPage).second));
     }
@@ -74,6 +76,7 @@ class UnsyncedDisk {
   };
 
   void sync(detail::AddressRange range) {
+    const std::scoped_lock lock(mutex_);
     note_pages();
     for (auto& [address, versions] : pages_) {
       if (address < range.end && range.begin < address + Rig::kPage) versions = {versions.back()};
@@ -81,6 +84,7 @@ class UnsyncedDisk {
   }
 
   const Rig& rig_;
+  std::recursive_mutex mutex_;  // One of the library's threads may sync.
   Pages pages_;
   std::vector<Pages> moments_;
 };
