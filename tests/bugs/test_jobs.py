@@ -307,14 +307,15 @@ def test_stopped_run_overlaps(scene):
     promised(within(PATIENCE / 3, job.gone), "the command outlives the lease")
 
 
-def job_under_a_debugger(scene, region):
+def job_under_a_debugger(scene, region, reaper_too=False):
     job = Job(scene, region, lease=3)
     debugger = scene.python("""
         import ctypes
         ptrace, ATTACH = ctypes.CDLL(None).ptrace, 16
-        print(all(ptrace(ATTACH, int(thread), None, None) == 0 for thread in os.listdir(sys.argv[1])))
+        threads = [int(thread) for pid in sys.argv[1:] for thread in os.listdir(f'/proc/{pid}/task')]
+        print(all(ptrace(ATTACH, thread, None, None) == 0 for thread in threads))
         input()
-    """, f"/proc/{job.keeper}/task")
+    """, *[job.reaper] * reaper_too, job.keeper)
     if debugger.hear() != "True":
         pytest.skip("needs the right to trace a process")
     return job
@@ -322,15 +323,21 @@ def job_under_a_debugger(scene, region):
 
 @needs_cgroups
 def test_a_keeper_under_a_debugger_has_its_command_killed_by_the_revoker(scene):
-    job = job_under_a_debugger(scene, region := scene.region())
+    job = job_under_a_debugger(scene, region := scene.region(), reaper_too=True)
     scene.grant(region, "job")
     promised(job.gone(), "the command outlives the next grant")
 
 
+def test_other_host_takes_over_from_stopped_keeper(scene):
+    """The command ends although no peer of its host is there to end it."""
+    job = job_under_a_debugger(scene, scene.region())
+    promised(within(PATIENCE / 3, job.gone), "the command outlives the lease")
+
+
 @known_bug(steady=False)
 @needs_namespaces
-def test_other_host_takes_over_from_stopped_keeper(scene):
-    job = job_under_a_debugger(scene, region := scene.region())
+def test_other_host_takes_over_from_stopped_keeper_and_reaper(scene):
+    job = job_under_a_debugger(scene, region := scene.region(), reaper_too=True)
     assert Peer(scene, region, inside=CONTAINER).can_lock("job", PATIENCE / 2)
     promised(job.gone(), "the command outlives the next grant")
 

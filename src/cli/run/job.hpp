@@ -2,7 +2,7 @@
 // before anybody else is granted the lock:
 //
 //   front    the process that the user started. It passes signals on, and exits with the keeper's status.
-//   reaper   its child, in a session of its own. It only waits, and a kill of every `fablock` misses it.
+//   reaper   its child, in a session of its own. It mostly waits, and a kill of every `fablock` misses it.
 //   keeper   the reaper's child, in another session. It is the peer: it holds the lock and watches the job.
 //   command  the keeper's child, in the front's process group, so that the terminal treats it as usual.
 //

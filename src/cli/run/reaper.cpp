@@ -4,10 +4,14 @@
 #include <sys/wait.h>
 #include <sysexits.h>
 
+#include <algorithm>
+
 #include "cli/run/alias.hpp"
 #include "cli/run/own_seat.hpp"
 #include "cli/run/process_tree.hpp"
 #include "cli/run/socket_pair.hpp"
+#include "cli/signals.hpp"
+#include "platform/proc.hpp"
 #include "platform/run_names.hpp"
 
 namespace fablock::cli {
@@ -20,24 +24,66 @@ struct Charge {
   detail::CgroupId cgroup;
   pid_t keeper = 0;
   int socket = -1;  // The keeper waits for a message on it.
+  detail::Duration::rep lease = job.lease().count();
 
   void for_each_field(const auto& visit) {
     OpenOptions& options = job.region.options;
     std::apply([&](auto&... field) { (visit(field), ...); },
                std::tie(job.region.path, options.secret_file, options.host, options.fence_command, job.domain,
                         owner.process.kernel, owner.process.number, owner.token, cgroup.group, cgroup.top,
-                        keeper, socket));
+                        keeper, socket, lease));
   }
 };
+
+// It can then neither beat nor freeze its command, and no SIGCONT helps. An enclosing `fablock run` may hold
+// it in the same way, but holds its command too.
+bool is_held_by_a_debugger(pid_t keeper) {
+  const auto watches_the_command = [](const detail::NamedThread& thread) {
+    return thread.name == detail::kConfirmedName && thread.stat.state == 't';
+  };
+  return detail::read_stat(keeper).value_or(detail::ProcessStat{}).state == 't' &&
+         std::ranges::any_of(detail::threads_of(keeper), watches_the_command) && !is_in_a_frozen_tree(keeper);
+}
+
+// The keeper is spared, since only its debugger could collect it, and peers would wait for that.
+void kill_command(const Charge& charge) {
+  constexpr int kMostPasses = 100;
+  detail::Cgroup::find(charge.cgroup).group.kill();
+  for (int pass = 0, found = 1; found != 0 && pass < kMostPasses; ++pass) {
+    found = 0;
+    for (const auto& [id, stat] : detail::family_of({charge.keeper})) {
+      if (id != charge.keeper && !stat.has_exited() && kill(id, SIGKILL) == 0) ++found;
+    }
+  }
+}
+
+// A keeper that stands still would lose the lock to another host under a running command.
+siginfo_t await_end_of_keeper(const Charge& charge) {
+  constexpr int kLooksInALease = 8, kMostHeldLooks = 6;
+  const auto pause = std::max<detail::Duration>(detail::Duration(charge.lease) / kLooksInALease,
+                                                std::chrono::milliseconds(10))
+                         .count();
+  const timespec until_next_look{pause / std::nano::den, pause % std::nano::den};
+  const sigset_t news = signal_set({SIGCHLD});
+  for (int held_looks = 0;;) {
+    siginfo_t end{};
+    if (waitid(P_PID, charge.keeper, &end, WEXITED | WSTOPPED | WNOWAIT | WNOHANG) != 0)
+      detail::fail_errno("cannot wait for the keeper");
+    if (end.si_pid != 0 && end.si_code != CLD_STOPPED) return end;
+    if (end.si_pid != 0) {
+      kill(charge.keeper, SIGCONT);
+    } else if (sigtimedwait(&news, nullptr, &until_next_look) < 0 && errno == EAGAIN) {
+      held_looks = is_held_by_a_debugger(charge.keeper) ? held_looks + 1 : 0;
+      if (held_looks >= kMostHeldLooks) kill_command(charge);
+    }
+  }
+}
 
 // A killed keeper stays uncollected until its job has ended. Peers of this host wait for that.
 int reap(const Charge& charge) {
   send(charge.socket, "", 1, MSG_NOSIGNAL);
   close(charge.socket);
-  siginfo_t end{};
-  while (waitid(P_PID, charge.keeper, &end, WEXITED | WSTOPPED | WNOWAIT) == 0 && end.si_code == CLD_STOPPED)
-    kill(charge.keeper, SIGCONT);  // A stopped keeper would lose the lock under a running command.
-  if (end.si_pid == 0) detail::fail_errno("cannot wait for the keeper");
+  const siginfo_t end = await_end_of_keeper(charge);
   if (end.si_code != CLD_EXITED) {
     return end_adopted_job(charge.job, charge.owner, detail::Cgroup::find(charge.cgroup).group,
                            "the process that held it was killed");
