@@ -15,3 +15,5 @@ State: fixed.
 **Cost.** A thread that only locks a guard for another, or that records its loss after a callback has dropped the guard, is refused until its next lock, unless the change is independent.
 
 **What else was weighed.** To refuse it only once would let any loop of retries through. To spare it once it has called `unlock` on the empty guard would need a guard that remembers its table.
+
+**What is left.** Like any stray, it is freed by [the next lock of a worker that the same revocation hit](workers-next-lock-frees-leaders-thread.md). Here the library does know whom the thread worked for, so a record for each locker could keep it refused. That was not built.

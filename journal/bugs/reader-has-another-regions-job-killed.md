@@ -22,3 +22,8 @@ The test is `test_revoke_of_a_copied_seat_kills_the_job`, for all three commands
 
 **Options.** A secret in the job's name needs a place that a region's readers cannot read, which no format has. The file's identity would do by path, but a job that joined through a server must be killed by a restore of that server's file.
 Simply waiting until the keeper stops showing its lock as confirmed would hold up the revocation of a cut-off keeper for half a lease, which may be minutes.
+
+**Why no fix is possible for a job that joined through a server.** Let its keeper be dead, and let an operator revoke its seat in a file B that has A's bytes, but another identity. In one run the operator has moved A to B and served it with `--moved`, and the job must be killed. In the other a reader of A has written those bytes into B, and it must be spared.
+The reader can write all that the move would have, the ledger included. Marks may be missing in both, and the job's processes are the same, since a dead keeper has learnt nothing of a move. So the revocation does the same in both, and two commands that overlap are worse than one that is killed.
+
+By path that argument fails, since a moved file must be restored as a copy. The command's descriptor could bear its file's identity. That was not built: a revoker would have to judge each process by itself, or any user could feign the sign and so have a job spared.

@@ -17,3 +17,6 @@ The proposal was to refuse the format while the old lock is held. A program that
 **Cost.** Such a format takes up to a second longer. Each user of `fablock run` has one empty file in `/dev/shm`.
 
 **What is left.** An old command of another user or mount namespace is covered only by the format's wait. It can still overlap if its keeper is over a second late, the folder was deleted too, or a file was moved in. `test_recreated_file_overlaps_other_users_paused_run` is an expected failure for another user's paused run.
+
+If the folder was deleted too, and the old `run` is in a container with a `/dev/shm` and processes of its own, no fix is possible. The new `run` can then see nothing that it would not see on a machine where no `run` ever was, and there it must start.
+For another user beside the same folder there is a fix to try, which was not built: a keeper could hold a byte of the writers' lock, which no reader can open.

@@ -146,7 +146,7 @@ class RestoreCommand {
     const bool in_service = look_at_servers(url);
     // Servers that are out of service may have a copy. A file that has only been served has no stamp to say.
     const bool original = remote ? in_service : !is_copy_ || is_served_original_;
-    if (original && in_service) refuse_if_in_own_job(*open_pool(url, open_));
+    if (original && in_service) refuse_if_in_own_job(*word::open_pool_to_replace(url, open_));
     jobs_to_end_ = original ? OldJobs::all : OldJobs::orphaned;
     files_.note(pool_id_, pool_losses_);
     word::restore_pool(url, open_, [&](Pool& pool, auto...) {
@@ -164,7 +164,7 @@ class RestoreCommand {
     files_.recall(pool_id_, pool_losses_);
     options_.lacks_writes = !pool_losses_.empty();
     options_.ordered_writes = !options_.lacks_writes;
-    const auto pool = attempt([&] { return open_pool(url, open_); });
+    const auto pool = attempt([&] { return word::open_pool_to_replace(url, open_); });
     if (!arguments_.accept_loss) refuse_foreseen_losses(pool, kUnchanged);
     const bool in_service = pool && refuse_early(**pool, here_, options_);
     if (word::is_remote(path_) && !in_service) require_above_for_mirrors(url, options_);

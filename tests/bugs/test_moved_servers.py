@@ -3,11 +3,12 @@ import signal
 
 import pytest
 
+from files import copy
 from known import known_bug, promised
 from machines import Machine
 from scene import eventually
-from servers import Server
-from test_remembering_clients import Lone, SpreadMirrors, append, expect_stopped, stranger
+from servers import Server, reserve_port
+from test_remembering_clients import SHAPE, Lone, SpreadMirrors, append, expect_stopped, stranger
 
 
 def gone_back(scene):
@@ -53,6 +54,33 @@ def test_mirrors_that_go_back_are_known_under_other_names(scene):
         newcomer = Machine(scene, f"client of {step}")
         eventually(lambda: scene.attempt("ls", mirrors.url, **newcomer.own)[0] == 0)
     expect_refused(scene, respelt(mirrors.url))
+
+
+@pytest.mark.parametrize("tool", [["restore", "--accept-loss"], ["init", "--force", *SHAPE]],
+                         ids=["restore", "format"])
+def test_restored_clone_shuts_user_out_of_original(scene, tool):
+    mirrors = SpreadMirrors(scene)
+    append(scene, mirrors.url)
+    mirrors.stop()
+    original = mirrors.machines, mirrors.files, mirrors.addresses
+    mirrors.machines = [Machine(scene, f"clone{number}") for number in range(3)]
+    mirrors.files = [machine.folder / "region" for machine in mirrors.machines]
+    mirrors.addresses = [[f"127.0.0.1:{reserve_port(scene)}" for _ in range(3)]]
+    for file, clone in zip(original[1], mirrors.files):
+        copy(file, clone)
+    mirrors.start(options=["--moved"])
+    eventually(lambda: scene.attempt("ls", mirrors.url, **stranger(scene))[0] == 0)
+    eventually(lambda: scene.attempt(*tool, "--above", 2**32, mirrors.url)[0] == 0)
+    mirrors.stop()
+    mirrors.machines, mirrors.files, mirrors.addresses = original
+    mirrors.start()
+
+    def is_served():
+        status, said = scene.attempt("ls", mirrors.url)
+        promised("old disk" not in said, said)
+        return status == 0
+
+    eventually(is_served)
 
 
 def test_a_client_that_knows_two_addresses_still_stops_the_stripe(scene):

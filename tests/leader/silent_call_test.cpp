@@ -1,4 +1,6 @@
 // Calls whose link to one stripe stalls at each moment in turn, in the simulator.
+#include <gtest/gtest-spi.h>
+
 #include "catalogue/lines.hpp"
 #include "fablock/dataset.hpp"
 #include "sim/net/servers.hpp"
@@ -145,14 +147,29 @@ TEST(DeadlinesIgnoredByBegunCalls, Growth) {
   at_every_moment(nothing, as_holder, judge);
 }
 
-TEST(BegunCalls, FailedGrowUnlocksClean) {
-  Trial trial;
-  Guard guard = trial.far.domain().lock().value();
+void lose_in_a_growth(Trial& trial, Guard& guard) {
   const detail::Address copy =
       detail::delivery_line(trial.world.layout(), detail::Access::holding(guard)->entry().index);
   trial.process.before_write(copy, [&] { trial.stall(1); });
   ASSERT_TRUE(guard.grow(64 * kPage, kTimeout).is(Errc::unavailable));
   ASSERT_FALSE(guard.held());
+}
+
+// An open bug: the release under the caller withdraws the notice, as an unlock does.
+TEST(BegunCalls, LostGuardNeverCallsOnLoss) {
+  Trial trial;
+  Guard guard = trial.far.domain().lock().value();
+  const auto called = std::make_shared<bool>();
+  guard.on_loss([called](const Error&) { *called = true; }).value();
+  lose_in_a_growth(trial, guard);
+  const bool dropped_unheard = called.use_count() == 1 && !*called;
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(dropped_unheard), "dropped_unheard");
+}
+
+TEST(BegunCalls, FailedGrowUnlocksClean) {
+  Trial trial;
+  Guard guard = trial.far.domain().lock().value();
+  lose_in_a_growth(trial, guard);
   EXPECT_TRUE(trial.rival.find("far")->lock(2 * kStall)->dirty());
   EXPECT_LT(trial.world.revoked_through(trial.table.identity().seat), trial.table.identity().life);
 }

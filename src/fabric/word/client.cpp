@@ -14,6 +14,12 @@ std::shared_ptr<Pool> open_pool(const std::string& region, const OpenOptions& op
                                     std::make_unique<SavedPositions>(state_folder(), region), reach_by);
 }
 
+std::shared_ptr<Pool> open_pool_to_replace(const std::string& region, const OpenOptions& options) {
+  return std::make_shared<WordPool>(
+      system_platform(), system_network(), region, read_secret(options.secret_file), /*restoring=*/false,
+      std::make_unique<SavedPositions>(state_folder(), region, SavedPositions::ByTheFile::no));
+}
+
 std::shared_ptr<Pool> open_pool(Platform& platform, Network& network, const std::string& region,
                                 const Secret& secret) {
   return std::make_shared<WordPool>(platform, network, region, secret, /*restoring=*/false);

@@ -13,6 +13,9 @@ namespace fablock::detail::word {
 // or until `reach_by`.
 std::shared_ptr<Pool> open_pool(const std::string& region, const OpenOptions& options,
                                 Time reach_by = Time::min());
+// For the looks of a restore or a format. These servers may have a clone, so what they say must accuse no
+// others.
+std::shared_ptr<Pool> open_pool_to_replace(const std::string& region, const OpenOptions& options);
 // This one neither reads nor saves positions in the user's state folder.
 std::shared_ptr<Pool> open_pool(Platform& platform, Network& network, const std::string& region,
                                 const Secret& secret);

@@ -136,11 +136,12 @@ class SavedPositions::Saver {
   std::vector<std::optional<SavedPosition>> unsaved_;
 };
 
-SavedPositions::SavedPositions(fs::path state_folder, std::string_view url)
+SavedPositions::SavedPositions(fs::path state_folder, std::string_view url, ByTheFile saves)
     : state_folder_(std::move(state_folder)),
       paths_(paths_of(state_folder_, url)),
       stripes_(paths_.size()),
-      writer_(system_platform().random()) {}
+      writer_(system_platform().random()),
+      saves_(saves) {}
 
 SavedPositions::~SavedPositions() {
   if (!thread_.joinable()) return;
@@ -193,7 +194,8 @@ void SavedPositions::note(std::uint32_t stripe, const Seen& seen) {
   SavedPosition position = latest_;
   position.region.format = id_of_stripe(latest_.region, stripe);
   position.seen = seen;
-  for (std::size_t record = stripe; record < paths_.size(); record += stripes_) {
+  const std::size_t records = saves_ == ByTheFile::yes ? paths_.size() : stripes_;
+  for (std::size_t record = stripe; record < records; record += stripes_) {
     mapped_[record].write(position);
     saver_->note(record, position);
   }

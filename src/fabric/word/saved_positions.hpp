@@ -17,7 +17,10 @@ namespace fablock::detail::word {
 
 class SavedPositions {
  public:
-  SavedPositions(std::filesystem::path state_folder, std::string_view url);
+  // Whether it also writes the records by the file. It reads both kinds anyway.
+  enum class ByTheFile : bool { no, yes };
+
+  SavedPositions(std::filesystem::path state_folder, std::string_view url, ByTheFile saves = ByTheFile::yes);
   SavedPositions(const SavedPositions&) = delete;
   ~SavedPositions();
 
@@ -43,6 +46,7 @@ class SavedPositions {
   std::vector<PositionPaths> paths_;  // Each stripe's by its addresses, and then each one's by the file.
   const std::size_t stripes_;
   const std::uint64_t writer_;
+  const ByTheFile saves_;
   SavedPosition latest_;  // What all of this client's lines have in common.
   std::deque<MappedPosition> mapped_;
   std::shared_ptr<Saver> saver_;

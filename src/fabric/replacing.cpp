@@ -1,0 +1,12 @@
+#include "fabric/replacing.hpp"
+
+#include "fabric/locate.hpp"
+#include "fabric/word/client.hpp"
+
+namespace fablock::detail {
+
+std::shared_ptr<Pool> open_pool_to_replace(const std::string& region, const OpenOptions& options) {
+  return word::is_remote(region) ? word::open_pool_to_replace(region, options) : open_pool(region, options);
+}
+
+}  // namespace fablock::detail

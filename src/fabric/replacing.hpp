@@ -1,0 +1,11 @@
+// Opening a region that is about to be restored or formatted.
+#pragma once
+
+#include "fabric/fabric.hpp"
+
+namespace fablock::detail {
+
+// As open_pool(). But the region may be a clone, so nothing that is learnt here can accuse its original.
+std::shared_ptr<Pool> open_pool_to_replace(const std::string& region, const OpenOptions& options);
+
+}  // namespace fablock::detail
