@@ -14,6 +14,11 @@ rows for several columns, removals, and every other call that locks columns for 
 
 **What is left.** A write can be made in only one life. If two tables both have guards open, as for a write through the second table's own guard, the other life is still only asked. Such a change can land after the takeover, though never behind the next leader's.
 
+**An attempt that failed.** We made `Domain::lock` through the second table take its guard in the first guard's life, so that a change is bound to only one. The expected failure then passed. But the second guard now had the first table's lease and fate.
+A program that unlocked its first guard and closed that table got `revoked` from its second guard, with no fault at all, and `SecondTable.NoRowLandsBehindTheSuccessors` failed. So it was taken out.
+
+With two lives kept, a write is stopped by the revocation of one of them, and nothing in the region ties the two. So a fix needs a line that makes one life's reclaim wait for the other, which is a change of protocol.
+
 **Test.** `Takeovers.SecondTablesRowLandsAfterTakeover` and `LateFences.SecondTablesRemovalLandsAfterTakeover`. `LateFences.SecondTablesGuardWritesAfterTakeover` shows what is left.
 
 **Cost.** Each such commit opens the column anew, which takes two more round trips. The first table's revocation can now leave that column dirty, and its close waits up to 2 s for such a call.
