@@ -174,6 +174,35 @@ TEST(LateReclaim, WaiterThatPausesAtOnceBlocksTornReclaim) {
   expect_late(time_a_torn_reclaim(0ms), kLimit, 1s + kLimit);
 }
 
+// Dan dies with a second of his lease left, perhaps in a write of his slot. Eve then takes the lock, and dies
+// too.
+Duration time_a_reclaim_beside_a_dead_caller(bool slot_is_torn) {
+  Trio trio({.seats = 4, .world = kSteady});
+  sim::Process& dan = trio.world.start_process(/*host=*/7);
+  const Table table = dan.open({.lease = 1s}).value();
+  const Domain domain = table.find(kDomainName).value();
+  domain.lock()->unlock().value();
+  dan.kill();
+  if (slot_is_torn) {
+    const detail::Address line = trio.lines().slot(table.identity().seat);
+    detail::Cell slot(line, trio.world.layout().salt(), detail::Cell::Kind::slot);
+    slot.post(trio.world.memory(), slot.read(trio.world.memory()), detail::Cell::Parity::even);
+    trio.turn_back(line);
+  }
+  const Guard held = trio.eve.lock();
+  trio.crash(trio.eve);
+  const detail::Time revoked_at = trio.world.now();
+  EXPECT_TRUE(trio.ann.domain.lock(5s).value().dirty());
+  const Duration took = trio.world.now() - revoked_at;
+  trio.world.shut_down();
+  return took;
+}
+
+TEST(LateReclaim, TornSlotOfUnnoticedDeathBlocksReclaim) {
+  ASSERT_LT(time_a_reclaim_beside_a_dead_caller(/*slot_is_torn=*/false), kLimit);
+  expect_late(time_a_reclaim_beside_a_dead_caller(/*slot_is_torn=*/true), kLimit, 1s + kLimit);
+}
+
 // More of its threads sleep behind long holds than its heartbeat looks out for.
 TEST(Standby, StandbyOfManyTakesOverLate) {
   constexpr std::size_t kShards = 48;
