@@ -29,3 +29,16 @@ def test_dead_growers_sync_outruns_deadline(scene, sync):
     grower.process.end()
     promised(creator.attempt("table.domain('new', 4096)") == "done", "it waits for a large sync")
     assert creator.run("table.find('small').size") == (4096 if sync == 3 else 1 << 20)
+
+
+@pytest.mark.parametrize("rows", [
+    "for row in range(300):\n  pending = events.submit((row,))\n  while not pending.done(): time.sleep(0)",
+    "for row in range(300): asyncio.run(aio.append(events, (row,)))",
+], ids=["submit", "aio"])
+def test_packing_stalls_event_loop(scene, rows):
+    """Only a sync of the caller's own thread stalls."""
+    peer = Peer(scene, scene.region(), inside=("env", f"LD_PRELOAD={scene.program('stalled_sync')}"))
+    peer.run("import asyncio; from fablock import aio")
+    peer.run("events = table.dataset('events', {'id': 'int64'}, 64 << 10)")
+    peer.run("os.environ['STALL_FROM_BYTES'] = '1'")
+    promised(peer.attempt(rows) == "done", "the caller's thread waits for the disk")

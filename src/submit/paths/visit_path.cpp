@@ -17,6 +17,14 @@ bool has_long_lease(const Member& member, const SubmitContext& context) {
   return member.lease > context.layout.geometry().dead_after;
 }
 
+// A packing waits for the disk. It goes by what this life knows of the log's head, and so reads nothing.
+bool may_wait_for_disk(Holding& holding) {
+  if (!holding.on_disk || !holding.entry().dataset) return false;
+  const Owner owner(holding);
+  const Position head = std::max(owner.memory.known_head, holding.entry().origin);
+  return owner.tail() - head > lines_before_packing(owner.ring.capacity());
+}
+
 }  // namespace
 
 void VisitPath::take_column(Lock& lock, ColumnState& column, Way way, Time now) {
@@ -103,6 +111,12 @@ void VisitPath::visit(ColumnState& column, Job* leader, Time deadline) {
     const SeenThrough seen_through = holding->see_through(until);
     if (context_.over_network) note_wait(column, member, visit);
     if (!visit.grant) return turned_away(column, member, *call, visit);
+    if (brief && leader == nullptr && may_wait_for_disk(*holding)) {
+      holding->give_back(until);
+      Lock lock(context_.mutex);
+      column.tries.in_task = true;
+      return rows_.hand_back(lock, column, lock.now());
+    }
 
     if (leader != nullptr && !context_.over_network) convoy = holding->hold().convoy();
     context_.platform.mark("submit.granted", index);
