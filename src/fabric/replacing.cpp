@@ -5,7 +5,8 @@
 
 namespace fablock::detail {
 
-std::shared_ptr<Pool> open_pool_to_replace(const std::string& region, const OpenOptions& options) {
+std::shared_ptr<Pool> open_pool(const std::string& region, const OpenOptions& options,
+                                ToReplace /*purpose*/) {
   return word::is_remote(region) ? word::open_pool_to_replace(region, options) : open_pool(region, options);
 }
 

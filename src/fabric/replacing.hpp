@@ -5,7 +5,9 @@
 
 namespace fablock::detail {
 
-// As open_pool(). But the region may be a clone, so nothing that is learnt here can accuse its original.
-std::shared_ptr<Pool> open_pool_to_replace(const std::string& region, const OpenOptions& options);
+struct ToReplace {};
+
+// As in locate.hpp. But the region may be a clone, so nothing that is learnt here can accuse its original.
+std::shared_ptr<Pool> open_pool(const std::string& region, const OpenOptions& options, ToReplace purpose);
 
 }  // namespace fablock::detail

@@ -67,7 +67,7 @@ void erase_data(Pool& pool, const Layout& layout) {
 // A note that cannot be written fails the format here, while the region still works.
 Recalled recall(const std::string& region, NoteFiles& here, std::uint64_t table_id) {
   if (!is_url(region)) return here.recall(table_id);
-  const std::shared_ptr<Pool> pool = open_pool_to_replace(region, {});
+  const std::shared_ptr<Pool> pool = open_pool(region, {}, ToReplace());
   RegionNotes notes(here, *pool);
   const Recalled noted = notes.recall(table_id);
   noted.complete ? notes.keep(table_id, noted.floors) : here.keep(table_id, noted.floors);
@@ -100,7 +100,7 @@ Floors past_vanished_table(const std::string& region, const FormatOptions& optio
 
 }  // namespace
 
-OldTable read_old_table(const std::string& region) { return table_in(*open_pool_to_replace(region, {})); }
+OldTable read_old_table(const std::string& region) { return table_in(*open_pool(region, {}, ToReplace())); }
 
 void format_region(const std::string& region, const FormatOptions& options, const OldReader& read_old) {
   const Layout layout = plan_layout(system_platform(), options, default_protocol());
