@@ -12,4 +12,6 @@ State: fixed.
 
 **Test.** `test_second_range_level_stored_as_nulls`.
 
+**The attempt to break it.** A later level that was named with the number 0 was stored as nulls, since pandas took the first level's position for that name. The names are now made into strings first, as `test_level_named_0_stored_as_nulls` shows.
+
 **Cost.** A frame with two levels of one name is always refused.

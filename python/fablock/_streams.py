@@ -88,7 +88,7 @@ def with_index(source: Any) -> object:
     for name in (name for name in index.names if name is not None):
         if source.ndim == 1:
             raise InvalidArgument(f"a Series does not export its index '{name}': make it a frame first")
-        if index.names.count(name) > 1:
+        if sum(other is not None and str(other) == str(name) for other in index.names) > 1:
             raise InvalidArgument(f"two levels of the index are named '{name}'")
         level = index.get_level_values(0 if index.nlevels == 1 else name)  # A name may be a number.
         if name in source and not _is_a_copy(source[name], level):
@@ -97,7 +97,11 @@ def with_index(source: Any) -> object:
             evenly_spaced.append(name)
     if not evenly_spaced:
         return source
-    return source.reset_index(level=None if index.nlevels == 1 else evenly_spaced)
+    if index.nlevels == 1:
+        return source.reset_index()
+    # pandas would take a name that is a number for a level's position.
+    spelled = index.set_names([None if name is None else str(name) for name in index.names])
+    return source.set_axis(spelled).reset_index(level=[str(name) for name in evenly_spaced])
 
 
 def batches_of(reader: Any) -> Callable[[], object]:

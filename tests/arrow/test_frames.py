@@ -181,6 +181,13 @@ def test_second_range_level_stored_as_nulls(table):
     assert stored(sales) == {"order": [10, 11, 12] * 3, "cents": [5, 9, 2] * 3}
 
 
+def test_level_named_0_stored_as_nulls(table):
+    rows = table.dataset("rows", dict.fromkeys(["k", "0", "v"], "int64"))
+    levels = pandas.RangeIndex(10, 13, name="k"), pandas.Index([5, 3, 9], name=0)
+    rows.append(pandas.DataFrame({"v": [1, 2, 3]}, pandas.MultiIndex.from_arrays(levels)))
+    assert stored(rows) == {"k": [10, 11, 12], "0": [5, 3, 9], "v": [1, 2, 3]}
+
+
 def test_half_float_column_that_is_the_index_crashes_append(table):
     levels = table.dataset("levels", {"level": "float16"})
 

@@ -94,6 +94,13 @@ def test_a_handler_that_raises_takes_back_only_its_threads_row(scene, call):
     assert race.rows() == ["second"]
 
 
+@pytest.mark.parametrize("call", ["append", "room"])
+def test_handlers_forked_child_hangs_in_append(scene, call):
+    """The child goes back into the call, and so is the first to give an outcome."""
+    race = Race(scene, call, also="os.fork")
+    promised_outcome(race.writer.outcome(), "Forked", bug="hung")
+
+
 def test_signal_fails_source_opening(scene):
     """The link falls silent at each of the call's requests in turn, and the signal comes then."""
     link = Link(scene, Server(scene, scene.region(), "--memory", "--no-steward").start())

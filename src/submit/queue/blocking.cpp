@@ -97,7 +97,8 @@ bool RowQueue::keep_place(Job& job, Time deadline, const std::function<bool()>& 
     }
   }
   paths_.leave_work_to_tasks();
-  const bool done = PlaceKeeper::go_on(platform, wait);
+  const auto wait_unless_forked = [&] { return context_.peer.forked() || wait(); };
+  const bool done = PlaceKeeper::go_on(platform, std::cref(wait_unless_forked));
   if (context_.peer.forked())
     fail(Errc::forked, "a signal's handler has forked this process during the call");
   return done;
