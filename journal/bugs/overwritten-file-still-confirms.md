@@ -17,3 +17,5 @@ State: fixed.
 **Cost.** Two reads and one write of a cached page for each flush, which were not timed.
 
 **What it does not do.** The flush that makes the discovery has already been written into whatever is there now, so that copy may need making again.
+
+**What the fix broke.** Its words lie in a range that a format took for the names of servers. So beside a reader's lock, `init --force` called a stopped server's file in use. The full suite showed that, in `test_a_format_beside_a_read_lock_spares_a_server`. The offset now stands with the others in `label.hpp`, and ends that range.

@@ -130,7 +130,7 @@ void refuse_served(const Medium& medium) {
     fail(Errc::already_exists, medium.path(), " is in use by a word server: stop that first");
   // One that started beside a reader's lock has only a shared one.
   if (!locked_from(medium, kRegionOffset, 0, ByteLock::Mode::shared) || !has_words(medium)) return;
-  for (std::uint32_t stripe = 0; word_of_stripe(stripe) < kControlOffset; ++stripe) {
+  for (std::uint32_t stripe = 0; word_of_stripe(stripe) < kWriteTalliesOffset; ++stripe) {
     if (is_free(medium, word_of_stripe(stripe))) continue;
     fail(Errc::already_exists, medium.path(), " is in use by a word server: stop that first. If it ran in ",
          "another container and has ended, stop whoever has a shared lock on the file");

@@ -16,6 +16,7 @@ namespace fablock::detail {
 inline constexpr std::uint64_t kClaimProofsOffset = 256;     // The second words of claimed_byte.hpp.
 inline constexpr std::uint64_t kAbsentStripesOffset = 1024;  // The words of server/io/siblings.hpp.
 inline constexpr std::uint64_t kStripeHoldersOffset = 2048;  // The words of claimed_byte.hpp.
+inline constexpr std::uint64_t kWriteTalliesOffset = 3072;   // The words of server/io/write_tally.hpp.
 inline constexpr std::uint64_t kControlOffset = 4096;
 inline constexpr std::uint64_t kRegionOffset = std::uint64_t{2} << 20;
 inline constexpr std::uint64_t kVisitsOffset = kRegionOffset - 8192;

@@ -15,7 +15,7 @@ namespace fablock::detail::server {
 class WriteTally {
  public:
   WriteTally(const Medium& medium, std::uint32_t stripe)
-      : medium_(medium), offset_(static_cast<off_t>(kWordsOffset + stripe * sizeof last_)) {}
+      : medium_(medium), offset_(static_cast<off_t>(kWriteTalliesOffset + stripe * sizeof last_)) {}
 
   // Fails with Errc::bad_region if it has changed.
   void require_unchanged() const {
@@ -33,8 +33,6 @@ class WriteTally {
   }
 
  private:
-  static constexpr std::uint64_t kWordsOffset = kControlOffset - 1024;  // After those of label.hpp.
-
   const Medium& medium_;
   const off_t offset_;
   std::uint64_t last_ = 0;
