@@ -1,6 +1,6 @@
 # disk-snapshot-passes-for-another-user
 
-State: fixed.
+State: partly fixed.
 
 Found by a model that tried the known issues and limits on real processes.
 

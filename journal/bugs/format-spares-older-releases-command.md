@@ -1,6 +1,6 @@
 # format-spares-older-releases-command
 
-State: fixed.
+State: partly fixed.
 
 **Who found it.** A model that tested the operator's tools.
 

@@ -16,4 +16,4 @@ State: fixed for a debugger of the keeper alone. If none of the three processes 
 
 Nothing covers all three processes. To another host, that looks the same as a machine that has lost its power: the same beats, and then none. That host must take over in the one case, and so does in the other. The command's own calls to fablock are fenced. For anything else that it changes, it must pass on its epoch.
 
-**Tests.** `test_other_host_takes_over_from_stopped_keeper`. The one that ends in `_and_reaper` is an expected failure.
+**Tests.** `test_a_keeper_under_a_debugger_has_its_command_killed_by_the_reaper`. `test_other_host_takes_over_from_stopped_keeper` keeps the old scene, and one in which the reaper is held too. Both are expected failures that may pass, since the reaper has only its clock to be in time by.

@@ -1,6 +1,6 @@
 # recreated-file-runs-two-commands
 
-State: fixed.
+State: partly fixed.
 
 Found by a model that tried the known issues and limits on real processes.
 

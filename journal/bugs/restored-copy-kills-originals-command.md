@@ -1,6 +1,6 @@
 # restored-copy-kills-originals-command
 
-State: fixed.
+State: partly fixed.
 
 **Who found it.** A model that tested the latest fixes. It came with the fix of [restore-of-servers-file-spares-command](restore-of-servers-file-spares-command.md).
 

@@ -1,6 +1,6 @@
 # second-return-to-backup-is-undone
 
-State: fixed.
+State: partly fixed.
 
 **Who found it.** A model that followed the manual's recipes.
 

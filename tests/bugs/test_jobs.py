@@ -328,7 +328,7 @@ def test_a_keeper_under_a_debugger_has_its_command_killed_by_the_revoker(scene):
     promised(job.gone(), "the command outlives the next grant")
 
 
-def test_other_host_takes_over_from_stopped_keeper(scene):
+def test_a_keeper_under_a_debugger_has_its_command_killed_by_the_reaper(scene):
     """The command ends although no peer of its host is there to end it."""
     job = job_under_a_debugger(scene, scene.region())
     promised(within(PATIENCE / 3, job.gone), "the command outlives the lease")
@@ -336,8 +336,10 @@ def test_other_host_takes_over_from_stopped_keeper(scene):
 
 @known_bug(steady=False)
 @needs_namespaces
-def test_other_host_takes_over_from_stopped_keeper_and_reaper(scene):
-    job = job_under_a_debugger(scene, region := scene.region(), reaper_too=True)
+@pytest.mark.parametrize("reaper_too", [False, True])
+def test_other_host_takes_over_from_stopped_keeper(scene, reaper_too):
+    """A reaper that runs has only its clock to be in time by."""
+    job = job_under_a_debugger(scene, region := scene.region(), reaper_too)
     assert Peer(scene, region, inside=CONTAINER).can_lock("job", PATIENCE / 2)
     promised(job.gone(), "the command outlives the next grant")
 

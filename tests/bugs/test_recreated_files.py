@@ -1,11 +1,11 @@
-"""A command does not start while one runs under an earlier file of the region's name."""
+"""A region's name comes to lead to another file, or to none, while the region is in use."""
 import os
 import shutil
 import subprocess
 
 import pytest
 
-from known import promised, promised_outcome
+from known import known_bug, promised, promised_outcome
 from peers import Peer
 from scene import eventually
 from servers import Server
@@ -94,3 +94,16 @@ def test_overwritten_file_still_confirms(scene, source, options):
     server.process.resume()
     promised(peer.attempt("events.append(b'after', 1)") != "done", "a row was confirmed")
     eventually(lambda: "written over" in server.said())
+
+
+@known_bug
+def test_relinked_path_ends_every_table(scene):
+    """The path leads nowhere for one call, and then to the same file again."""
+    name = os.path.basename(scene.region())
+    (link := scene.folder / "current").symlink_to(scene.folder)
+    peer = Peer(scene, str(link / name), lease=600)
+    peer.run("events = table.column('events')")
+    link.unlink()
+    peer.attempt("events.append(b'meanwhile')")
+    link.symlink_to(scene.folder)
+    promised("done" in [peer.attempt("events.append(b'row', timeout=10)") for _ in range(2)], peer.value)

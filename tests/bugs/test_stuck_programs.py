@@ -218,7 +218,13 @@ def test_damaged_revocation_keeps_dead_holders_lock_on_direct(scene, rows):
     damage_revocation(region, seat, rows)
     holder.process.end()
     other = Peer(scene, region, lease=60)
-    promised(within(PATIENCE, lambda: other.can_lock("job")), other.value)  # It is `corrupt` until mended.
+
+    def is_granted():
+        outcome = other.attempt(f"table.lock('job', {STUCK}).unlock()")
+        promised(outcome in ("done", "Corrupt"), other.value)  # The latter lasts until the word is mended.
+        return outcome == "done"
+
+    promised(within(STUCK, is_granted), other.value)
 
 
 @pytest.mark.parametrize("row", [2, pytest.param(3, marks=known_bug(steady=False))],
