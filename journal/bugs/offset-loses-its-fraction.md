@@ -12,4 +12,6 @@ State: fixed.
 
 **Test.** `test_offset_loses_its_fraction`, which fails without the fix.
 
+**The attempt to break it.** `numpy.array(5.5)` was still taken as 5. The converter trusted every type that has `__index__`, and an array of floats has one that fails. It now calls that method. The test's case `array` fails without this.
+
 **Cost.** None that was measured.

@@ -23,7 +23,10 @@ class pybind11::detail::type_caster<fablock::python::Offset> {
     make_caster<std::uint64_t> whole;
     if (!whole.load(source, convert)) return false;
     value.number = cast_op<std::uint64_t>(whole);
-    return PyIndex_Check(source.ptr()) != 0 || source.equal(int_(value.number));
+    // An array of floats has __index__ too, but there it fails.
+    if (reinterpret_steal<object>(PyNumber_Index(source.ptr()))) return true;
+    PyErr_Clear();
+    return source.equal(int_(value.number));
   }
 };
 
