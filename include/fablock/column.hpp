@@ -233,8 +233,8 @@ Result<> truncate_all(std::span<const Column> columns, std::span<const Position>
                       Deadline deadline = Deadline::never());
 
 // Whether the append was committed. It may wait for the lock of one of its columns, so hold none of them.
-// It never guesses. It fails with Errc::deleted once the column is gone. For a row that has been dropped it
-// may fail with Errc::truncated past the horizons that docs/columns.md gives, which are thousands of crashes.
+// It never guesses. It fails with Errc::deleted once the column is gone, or of several the one whose epoch
+// was lowest. For a dropped row it may fail with Errc::truncated, past the horizons of docs/columns.md.
 Result<Outcome> settle(const Table& table, const Token& token, Deadline deadline = Deadline::never());
 
 // Reads a column as Column does, from a process that has no seat.

@@ -17,9 +17,9 @@ State: partly fixed.
 | Leave the call, and find the job again in the next | The second call can fail before it gets that far, and would then say "not done" of a row that may land |
 | Keep the place at every signal | A handler's own rows and flushes would wait for its thread's row, and each Ctrl-C would leave a task in the lock's queue. Programs with one thread would pay for that and gain nothing |
 
-**What is left.** A row that is tied to a guard still starts again at the back, since a handler's unlock of that guard would wait for the very call that runs it. So does a row that had none behind it at the signal, or that was being written to a silent server. A row that is sent while the handlers run can then pass it. An `append_all` has no job in the queue, so it has no place to keep: a later tester showed that, and nothing was built. A source is closed in those cases, and stores nothing out of order.
+**What is left.** A row that is tied to a guard still starts again at the back, since a handler's unlock of that guard would wait for the very call that runs it. So does a row that had none behind it at the signal, or that was being written to a silent server. A row that is sent while the handlers run can then pass it. An `append_all` has no job in the queue, so it has no place to keep: see [later-row-passes-append-all](later-row-passes-append-all.md). A source is closed in those cases, and stores nothing out of order.
 
-**Tests.** `test_signal_lets_later_row_pass`, whose way `tied` is an expected failure. `test_a_handler_can_wait_for_the_rows_behind_its_threads` and `test_a_handler_that_raises_takes_back_only_its_threads_row`.
+**Tests.** `test_signal_lets_later_row_pass`, whose ways `tied` and `all` are expected failures. `test_a_handler_can_wait_for_the_rows_behind_its_threads` and `test_a_handler_that_raises_takes_back_only_its_threads_row`.
 
 **The attempt to break it.** A child that a handler had forked went on waiting for its parent's job. It now gets `Forked` at once, as `test_handlers_forked_child_hangs_in_append` shows.
 

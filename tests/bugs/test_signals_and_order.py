@@ -44,6 +44,7 @@ CALLS = {
     "large append": ("", "column.append(large)"),
     "room": ("column.submit(bytes(3 << 20)); is_ready = waits_for_room", "column.submit(large)"),
     "source": ("second = lambda: stamped.submit(b'second', 2)", "stamped.append(b'first ', 1)"),
+    "all": ("other = table.column('other')", "fablock.append_all([column, other], [b'first '] * 2)"),
     "tied": ("guard = leader.lock()", "column.append(b'first ', under=guard)"),
 }
 
@@ -70,12 +71,33 @@ class Race:
 
 
 @pytest.mark.parametrize("served", [False, True])
-@pytest.mark.parametrize("call", [*list(CALLS)[:-1], pytest.param("tied", marks=known_bug())])
+@pytest.mark.parametrize("call", [
+    pytest.param(call, marks=known_bug() if call in ("all", "tied") else ()) for call in CALLS])
 def test_signal_lets_later_row_pass(scene, call, served):
     race = Race(scene, call, served)
     race.holder.run("guard.unlock()")
     promised_outcome(race.writer.outcome(), bug="SourceClosed")
     promised((rows := race.rows()) == ["first", "second"], rows)
+
+
+@known_bug
+def test_later_row_passes_append_all(scene):
+    """It needs no signal if the row is for a column whose lock the call has yet to ask for."""
+    region = scene.region()
+    writer = Peer(scene, region, lease=600)
+    writer.run("both = table.column('a'), table.column('b')")
+    holder = Peer(scene, region, lease=600).holding("a")
+    writer.run("first = threading.Thread(target=fablock.append_all, args=[both, [b'first'] * 2])")
+    writer.run("first.start()")
+    eventually(lambda: scene.domain(region, "a")["waiters"])
+    writer.run("second = both[1].submit(b'second')")
+    writer.begin("second.wait()")
+    has_ended = writer.outcome() != "hung"
+    holder.run("guard.unlock()")
+    assert has_ended or writer.outcome() == "done"
+    writer.run("first.join()")
+    rows = writer.run("[bytes(row).decode() for row in both[1].read()]")
+    promised(rows == ["first", "second"], rows)
 
 
 @pytest.mark.parametrize("call", ["large append", "room"])
