@@ -42,4 +42,10 @@ void Erasure::finish(const Ring& ring, HeadLine line) const {
   ring.fabric.complete();
 }
 
+std::optional<Position> unfinished_drop(const Owner& owner, const HeadLine& line) {
+  const Bounds now = owner.bounds();
+  if (now.head <= line.head && (!line.erasing || settles_tokens(owner.ring, now))) return std::nullopt;
+  return now.head;
+}
+
 }  // namespace fablock::detail

@@ -27,4 +27,7 @@ struct Erasure {
   void finish(const Ring& ring, HeadLine line) const;
 };
 
+// The head of a committed truncation that has yet to move that head line, or to be erased.
+std::optional<Position> unfinished_drop(const Owner& owner, const HeadLine& line);
+
 }  // namespace fablock::detail

@@ -121,7 +121,9 @@ bool Owner::erase_briefly(Erasure& erasure) {
 }
 
 void Owner::resume_erasure() {
-  std::optional<Erasure> erasure = unfinished_erasure();
+  if (tail() == ring.entry.origin) return;
+  const std::optional<Position> head = unfinished_drop(*this, ring.read_head_line());
+  std::optional<Erasure> erasure = head ? move_head(*head) : std::nullopt;
   if (erasure && !erase_briefly(*erasure)) holding_.chore = *erasure;
 }
 
@@ -161,11 +163,11 @@ void Owner::note_cut() {
         !std::exchange(line.phase_shows_promises, true))
       ring.write_head_line(line);
     log_cut(ring, line, {grant().epoch, tail()});
-    const Position head = ring.read_head();
-    if (head <= line.head && (!line.erasing || settles_tokens(ring, {head, tail()}))) return;
-    std::optional<Erasure> erasure = move_head(head);
-    // A sweeper knows nothing of a head that had yet to move.
-    if (erasure && !erase_briefly(*erasure) && head > line.head) holding_.do_later(*erasure);
+    const std::optional<Position> head = unfinished_drop(*this, line);
+    if (!head) return;
+    std::optional<Erasure> erasure = move_head(*head);
+    // No sweeper may be due for a head that had yet to move.
+    if (erasure && !erase_briefly(*erasure) && *head > line.head) holding_.do_later(*erasure);
   });
   if (!noted.is(Errc::corrupt)) noted.value();
 }

@@ -121,6 +121,13 @@ using namespace detail;
 
 namespace {
 
+// A truncation that drops no row may be the repeat of one that was cut short after its commit.
+void finish_earlier_drop(Owner& owner) {
+  const Result<HeadLine> line = attempt([&] { return owner.ring.read_head_line(); });
+  if (line.is(Errc::corrupt)) return;  // Whatever needs all of that line reports it.
+  if (const std::optional<Position> head = unfinished_drop(owner, *line)) owner.drop_and_erase(*head);
+}
+
 void truncate_locked(std::span<Guard> guards, std::span<const Position> positions, Time deadline,
                      CallDoubt& doubt) {
   std::vector<Holding*> affected;
@@ -130,7 +137,10 @@ void truncate_locked(std::span<Guard> guards, std::span<const Position> position
     owner.repair(deadline);
     const bool drops_all = positions.empty() || positions[i] == kEveryRow;
     const std::optional<Position> head = owner.head_for(drops_all ? owner.tail() : positions[i]);
-    if (!head) continue;
+    if (!head) {
+      finish_earlier_drop(owner);
+      continue;
+    }
     affected.push_back(&holding_of(guards[i]));
     heads.push_back(*head);
   }
@@ -150,6 +160,8 @@ Result<> truncate_held(Guard& guard, std::optional<Position> position) {
       if (head == owner.tail() || owner.head_for(head)) {
         doubt.begin();
         owner.drop_and_erase(head);
+      } else {
+        finish_earlier_drop(owner);
       }
       owner.ring.fabric.complete();  // Only this tells whether the writes have landed.
     });

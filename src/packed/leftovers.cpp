@@ -1,5 +1,6 @@
 // Finishing the erasures that ended lives have left. Nothing records whose an erasure is, so this looks at
 // all domains.
+#include "catalogue/truncation.hpp"
 #include "column/chore_hold.hpp"
 #include "packed/packer.hpp"
 
@@ -9,8 +10,9 @@ namespace {
 constexpr DomainIndex kDomainsAtOnce = 256;
 
 void request_signs(const Ring& ring) {
-  ring.entry.dataset ? request_heads(ring)
-                     : request_line(ring.fabric, head_line(ring.layout, ring.entry.index));
+  if (ring.entry.dataset) return request_heads(ring);
+  request_line(ring.fabric, head_line(ring.layout, ring.entry.index));
+  request_line(ring.fabric, delivery_line(ring.layout, ring.entry.index));
 }
 
 // A dataset that is still being made has no heads, which passes for damage.
@@ -23,7 +25,10 @@ bool has_leftovers(const Ring& ring) {
   }
   const HeadLine line = decode_head_line(ring.layout, ring.entry,
                                          load_line(ring.fabric, head_line(ring.layout, ring.entry.index)));
-  return line.erasing && !settles_tokens(ring, {line.head, std::max(line.head, tail_of(ring.read_cargo()))});
+  if (line.erasing && !settles_tokens(ring, {line.head, std::max(line.head, tail_of(ring.read_cargo()))}))
+    return true;
+  const Line deliveries = load_line(ring.fabric, delivery_line(ring.layout, ring.entry.index));
+  return delivered_head(ring.fabric, ring.layout, ring.entry, deliveries) > line.head;
 }
 
 // What is wrong with one domain is for its own users to hear of.

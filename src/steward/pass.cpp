@@ -32,12 +32,15 @@ Position StewardPass::end_of(const ServedColumn& column) const {
 }
 
 // Whether the column's owner would refuse them too. With a limit it might make room, and across a restore's
-// gap only it can count the lines.
+// gap only it can count the lines. Only it can see to a truncation that has yet to reach the head line.
 bool StewardPass::is_full_for(const ServedColumn& column, std::uint64_t lines) const {
   const Position at = end_of(column);
   if (at + lines <= column.limit || column.may_have_limit() || column.pack_at) return false;
   const DomainEntry entry{{}, column.index, column.generation, column.held->place().extent, column.origin};
-  const std::uint64_t used = at - decode_head(map_.layout(), entry, column.held->lines()[0]);
+  const Position head = decode_head(map_.layout(), entry, column.held->lines()[0]);
+  const Deliveries deliveries = decode_deliveries(map_.layout(), entry, column.held->lines()[1]);
+  if (std::max(deliveries.head, deliveries.proposed_head) > head) return false;
+  const std::uint64_t used = at - head;
   return used <= column.capacity && used + lines > column.capacity;
 }
 
