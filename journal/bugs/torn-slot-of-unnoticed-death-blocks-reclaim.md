@@ -12,9 +12,4 @@ Found by the swarm, on a fresh seed: `leaders/9060/4/1000`.
 
 **Test.** `LateReclaim.TornSlotOfUnnoticedDeathBlocksReclaim` is an expected failure.
 
-**Two more finds of those fresh seeds.** Neither has a test.
-
-| Run | Finding | Before this stage's changes |
-|---|---|---|
-| `stewards/231168/4/1000` | No call ended for 2 s. The search's own steward ousted each volunteer, and left again before its first pass | The same finding at `stewards/230957/4/1000` |
-| `all/9029/4/1000` | `try_lock` never took an idle domain in 8 accesses. It is not traced | The same |
+**Two more finds of those fresh seeds** are [swarms-steward-leaves-before-its-first-pass](swarms-steward-leaves-before-its-first-pass.md) and [swarm-tries-before-an-owed-release-is-retried](swarm-tries-before-an-owed-release-is-retried.md).

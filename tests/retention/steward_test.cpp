@@ -1,4 +1,6 @@
 // A steward keeps its columns within their limits by itself.
+#include <gtest/gtest-spi.h>
+
 #include "fablock/source.hpp"
 #include "lock/office/rest.hpp"
 #include "submit/submitter.hpp"
@@ -39,6 +41,18 @@ TEST_P(RetainingSteward, MakesRoomAmongRowsThatWereThereBeforeAndAmongItsOwn) {
   }
   EXPECT_GT(marks["steward.dropped"], 20);
   EXPECT_EQ(marks["retention.made_room"], 0);
+}
+
+// A known issue. Under a guard the batch stays whole until another write comes.
+TEST_P(RetainingSteward, StewardDropsPartOfNewestSubmission) {
+  column.keep({.bytes = kPage}).value();
+  scene.start_steward();
+  submit(1);
+  const std::vector<Bytes> batch(2 * kPage / detail::kLineBytes, bytes("row"));
+  const Receipt receipt = column.submit(batch)->wait().value();
+  ASSERT_TRUE(receipt);
+  scene.world.run_for(100ms);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(column.bounds()->head, receipt.position) << "promised", "promised");
 }
 
 TEST_P(RetainingSteward, TakesABacklogOfManyLaps) {
