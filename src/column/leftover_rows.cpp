@@ -15,8 +15,12 @@ std::optional<FrameHeader> read_row_header(const Ring& ring, Position at) {
   return *header;
 }
 
-// A restore knows a dead writer's rows by the cut, so no reclaim has to wait for the disk.
+// A restore knows a dead writer's rows by the cut, so no reclaim has to wait for the disk. But the disk is
+// sure to have the cut as soon as a later record only if the two lines share a page.
 bool is_cut_off(const Ring& ring, Position at, const FrameHeader& header) {
+  const Address record = ring.layout.domain(ring.entry.index).record();
+  if (record / Layout::kPageBytes != head_line(ring.layout, ring.entry.index) / Layout::kPageBytes)
+    return false;
   const Result<HeadLine> line = attempt([&] { return ring.read_head_line(); });
   const auto ends_its_hold = [&](const Cut& cut) { return header.epoch < cut.epoch && cut.tail <= at; };
   return !line.is(Errc::corrupt) && std::ranges::any_of(line.value().cuts, ends_its_hold);

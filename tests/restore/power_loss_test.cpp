@@ -3,6 +3,7 @@
 #include "fablock/source.hpp"
 #include "tests/dataset/ids.hpp"
 #include "tests/restore/unsynced_disk.hpp"
+#include "tests/support/child.hpp"
 
 namespace fablock::test {
 namespace {
@@ -83,6 +84,39 @@ TEST_F(PowerLossAfterADraft, DoesNotBringItBackUnderATransaction) {
     transaction.append(guard, bytes("next"));
     transaction.commit().value();
     guard.unlock().value();
+  });
+}
+
+struct PowerLossAfterADeath : testing::Test, Rig {
+  PowerLossAfterADeath()
+      : Rig({.peers = 3, .domains = 64, .size = 2 << 20, .dead_after = 10min, .profile = Profile::free}) {}
+
+  bool record_ends_a_page(const std::string& name) const {
+    const detail::DomainIndex index = entry(name).index;
+    return layout.domain(index).record() / kPage != head_line(layout, index) / kPage;
+  }
+};
+
+TEST_F(PowerLossAfterADeath, DeadWritersRowReturnsWhereRecordEndsAPage) {
+  std::string name;
+  for (int number = 0; name.empty() || !record_ends_a_page(name); ++number) {
+    name = std::to_string(number);
+    column(name).append(bytes("first")).value();
+  }
+  Child writer([&] {
+    Guard guard = column(name).domain().lock().value();
+    const Draft draft(guard, bytes("never"));
+    return draft.error() ? 1 : raise(SIGKILL);
+  });
+  ASSERT_EQ(writer.wait(), 128 + SIGKILL);
+  UnsyncedDisk disk(*this, name);
+  open().domain(name)->lock()->unlock().value();  // This table finds that the writer has died.
+  Column(disk.open().domain(name).value()).append(bytes("next!")).value();
+  disk.note_pages();
+  disk.lose_power(100, [&] {
+    std::ignore = restore();
+    const ColumnReader events = ColumnReader::open(path(), name).value();
+    ASSERT_THAT(texts_of(events, {.skip_damage = true}), testing::Not(testing::Contains("never")));
   });
 }
 
