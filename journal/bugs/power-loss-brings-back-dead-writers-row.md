@@ -18,7 +18,7 @@ Found by a model that recorded the core under faults, by reading. It was shown l
 
 **Abandoned drafts.** Such a draft logs no cut, and within one hold no rule of the restore could tell: the disk is that of a history in which the abandoned row was the one committed. So the writer prevents it. By path on a disk, each grant of a column reads the line at its tail. If rows lie there that no cut accounts for, their headers are erased and synced before the next row is stored. A second draft in one hold does the same to the first. A steward leaves such a column to a sender.
 
-`PowerLossAfterADraft` has the tests, for the same hold, the next one and a transaction. They replace `test_power_loss_brings_back_abandoned_draft`, which had no drafts and so took the frame out of the writer's sight. The steward's part has no test of its own.
+`PowerLossAfterADraft` has the tests, for the same hold, the next one and a transaction. They replace `test_power_loss_brings_back_abandoned_draft`, which had no drafts and so took the frame out of the writer's sight. `StewardOnADisk` has the steward's part.
 
 It costs one more read for each grant of a column on a disk, and a sync under the lock after each abandoned draft. Keeping a line of each draft back until its commit would need no sync, but adds a write to every commit.
 
