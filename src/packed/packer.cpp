@@ -78,10 +78,16 @@ Position commit_manifest(Holding& holding, const Manifest& manifest) {
   return at;
 }
 
-// Moves the first block past those that have been dropped (D3).
-Heads pass_dropped_blocks(const Store& store, Heads heads, const Manifest& manifest) {
-  const Position kept = seek(store, manifest, heads, heads.first_row).block;
+// Moves the first block past those that have been dropped (D3). They may then be erased. A restore keeps
+// the rest of an append only if it knows that the start was dropped, so the disk must have the heads first.
+Heads pass_dropped_blocks(const Holding& holding, const Store& store, Heads heads, const Manifest& manifest) {
+  const Place place = seek(store, manifest, heads, heads.first_row);
+  const Position kept = place.block;
   if (kept <= heads.first_block) return heads;
+  if (holding.on_disk && place.splits_an_append) {
+    store.log.fabric.complete();
+    store.log.pool->persist_part(store.row_heads());
+  }
   keep_offsets_of_blocks(store, manifest, {heads.first_block, kept});  // [offsets-before-blocks]
   heads.first_block = kept;
   store.write_heads(heads);
@@ -164,7 +170,7 @@ Heads drop_blocks(Holding& holding, const Store& store, Heads heads, const Log& 
     store.write_heads(heads);
     holding.peer().platform().mark("retention.dropped_blocks", owner.ring.entry.index);
   }
-  heads = pass_dropped_blocks(store, heads, log.manifest);
+  heads = pass_dropped_blocks(holding, store, heads, log.manifest);
   if (heads.erased != heads.first_block && !log_has_lapped(owner, store, heads, log.manifest))
     erase_packed_rows(holding, log);
   if (was_cleared && heads.first_row <= log.manifest.next_row) heads = note_cleared(store, heads);
@@ -417,7 +423,7 @@ void Packer::drop_before(Holding& holding, RowNumber row, CallDoubt& doubt) {
       store.write_heads(heads);
       holding.peer().platform().mark("dataset.dropped", owner.ring.entry.index);
     }
-    pass_dropped_blocks(store, heads, log.manifest);
+    pass_dropped_blocks(holding, store, heads, log.manifest);
     erase_past_tail(holding, store, log.manifest);
     move_log_head(owner, log, *log.manifest_at);
     Result<> packed;

@@ -29,12 +29,14 @@ Place seek(const Store& store, const Manifest& manifest, const Heads& heads, Row
     return {manifest.tail, row == manifest.next_row, manifest.tail, manifest.links};
   if (row == heads.first_row) {
     const std::optional<Block> first = find_block(store, heads.first_block);
-    if (first && first->end_row() > row) return {first->position, true, first->end()};
+    if (first && first->end_row() > row)
+      return {first->position, true, first->end(), {}, first->continues != 0};
   }
   const auto [found, after, links] =
       divide_blocks(store, manifest, heads, [&](const Block& block) { return block.first_row <= row; });
   if (!found) return {after, false, after, links};
-  return {row < found->end_row() ? found->position : after, row <= found->end_row(), after, links};
+  if (row < found->end_row()) return {found->position, true, after, links, found->continues != 0};
+  return {after, row == found->end_row(), after, links, found->continued != 0};
 }
 
 RowNumber end_of_rows_before(const Store& store, const Log& log, const Heads& heads, RowNumber row) {

@@ -10,8 +10,9 @@ struct Place {
   Position block = 0;  // The first block that has that row or later ones, or else the manifest's tail.
   // The row is in that block, or just after an earlier one. If not, it is loose or was lost in a restore.
   bool known = false;
-  Position after = 0;  // The first block that has only later rows, or else the tail.
-  Links links{};       // To blocks before that one. They may all be 0.
+  Position after = 0;             // The first block that has only later rows, or else the tail.
+  Links links{};                  // To blocks before that one. They may all be 0.
+  bool splits_an_append = false;  // One append has `block` and the block before it.
 };
 
 // Where the blocks are divided by a question whose answer is yes only for the first so many.

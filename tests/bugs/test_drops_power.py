@@ -36,6 +36,19 @@ def test_drop_and_power_loss_erase_synced_rows(scene):
     promised(len(events.snapshot()) >= 4990, f"{len(events.snapshot())} of 4,990 synced rows are left")
 
 
+def test_half_dropped_append_loses_synced_rows(scene):
+    """The limit drops the first blocks of a large append, and their hole reaches the disk."""
+    events = dataset_after_power_loss(scene, """
+        events.keep(bytes=2 << 20)
+        events.submit_many([(id,) for id in range(240_000)]).wait()
+    """, """
+        events.submit_many([(id,) for id in range(240_000, 340_000)]).wait()
+        assert 0 < events.bounds()[0] < 200_000
+    """)
+    first, rows = events.bounds()[0], len(events.snapshot())
+    promised(first < 200_000 and rows >= 240_000 - first, f"{rows} rows are left, from {first}")
+
+
 def test_retried_drop_erases_synced_rows(scene):
     volume = Volume(scene)
     region = scene.region(name="volume/region", peers=4, domains=4, size="48M")
