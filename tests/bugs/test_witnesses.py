@@ -170,16 +170,31 @@ def test_restarted_container_notices_writes_between_two_visits(scene):
     expect_refused(use(scene, region, served=False))
 
 
-@known_bug(steady=False)
-def test_restarted_container_misses_disks_rollback(scene):
-    """It shows only if the kill comes before the state folder has heard of the second row."""
+APPEND_AND_LOOK = """
+    def counts_of_writes(file, page):
+        return memoryview(os.pread(file, 4096, page)).cast("Q")[8::8]
+
+    def is_witnessed():
+        before = counts_of_writes(region, (2 << 20) - 8192)
+        events.append(b"lost")
+        counted = sum(count >> 16 for count in counts_of_writes(second_mark, 0))
+        return counted >= sum(before) + 2  # The row and its commit.
+"""
+
+
+def test_restarted_container_misses_disks_rollback(scene, monkeypatch):
+    """The state folder knows of a row by the time it is confirmed. A starved thread spoils only one try."""
+    monkeypatch.setenv("XDG_STATE_HOME", str(state := small_disk(scene, "1M")))
     disk = Machine(scene)
     peer = Peer(scene, region := scene.region(name="machine/region", **SMALL))
-    peer.run("table.column('events').append(b'kept')")
+    peer.run("events = table.column('events', 4 << 20); events.append(b'kept')")
+    [second_mark] = state.rglob("files/*")
+    peer.run(f"region, second_mark = os.open('{region}', 0), os.open('{second_mark}', 0)")
+    peer.run(APPEND_AND_LOOK)
     peer.process.pause()
     disk.snapshot()
     peer.process.resume()
-    peer.run("table.column('events').append(b'lost')")
+    promised(within(30, lambda: peer.run("all(is_witnessed() for _ in range(30))")), "rows have no witness")
     peer.process.end()
     disk.go_back()
     expect_refused(use(scene, region, served=False))

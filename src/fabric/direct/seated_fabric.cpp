@@ -182,7 +182,7 @@ bool SeatedFabric::is_here(const PoolFile& file, Seat seat, Life life) {
 
 void SeatedFabric::complete() {
   DirectFabric::complete();
-  file_.require_named();
+  file_.prepare_to_confirm(need == OpenStores::Need::urgent);
 }
 
 void SeatedFabric::check_access() {

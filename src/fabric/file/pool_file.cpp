@@ -89,6 +89,7 @@ void PoolFile::note_earlier_writers_fenced() const {
 }
 
 void PoolFile::close() {
+  witness_.set_attended(false);
   distant_visits_.reset();
   tending_.reset();
   std::ignore = attempt_in_memory([&] {
@@ -181,28 +182,23 @@ void PoolFile::admit(Life life, Life revoked) {
   };
   const bool apart = write_backs_.value().needs_a_thread();
   if (apart) tending_ = std::make_unique<Errand>("fablock-disk", WriteBacks::kTendPeriod, tend);
-  // The state folder's disk may stall, which no access and no heartbeat must feel.
+  // The state folder's disk may stall, which no heartbeat must feel.
   const auto visit = [this, tend, apart, visits = 0U]() mutable {
     if (fate_ != Fate::present) return;
     if (++visits % kVisitsOfAReservation == 0) mapping_.forget_reservations();
+    tell_of_writes();
     if (!apart) tend();
     visits_->tell_state_folder();
   };
-  distant_visits_ =
-      std::make_unique<Errand>("fablock-marks", kVisitPeriod, visit, wrote_, [this] { tell_of_writes(); });
-  awaits_a_write_ = true;
+  distant_visits_ = std::make_unique<Errand>("fablock-marks", kVisitPeriod, visit, witness_.bell(),
+                                             [this] { tell_of_writes(); });
+  witness_.set_attended(true);
 }
 
-// It rests afterwards, so that a busy peer spends only a small share of a core on this.
 void PoolFile::tell_of_writes() const {
-  constexpr int kRestPerEffort = 50;
-  constexpr std::chrono::milliseconds kLongestRest{20};
-  Platform& platform = system_platform();
-  const Time began = platform.now();
-  awaits_a_write_ = true;
-  if (fate_ == Fate::present) visits_->tell_state_folder_of_writes();
-  const Time now = platform.now();
-  platform.sleep_until(now + std::min<Duration>(kRestPerEffort * (now - began), kLongestRest));
+  witness_.tell([this] {
+    if (fate_ == Fate::present) visits_->tell_state_folder_of_writes();
+  });
 }
 
 void PoolFile::require_no_server() const {
@@ -213,7 +209,7 @@ void PoolFile::require_no_server() const {
 void PoolFile::count_write(Seat seat) const {
   if (!visits_) return;
   const bool counted = visits_->count_write(seat);
-  if (awaits_a_write_ && awaits_a_write_.exchange(false)) wrote_.raise();
+  witness_.note_write();
   if (is_lost()) fate_ = Fate::lost;
   if (Fate present = Fate::present; counted || !fate_.compare_exchange_strong(present, Fate::replaced))
     return;
@@ -241,7 +237,12 @@ void PoolFile::require_present(Errc code) const {
   if (joined_) keep_visits_rising(now);
 }
 
-void PoolFile::require_named() const {
+void PoolFile::prepare_to_confirm(bool beats) const {
+  if (beats) {
+    witness_.ask();
+  } else {
+    witness_.await();
+  }
   if (!visits_ || medium_.still_named()) return;
   Fate present = Fate::present;
   fate_.compare_exchange_strong(present, Fate::replaced);

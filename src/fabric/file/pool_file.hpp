@@ -5,8 +5,8 @@
 
 #include "fabric/file/revocation_word.hpp"
 #include "fabric/file/write_backs.hpp"
+#include "fabric/file/write_witness.hpp"
 #include "fabric/file/writers_lock.hpp"
-#include "platform/signal.hpp"
 #include "platform/system.hpp"
 #include "platform/this_process.hpp"
 
@@ -112,9 +112,10 @@ class PoolFile {
   // Fails with `code` once the file has been deleted, moved, overwritten or cut short, or its disk has
   // refused a write. It looks a few times a second.
   void require_present(Errc code) const;
-  // A life calls it before it confirms anything. It fails with Errc::revoked at once if the path no longer
-  // leads to the file, which only a system call can tell.
-  void require_named() const;
+  // A life calls it before it confirms anything. It waits for the WriteWitness, unless the caller is the
+  // thread that `beats`. It fails with Errc::revoked if the path no longer leads to the file, which only a
+  // system call can tell.
+  void prepare_to_confirm(bool beats) const;
   // Whether the mapping, or that of a mark, has been given up.
   bool is_lost() const { return mapping_.lost() || (visits_ && visits_->lost_a_mark()); }
   // Whether this is the same file and pool as that one, and no older than it was last seen to be.
@@ -161,8 +162,7 @@ class PoolFile {
   mutable std::atomic<std::uint64_t> visits_seen_ = 0;
   mutable std::atomic<Duration> visits_rose_at_{};
   mutable std::atomic<Fate> fate_ = Fate::present;
-  mutable std::atomic<bool> awaits_a_write_ = false;  // The marks' thread does, and so wants `wrote_` raised.
-  mutable Signal wrote_{system_platform()};
+  mutable WriteWitness witness_;
   std::unique_ptr<Errand> distant_visits_, tending_;
 };
 

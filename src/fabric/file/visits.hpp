@@ -2,7 +2,7 @@
 //
 // Its count is of visits: each join and each close adds one, and so does a peer that stays, once a second or
 // more often. Between visits, each write is counted in its seat's line of the file, and then in that line of
-// the near marks, which are mapped. The state folder hears of those a moment later. None of this is synced,
+// the near marks, which are mapped. A WriteWitness tells the state folder of those. None of this is synced,
 // since a file that was open is refused after a restart in any case.
 #pragma once
 

@@ -45,7 +45,7 @@ class MappedFabric final : public Fabric {
 
   void complete() override {
     shim().complete();
-    if (access_.gate) access_.file.require_named();
+    if (access_.gate) access_.file.prepare_to_confirm(beats);
   }
 
   // A full disk fails the store, rather than some later write-back.
