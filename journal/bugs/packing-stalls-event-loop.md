@@ -14,4 +14,4 @@ State: partly fixed.
 
 **Cost.** One more grant for each packing.
 
-**What is left.** The reclaim on `direct` waits for every thread of the dead process, and one of those is in the sync. By reading, a brief try can still sync if it is a large append that moves the log's head, or if it meets an abandoned draft.
+**What is left.** The reclaim on `direct` waits for every thread of the dead process, and one of those is in the sync. `test_killed_packers_sync_holds_up_reclaim` is the expected failure, and passes on the shim. No fix was tried: the fence would have to prove that a thread in the kernel is only syncing, and can store nothing more. By reading, a brief try can still sync if it is a large append that moves the log's head or [drops half of an earlier one](half-dropped-append-loses-synced-rows.md), or if it meets an abandoned draft.

@@ -1,8 +1,12 @@
 """A sync of the whole file can take as long as other peers keep writing. No call should wait for one."""
+import pathlib
+
 import pytest
 
-from known import promised
+from known import known_bug, promised
 from peers import Peer
+from scene import within
+from volumes import Volume, needs_volumes, run
 
 BUSY = 64 << 20
 
@@ -42,3 +46,24 @@ def test_packing_stalls_event_loop(scene, rows):
     peer.run("events = table.dataset('events', {'id': 'int64'}, 64 << 10)")
     peer.run("os.environ['STALL_FROM_BYTES'] = '1'")
     promised(peer.attempt(rows) == "done", "the caller's thread waits for the disk")
+
+
+@pytest.mark.parametrize("fabric", ["shim", pytest.param("direct", marks=known_bug(steady=False))])
+@needs_volumes
+def test_killed_packers_sync_holds_up_reclaim(scene, fabric):
+    volume = Volume(scene)
+    region = scene.region("--fabric", fabric)
+    packer = Peer(scene, region, inside=("env", f"LD_PRELOAD={scene.program('stalled_sync')}"))
+    survivor = Peer(scene, region)
+    packer.run("events = table.dataset('events', {'id': 'int64'}, 64 << 10)")
+    packer.run(f"os.environ.update(STALL_FROM_BYTES='1', STALL_MAKING='{volume.folder}/stalled')")
+    status = pathlib.Path(f"/proc/{packer.process.pid}/status")
+    run("fsfreeze", "--freeze", volume.folder)
+    try:
+        assert packer.attempt("for row in range(300): events.append((row,))") == "stalled"
+        assert within(60, lambda: "disk sleep" in status.read_text())
+        packer.process.kill()
+        is_free = survivor.can_lock("events", 3 if fabric == "direct" else 30)
+    finally:
+        run("fsfreeze", "--unfreeze", volume.folder)
+    promised(is_free, "the reclaim waits for the dead packer's sync")
