@@ -31,4 +31,6 @@ In Python no library can rule out a `MemoryError` after a call's effect, since t
 **Cost.** While submissions are on their way, taking receipts moves them and no longer swaps two vectors. Nothing was timed. `objects.cpp` uses pybind11's `detail` namespace, and was built only against 2.10.
 
 **Test.** The column `one_failed_allocation` of the table of calls. `python Column.source`, `python Transaction.commit` and `python Table.close` must now pass. The cells for the other fixes, `c receipts_take`, `c back_up` and `asyncio lock`, failed before and pass now. They stay among those that may fail, since timing or a folder's contents decide which allocations they make.
+So the receipt, the backup and asyncio's unlock have tests of their own, which must pass: `FailedSmallAllocation.*` and `test_failed_small_allocation_keeps_asyncios_lock`. The receipt's test looks at the queue's room, since any thread may be the one that commits. The cell `python Table` stays loose.
+The visit's fix has none. A test failed each allocation of a new thread's first `append` in turn, and then had a second table take the lock. It stuck at once without the fix, but also in about one run of ten with it on busy cores, so it was left out. That points to another site that keeps the lock, which timing decides. It was not traced.
 The sweep is not complete: it ends at the first try that changes the region or at the hundredth, and what a call sets up only once shifts the count for the next try.

@@ -1,6 +1,6 @@
 # lost-guard-never-calls-on-loss
 
-State: open.
+State: fixed.
 
 **Who found it.** A model that tested the core with a record.
 
@@ -8,7 +8,10 @@ State: open.
 
 **Cause.** The release under a caller ends the guard as an unlock does, which withdraws its notice.
 
-**What was weighed.** Nothing was built. To give the notice and wait for the callback there would deadlock the manual's own recipe, in which the leader uses the guard under a mutex that the callback takes. To give it and not wait would let the callback start after a later unlock, which must never happen.
-So the emptied guard must keep its notice until it is unlocked or dropped, as it keeps its fence. Python's watcher must then stop taking an empty guard for an unlocked one.
+**Fix.** The emptied guard keeps its notice until it is unlocked or dropped, as it keeps its fence. The call gives that notice `unavailable` once it has released all of its guards, and the server's return does not withdraw it. Python's watcher asks whether the guard is open, and no longer whether it is held.
 
-**Test.** `BegunCalls.LostGuardNeverCallsOnLoss`, an expected failure.
+**Tests.** `BegunCalls.LostGuardNeverCallsOnLoss`, which was the expected failure, `BegunCalls.UnlockOfEmptiedGuardWaitsForItsCallback` and `test_lost_guard_never_calls_on_loss`.
+
+**Cost.** The descriptor stays open until that unlock. As after a revocation, a holder that unlocks before the callback has begun drops it.
+
+**What else was weighed.** To give the notice and wait for the callback there would deadlock the manual's own recipe, in which the leader uses the guard under a mutex that the callback takes. To give it and forget it would let the callback start after a later unlock, which must never happen.

@@ -2,6 +2,7 @@
 #include <future>
 
 #include "calls.hpp"
+#include "table/open_domain.hpp"
 
 namespace fablock::python {
 
@@ -32,7 +33,7 @@ class LossWatch {
   // Its holder may have heard first, while this thread waited for the interpreter.
   bool is_unlocked() const {
     auto* const shared = guard_().cast<SharedGuard*>();
-    return shared == nullptr || (!shared->in_use() && !shared->get().held());
+    return shared == nullptr || (!shared->in_use() && detail::Access::open_guard(shared->get()) == nullptr);
   }
 
   py::weakref guard_;

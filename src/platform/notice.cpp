@@ -58,9 +58,14 @@ void Notice::give(const Error& cause) {
   if (!attempt([&] { std::thread(tell).detach(); })) tell();
 }
 
+void Notice::give_for_good(const Error& cause) {
+  if (const std::lock_guard lock(mutex_); std::exchange(for_good_, true)) return;
+  give(cause);
+}
+
 void Notice::retract() {
   const std::lock_guard lock(mutex_);
-  if (is_final(cause_)) return;
+  if (for_good_ || is_final(cause_)) return;
   cause_.reset();
   if (beacon_) beacon_->put_out();
 }

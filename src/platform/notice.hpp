@@ -28,6 +28,8 @@ class Notice {
 
   // It never waits for a callback.
   void give(const Error& cause);
+  // The same, for a cause that stands whatever its code.
+  void give_for_good(const Error& cause);
   void retract();
 
  private:
@@ -40,6 +42,7 @@ class Notice {
   std::mutex mutex_;  // Guards the rest.
   std::shared_ptr<Audience> audience_;
   std::optional<Error> cause_;
+  bool for_good_ = false;
   std::optional<Beacon> beacon_;
   std::list<std::stop_callback<std::function<void()>>> listeners_;
 };

@@ -5,6 +5,7 @@
 
 #include "submit/submitter.hpp"
 #include "submit/tied.hpp"
+#include "table/unheard.hpp"
 
 namespace fablock {
 
@@ -68,6 +69,7 @@ enum class Room : bool { await, leave_to_caller };
 Submission queue_job(Submitter& submitter, NewJob& made, const SubmitOptions& options, const TiedCall& tied,
                      Room room) {
   const std::shared_ptr<Job>& job = made.job;
+  job->fence.leave_unattended();
   if (!job->submitter) job->submitter = submitter.shared_from_this();
   if (options.receipts != nullptr) {
     job->receipts = submitter.own_receipts(*options.receipts).get();
@@ -237,6 +239,7 @@ Result<Receipt> Submission::wait(Deadline deadline) const {
     if (!submitter.queue.wait(*job_, until)) fail(Errc::timeout, "the submission is still on its way");
     if (job_->receipt.error)
       submitter.queue.backlog.losses(Lock(submitter.context.mutex)).acknowledge(job_->loss);
+    if (job_->receipt.is(Errc::revoked)) note_heard(submitter.context.platform);
     return job_->receipt;
   });
 }

@@ -1,6 +1,7 @@
 #include "submit/flush.hpp"
 
 #include "submit/submitter.hpp"
+#include "table/unheard.hpp"
 
 namespace fablock {
 namespace detail {
@@ -33,6 +34,11 @@ Result<> with_submitter(const Table& table, Body&& body) {
   return peer.call([&] { body(Submitter::of(peer)); });
 }
 
+void tell_of(Submitter& submitter, const Losses& losses) {
+  if (losses.first && losses.first->code() == Errc::revoked) note_heard(submitter.context.platform);
+  require_none(losses);
+}
+
 }  // namespace
 
 Result<> wait_for_submissions(const Table& table, Deadline deadline) {
@@ -53,7 +59,7 @@ Result<> check_await(const Table& table) {
 Result<> report_losses(const Table& table) {
   return with_submitter(table, [&](Submitter& submitter) {
     Caller& caller = LossListener::current(submitter.context.platform);
-    require_none(submitter.queue.backlog.losses(Lock(submitter.context.mutex)).take(caller));
+    tell_of(submitter, submitter.queue.backlog.losses(Lock(submitter.context.mutex)).take(caller));
   });
 }
 
@@ -61,7 +67,8 @@ Result<> report_losses(const Table& table, const FlushMark& since) {
   return with_submitter(table, [&](Submitter& submitter) {
     const auto& mark = submitter.own_mark(since);
     Caller& caller = LossListener::current(submitter.context.platform);
-    require_none(submitter.queue.backlog.losses(Lock(submitter.context.mutex)).take_since(mark, caller));
+    tell_of(submitter,
+            submitter.queue.backlog.losses(Lock(submitter.context.mutex)).take_since(mark, caller));
   });
 }
 

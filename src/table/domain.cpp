@@ -5,6 +5,7 @@
 #include "fabric/trying.hpp"
 #include "table/open_domain.hpp"
 #include "table/silent_stripes.hpp"
+#include "table/unheard.hpp"
 
 namespace fablock {
 
@@ -15,7 +16,7 @@ using detail::Time;
 namespace {
 
 // Gives a lock call's guards to its caller. One that has locked a dead guard of this peer hears of the
-// revocation itself, even if another has been told.
+// revocation itself, even if another has been told. So does one whose guard a watcher has dropped.
 template <class Guards>
 Result<Guards> hand_over(detail::Peer& peer, Result<Guards> locked, Deadline deadline) {
   if (!locked && !locked.is(Errc::revoked)) return locked;
@@ -27,6 +28,7 @@ Result<Guards> hand_over(detail::Peer& peer, Result<Guards> locked, Deadline dea
   }
   const detail::LifeGuards* const present =
       locked ? Access::holding(guards.front())->tenure().guards.get() : nullptr;
+  const std::optional<std::string> dropped = detail::take_unheard(peer, guards);
   std::optional<std::string> dead;
   if (!locked || peer.process_guards()->has_several_lives()) {
     for (const auto& life : peer.process_guards()->lives_with_guards()) {
@@ -36,8 +38,12 @@ Result<Guards> hand_over(detail::Peer& peer, Result<Guards> locked, Deadline dea
     }
   }
   if (!locked) return locked;
-  if (dead) {
+  if (dead || dropped) {
     for (Guard& guard : guards) Access::give_back(guard, deadline.from(peer.platform().now()));
+    if (!dead) {
+      return Error(Errc::revoked, detail::text("the lock of domain '", *dropped,
+                                               "' was lost, and another thread has dropped its guard"));
+    }
     return Error(Errc::revoked,
                  detail::text("this peer was revoked and has lost its locks, such as domain '", *dead,
                               "', whose guard is still open; it rejoins as a new life if it can"));

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "table/guard_call.hpp"
+#include "table/unheard.hpp"
 
 namespace fablock::detail {
 namespace {
@@ -111,6 +112,7 @@ Fence Fence::of_process(const Peer& peer) {
   bonds.other_tables = !std::ranges::all_of(bonds.all, &Bond::own);
   bonds.strayed_from =
       process.strays.lost_domain(*worker, peer.is_independent() ? std::optional(peer.serial) : std::nullopt);
+  bonds.platform = &peer.platform();
   Fence fence;
   if (!bonds.all.empty() || bonds.strayed_from)
     fence.bonds_ = std::make_shared<const Bonds>(std::move(bonds));
@@ -194,9 +196,17 @@ Result<std::vector<Guard>> Fence::lock_all(std::span<const Domain> domains, Time
   return Access::lock_all_for_call(domains, deadline, taken);
 }
 
+void Fence::leave_unattended() {
+  if (!bonds_ || !bonds_->strayed_from) return;
+  Bonds bonds = *bonds_;
+  bonds.platform = nullptr;
+  bonds_ = std::make_shared<const Bonds>(std::move(bonds));
+}
+
 void Fence::require_life(LifeId life) const {
   if (!bonds_) return;
   if (const std::optional<std::string>& domain = bonds_->strayed_from) {
+    if (bonds_->platform != nullptr) note_heard(*bonds_->platform);
     throw Error(
         Errc::revoked,
         text("this thread may be working for the guard of domain '", *domain,

@@ -78,6 +78,8 @@ class Fence {
   // Whether it can land in no later life than that one.
   bool ends_with(LifeId life) const { return is_tied() && may_land_in(life); }
 
+  // For a change whose caller does not wait for it, and so learns nothing from its refusal (unheard.hpp).
+  void leave_unattended();
   // Fails with refusal() if this process knows that the change cannot land in that life.
   void require_life(LifeId life) const;
   // The same, but for F2 and F4 too, for which that domain must be held. It fails with Errc::unavailable if
@@ -127,6 +129,7 @@ class Fence {
     bool other_tables = false;
     std::stop_token unlocking{};
     std::optional<std::string> strayed_from{};  // The domain, if the change is a stray's.
+    Platform* platform = nullptr;               // Set if its caller will see that refusal.
   };
 
   bool own_bond_besides(LifeId life) const;

@@ -34,6 +34,20 @@ Result<> release_quietly(Holding& holding, const Guard& guard, std::optional<det
   });
 }
 
+// Whether a callback of on_loss(), or the like, is about to unlock a guard that another caller has locked.
+bool is_watchers_unlock(const Holding& holding, const detail::OpenGuard& open) try {
+  return holding.has_loss_notice() && !holding.peer().forked() &&
+         detail::Caller::current(holding.peer().platform())->serial != open.locker;
+} catch (const std::bad_alloc&) {
+  return true;  // The locker has its record already.
+}
+
+void tell_of_release(detail::Notice& notice) try {
+  notice.give_for_good({Errc::unavailable, "a call that was left in doubt has released the lock", false});
+} catch (const std::bad_alloc&) {
+  // That call's own error still tells of it.
+}
+
 }  // namespace
 
 // A forked child must not even destroy a hold, which would release it, so there the hold is kept for good.
@@ -63,6 +77,10 @@ Result<> detail::Access::end(Guard& guard, Release&& release) {
   std::shared_ptr<Holding> holding;
   const OpenGuardPointer open = std::move(guard.open_);
   if (open) hold_back_bound_rows(*guard.holding_, *open);
+  if (open && is_watchers_unlock(*guard.holding_, *open)) {
+    open->watched = true;
+    guard.open_ = open->id.life->make_stub();
+  }
   holding = take(guard, open.get());
   Result<> released = release(*holding);
   if (open) open->unlocked = bool(released);
@@ -81,9 +99,13 @@ void detail::Access::release_under_caller(std::span<Guard* const> guards) {
     OpenGuardPointer open = std::move(guard->open_);
     if (open) open->id.life->lose(*open);
     if (open) open->id.life->leftovers.note_sent_rows();  // [lost-guard-waits]
+    if (open) open->notice = guard->holding_->take_loss_notice();
     const std::shared_ptr<Holding> holding = take(*guard, open.get());
     std::ignore = release_quietly(*holding, *guard, {});
     guard->open_ = std::move(open);
+  }
+  for (Guard* guard : guards) {  // Last, since a callback may unlock.
+    if (const auto notice = guard->open_ ? guard->open_->notice : nullptr) tell_of_release(*notice);
   }
 }
 
@@ -98,7 +120,7 @@ Guard detail::Access::guard(std::shared_ptr<Holding> holding) {
 
 void detail::Access::count_as_open(Guard& guard) {
   const Holding& holding = *guard.holding_;
-  guard.open_ = holding.tenure().guards->open(holding.entry(), *Caller::current(holding.peer().platform()));
+  guard.open_ = holding.tenure().guards->open(holding.entry(), Caller::current(holding.peer().platform()));
 }
 
 Result<> detail::Access::release(Guard& guard, Cargo cargo) {
@@ -139,7 +161,10 @@ Guard& Guard::operator=(Guard&& other) noexcept {
 
 // An exception that was in flight at the lock looks just like a later one, and a false alarm is harmless.
 Guard::~Guard() {
-  if (!holding_) return;
+  if (!holding_) {
+    open_.reset();  // Emptied first, as in take().
+    return;
+  }
   const void* const exit = detail::present_exit(this);
   if (needs_unlock_ || std::uncaught_exceptions() != 0 || (exit != nullptr && exit != exit_at_lock_))
     dirty_ = true;

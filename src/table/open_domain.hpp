@@ -55,6 +55,9 @@ class Holding : public std::enable_shared_from_this<Holding> {
   // Those of the present guard, made at their first use.
   const std::shared_ptr<Tie>& tie();
   Notice& loss_notice();
+  bool has_loss_notice() const { return loss_notice_ != nullptr; }
+  // For a guard that outlasts its grant. It may be null.
+  std::shared_ptr<Notice> take_loss_notice() { return std::move(loss_notice_); }
   // Ends both, before that guard's release.
   void end_guard();
 
@@ -195,7 +198,9 @@ struct Access {
   // For a guard that a public call is about to return.
   static void count_as_open(Guard& guard);
   // Null unless it is open.
-  static const GuardId* open_guard(const Guard& guard) { return guard.open_ ? &guard.open_->id : nullptr; }
+  static const GuardId* open_guard(const Guard& guard) {
+    return guard.open_ && !guard.open_->stub ? &guard.open_->id : nullptr;
+  }
   // Null unless the guard is held.
   static Holding* holding(const Guard& guard) { return guard.holding_.get(); }
   static std::shared_ptr<Holding> shared_holding(const Guard& guard) { return guard.holding_; }
@@ -213,7 +218,7 @@ struct Access {
   // For a guard whose caller has been told of its revocation. It holds up no wait, as for a token.
   static void keep_as_a_fence(Guard& guard);
   // For guards that a call has to release under its caller, who may go on as if it led. Each empty guard
-  // stays open until it is unlocked or destroyed.
+  // stays open, and keeps its notice of loss, until it is unlocked or destroyed.
   static void release_under_caller(std::span<Guard* const> guards);
   // Empties the guard, which counts as lost.
   static std::shared_ptr<Holding> take(Guard& guard);

@@ -7,6 +7,7 @@
 #include "platform/caller.hpp"
 #include "platform/per_process.hpp"
 #include "table/open_domain.hpp"
+#include "table/unheard.hpp"
 
 namespace fablock::detail {
 namespace {
@@ -15,6 +16,12 @@ struct Regions {
   std::mutex mutex;
   // Each simulated process has a platform of its own.
   std::map<std::pair<const Platform*, std::uint64_t>, std::weak_ptr<ProcessGuards>> known;
+};
+
+// The lives whose end a caller has been told of.
+struct Told {
+  std::mutex mutex;
+  std::set<std::uint64_t> lives;
 };
 
 }  // namespace
@@ -49,8 +56,8 @@ LifeGuards::~LifeGuards() {
   process->life_count_ = process->lives_.size();
 }
 
-OpenGuardPointer LifeGuards::open(const DomainEntry& entry, const Caller& caller) {
-  process->strays.note_grant(*caller.worker, entry.name);
+OpenGuardPointer LifeGuards::open(const DomainEntry& entry, const Caller::Pointer& caller) {
+  process->strays.note_grant(*caller->worker, entry.name);
   Shard& shard = shard_of(entry.index);
   const std::lock_guard lock(shard.mutex);
   if (shard.spare.empty()) shard.spare.emplace_back();
@@ -60,8 +67,10 @@ OpenGuardPointer LifeGuards::open(const DomainEntry& entry, const Caller& caller
   guard.id.number = next_number_++;
   guard.id.index = entry.index;
   guard.leftovers_at_lock = Leftovers::noted;
-  guard.locker = caller.serial;
-  guard.worker = caller.worker;
+  guard.locker = caller->serial;
+  guard.caller = caller;
+  guard.worker = caller->worker;
+  guard.watched = false;
   guard.unlocked = false;
   guard.place = shard.spare.begin();
   shard.open.splice(shard.open.end(), shard.spare, guard.place);
@@ -71,9 +80,25 @@ OpenGuardPointer LifeGuards::open(const DomainEntry& entry, const Caller& caller
   return OpenGuardPointer(&guard);
 }
 
+OpenGuardPointer LifeGuards::make_stub() noexcept {
+  OpenGuardPointer made(new (std::nothrow) OpenGuard);
+  if (made) {
+    made->id.life = shared_from_this();
+    made->stub = true;
+  }
+  return made;
+}
+
 void LifeGuards::close(OpenGuard& guard) {
   if (maker_.forked()) return;
+  if (guard.stub) {
+    note_heard(platform_);
+    delete &guard;
+    return;
+  }
   if (guard.unlocked) return unlist(guard);
+  if (guard.notice) std::exchange(guard.notice, nullptr)->withdraw();
+  note_unheard(guard);
   const std::lock_guard one_at_a_time(process->dropping_);
   process->strays.note_drop(platform_, guard, /*more_follow=*/ended_ && open_ > 1);
   unlist(guard);
@@ -240,13 +265,15 @@ std::vector<std::shared_ptr<LifeGuards>> ProcessGuards::lives_with_guards() {
 }
 
 bool tell_caller(Platform& platform, const LifeGuards& ended) {
-  struct Told {
-    std::mutex mutex;
-    std::set<std::uint64_t> lives;
-  };
   auto& [mutex, lives] = Caller::current(platform)->get<Told>();
   const std::lock_guard lock(mutex);
   return lives.insert(ended.serial).second;
+}
+
+bool was_told(Platform& platform, std::uint64_t life) {
+  auto& [mutex, lives] = Caller::current(platform)->get<Told>();
+  const std::lock_guard lock(mutex);
+  return lives.contains(life);
 }
 
 }  // namespace fablock::detail

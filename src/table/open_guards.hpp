@@ -18,6 +18,7 @@
 namespace fablock::detail {
 
 class LifeGuards;
+class Notice;
 class ProcessGuards;
 
 // Tells one life of a peer from its others. 0 is none.
@@ -39,7 +40,11 @@ struct GuardId {
 struct OpenGuard {
   GuardId id;
   std::uint64_t locker = 0;             // The serial of a Caller.
+  std::weak_ptr<Caller> caller;         // That one.
   std::weak_ptr<Worker> worker;         // That caller's.
+  std::shared_ptr<Notice> notice;       // Of its loss, once a call has released it under its caller.
+  bool watched = false;                 // It had a notice of loss, and another caller unlocks it.
+  bool stub = false;                    // See LifeGuards::make_stub().
   std::uint64_t leftovers_at_lock = 0;  // Leftovers::noted.
   bool unlocked = false;                // Its owner sets this once the unlock has succeeded.
   bool unlocking = false;               // See LifeGuards::begin_unlock().
@@ -53,7 +58,10 @@ class LifeGuards : public std::enable_shared_from_this<LifeGuards> {
   ~LifeGuards();
 
   // It allocates nothing once that domain has had a guard, and locks only a mutex that few domains share.
-  OpenGuardPointer open(const DomainEntry& entry, const Caller& caller);
+  OpenGuardPointer open(const DomainEntry& entry, const Caller::Pointer& caller);
+  // What stays in a Guard that another caller than its locker unlocks. It binds nothing, and whoever closes
+  // it has heard of the end (unheard.hpp). Null if memory is short.
+  OpenGuardPointer make_stub() noexcept;
   // A guard that has not been unlocked is lost. A forked child does nothing.
   void close(OpenGuard& guard);
   // For one that stays open though its domain is about to be released. It is lost from now on.
@@ -165,5 +173,7 @@ class ProcessGuards {
 
 // Notes that the present caller is being told of that life's end. False if it has been told before.
 bool tell_caller(Platform& platform, const LifeGuards& ended);
+// The same question, by LifeGuards::serial, which notes nothing.
+bool was_told(Platform& platform, std::uint64_t life);
 
 }  // namespace fablock::detail

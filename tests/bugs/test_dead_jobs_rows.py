@@ -1,4 +1,5 @@
 """No row of a dead command of `fablock run` lands once the next one has started."""
+import contextlib
 import os
 import signal
 import sys
@@ -10,7 +11,7 @@ from links import Link
 from peers import CONTAINER, Peer
 from scene import FABLOCK, eventually, within
 from servers import Server
-from test_wrapped_jobs import numbers_from
+from test_wrapped_jobs import family, numbers_from
 
 import fablock
 
@@ -135,3 +136,16 @@ def test_revoked_jobs_row_lands_under_a_program(scene):
 
     test_killed_jobs_row_lands_under_next_run(scene, (), None, start_heir=start_program(scene),
                                               strike=revoke_keeper)
+
+
+@known_bug(steady=False)
+@pytest.mark.xfail(reason="a known issue, whose scene is a race too", strict=False)
+def test_killed_reapers_row_lands_under_library_owner(scene):
+    def kill_keeper_and_reaper(_, job):
+        _, reaper, keeper, *_ = family(job.pid)
+        for pid in keeper, reaper:
+            with contextlib.suppress(ProcessLookupError):
+                os.kill(pid, signal.SIGKILL)
+
+    test_killed_jobs_row_lands_under_next_run(scene, (), None, start_heir=start_program(scene),
+                                              strike=kill_keeper_and_reaper)

@@ -93,6 +93,39 @@ def test_callbacks_drop_frees_leaders_own_thread(scene):
     leader.run("guard = table.lock('leader'); plans.append(b'new')")
 
 
+@pytest.mark.parametrize("hears", [False, True], ids=["untold", "told"])
+def test_callbacks_drop_lets_leader_lock_untold(scene, hears):
+    region = scene.region()
+    leader = Peer(scene, region).holding("leader")
+    leader.run("""
+        import contextlib
+        plans, dropped = table.column("plans"), threading.Event()
+        def step_down(_):
+            with contextlib.suppress(fablock.Revoked):
+                guard.unlock()
+            dropped.set()
+        guard.on_loss(step_down)
+    """)
+    scene.fablock("revoke", "--pid", leader.process.pid, region)
+    leader.run("dropped.wait()")
+    if hears:
+        leader.run("guard.__exit__(None, None, None)")
+    else:
+        promised_outcome(leader.attempt("table.lock('plans').append(b'late')"), "Revoked", bug="done")
+    leader.run("with table.lock('ledger'): plans.append(b'new')")
+
+
+def test_lost_guard_never_calls_on_loss(scene):
+    link = Relay(scene, Server(scene, scene.region()).start())
+    leader = Peer(scene, link.url)
+    leader.run(f"guard = fablock.Table({link.url!r}, lease=600).lock('leader'); lost = threading.Event()")
+    leader.run("guard.on_loss(lambda _: lost.set()); guard.write_all([(0, b'first')])")
+    link.cut()
+    assert leader.attempt("guard.write_all([(0, b'second')])") == "Unavailable"
+    leader.run("assert not guard.held")
+    promised(leader.attempt("assert lost.wait(20)") == "done", "the callback never ran")
+
+
 def test_c_truncation_outlives_its_leader(scene):
     region = scene.region()
     standby = Peer(scene, region).holding("queue")

@@ -92,6 +92,41 @@ def test_memory_shortage_aborts_open(scene):
     pytest.fail("the library's thread met no shortage")
 
 
+def test_failed_small_allocation_keeps_asyncios_lock(scene):
+    """Each allocation fails in turn while the errand for the unlock is made. The guard stays referenced."""
+    region, allocator = scene.region(), str(scene.program("no_memory"))
+    peer = Peer(scene, region, inside=("env", f"LD_PRELOAD={allocator}"), lease=600)
+    rival = Peer(scene, region)
+    peer.run(f"""
+        import asyncio, ctypes
+        from fablock import _native, aio
+        allocator, unlocking, domain = ctypes.CDLL({allocator!r}), _native.unlocking, table.domain("job")
+        kept = []
+
+        async def meets_shortage(spared):
+            def short_of_memory(*arguments):
+                allocator.refuse_one_allocation(ctypes.c_long(spared))
+                try:
+                    return unlocking(*arguments)
+                finally:
+                    allocator.allow_allocations()
+
+            _native.unlocking = short_of_memory
+            try:
+                async with aio.lock(domain) as guard:
+                    kept.append(guard)
+            except MemoryError as error:
+                kept.append(error)
+                return True
+            return False
+    """)
+    spared = 0
+    while peer.run(f"asyncio.run(meets_shortage({spared}))"):
+        promised(rival.can_lock("job", PATIENCE / 2), f"the lock was kept after allocation {spared}")
+        spared += 1
+    assert spared > 0
+
+
 def submit_with_no_descriptors(scene, call):
     """The row must wait for a holder, so it needs the library's own tasks. Gives both peers."""
     region = scene.region()

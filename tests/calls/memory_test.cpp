@@ -1,8 +1,10 @@
 // Each allocation of every public call fails in turn. The region is a real one, since the simulator's own
 // allocations cannot be told from the library's.
 #include <cstdlib>
+#include <fstream>
 #include <new>
 
+#include "platform/folder.hpp"
 #include "submit/submitter.hpp"
 #include "tests/calls/table.hpp"
 #include "tests/support/child.hpp"
@@ -131,6 +133,80 @@ TEST(FirstSubmission, FailedAllocationLeavesDeadSubmitter) {
     EXPECT_FALSE(closes || restarts) << "with no memory for allocation " << number;
   }
   EXPECT_TRUE(Column(table.domain("x", kPage).value()).append(bytes("row")));
+}
+
+// False if the body did not come to that allocation.
+bool run_short_of_memory(std::int64_t number, const auto& body) {
+  failing_allocation = number;
+  try {
+    body();
+  } catch (const std::bad_alloc&) {
+    // Its caller judges what is left.
+  }
+  return std::exchange(failing_allocation, 0) <= 0;
+}
+
+class FailedSmallAllocation : public testing::Test {
+ protected:
+  static Table make(const std::string& path) {
+    Table::format(path,
+                  {.peers = 4, .domains = 4, .size = 4 << 20, .dead_after = 10min, .profile = Profile::free})
+        .value();
+    return Table::open(path).value();
+  }
+
+  const TemporaryFolder folder{"/dev/shm"};
+  const Table table = make(folder.file("region"));
+  const Table rival = Table::open(folder.file("region"), {.independent = true}).value();
+  const Column column = Column(table.domain("events", 16 * kPage).value()).independent();
+};
+
+// Any thread may be the one that commits, so this shows that a receipt needs no memory by then.
+TEST_F(FailedSmallAllocation, LosesNoReceipt) {
+  for (const bool at_once : {true, false}) {
+    const Receipts receipts(table);
+    const auto& ready = detail::Submitter::of(detail::Access::peer(table)).own_receipts(receipts)->ready;
+    const auto submit = [&] {
+      if (at_once) return void(column.submit(bytes("row"), {.receipts = &receipts}).value());
+      column.submit(bytes("row"))->report_to(receipts, 0).value();
+    };
+    submit();
+    flush(table).value();
+    Guard in_the_way = rival.find("events")->lock().value();
+    for (int row = 0; row < 20; ++row) submit();
+    std::vector<TaggedReceipt> taken;
+    ASSERT_EQ(receipts.take(taken, kLongestLock).value(), 1U);
+    EXPECT_GE(ready.capacity(), 20U);
+    in_the_way.unlock().value();
+    while (taken.size() < 21) ASSERT_NE(receipts.take(taken, kLongestLock).value(), 0U);
+  }
+}
+
+// A backup lists folders, for the notes of earlier restores.
+TEST_F(FailedSmallAllocation, AbortsNoListingOfAFolder) {
+  for (const char* name : {"one", "two"}) std::ofstream(folder.file(name)).put('x');
+  const std::filesystem::path path = folder.path();
+  const std::size_t all = detail::files_in(path).size();
+  EXPECT_GE(all, 3U);
+  std::size_t listed = 0;
+  std::int64_t number = 1;
+  for (; run_short_of_memory(number, [&] { listed = detail::files_in(path).size(); }); ++number)
+    EXPECT_EQ(listed, 0U);
+  EXPECT_GT(number, 1);
+  EXPECT_EQ(listed, all);
+}
+
+TEST_F(FailedSmallAllocation, AbortsNoBackup) {
+  column.append(bytes("row")).value();
+  for (std::int64_t number = 1;; ++number) {
+    const TemporaryFolder own("/dev/shm");  // Or the drafts that failed tries leave would lengthen the next.
+    std::ofstream(own.file("other")).put('x');
+    const std::string copy = own.file("copy");
+    bool copied = false;
+    if (run_short_of_memory(number, [&] { copied = bool(table.back_up(copy)); })) continue;
+    EXPECT_TRUE(copied && std::filesystem::exists(copy));
+    break;
+  }
 }
 
 }  // namespace

@@ -1,5 +1,8 @@
 // Calls whose link to one stripe stalls at each moment in turn, in the simulator.
-#include <gtest/gtest-spi.h>
+#include <poll.h>
+
+#include <future>
+#include <thread>
 
 #include "catalogue/lines.hpp"
 #include "fablock/dataset.hpp"
@@ -155,15 +158,40 @@ void lose_in_a_growth(Trial& trial, Guard& guard) {
   ASSERT_FALSE(guard.held());
 }
 
-// An open bug: the release under the caller withdraws the notice, as an unlock does.
+bool is_readable(int descriptor) {
+  pollfd watched{descriptor, POLLIN, 0};
+  return poll(&watched, 1, 0) == 1 && watched.revents == POLLIN;
+}
+
 TEST(BegunCalls, LostGuardNeverCallsOnLoss) {
   Trial trial;
   Guard guard = trial.far.domain().lock().value();
-  const auto called = std::make_shared<bool>();
-  guard.on_loss([called](const Error&) { *called = true; }).value();
+  auto promise = std::make_shared<std::promise<Errc>>();
+  std::future<Errc> heard = promise->get_future();  // It is broken if the callback is dropped.
+  guard.on_loss([kept = std::move(promise)](const Error& cause) { kept->set_value(cause.code()); }).value();
+  const int descriptor = guard.loss_descriptor().value();
   lose_in_a_growth(trial, guard);
-  const bool dropped_unheard = called.use_count() == 1 && !*called;
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(dropped_unheard), "dropped_unheard");
+  EXPECT_EQ(heard.get(), Errc::unavailable);
+  trial.world.run_for(2 * kStall);
+  EXPECT_TRUE(is_readable(descriptor));
+  EXPECT_TRUE(guard.unlock().is(Errc::not_held));
+  EXPECT_FALSE(is_readable(descriptor));
+}
+
+TEST(BegunCalls, UnlockOfEmptiedGuardWaitsForItsCallback) {
+  Trial trial;
+  Guard guard = trial.far.domain().lock().value();
+  std::atomic<bool> began = false, ended = false;
+  const auto callback = [&](const Error&) {
+    began = true;
+    std::this_thread::sleep_for(50ms);
+    ended = true;
+  };
+  guard.on_loss(callback).value();
+  lose_in_a_growth(trial, guard);
+  while (!began) std::this_thread::yield();
+  guard = {};
+  EXPECT_TRUE(ended);
 }
 
 TEST(BegunCalls, FailedGrowUnlocksClean) {

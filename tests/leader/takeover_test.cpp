@@ -365,6 +365,87 @@ TEST_F(Strays, CallbacksDropFreesLeadersOwnThread) {
   EXPECT_TRUE(leader.run([&](const Column& plans) { return lock("next"), plans.append(bytes("new")); }));
 }
 
+// A leader's thread, whose guard a watcher of its loss has unlocked.
+class WatchedLeader : public Strays {
+ protected:
+  WatchedLeader() {
+    leading.loss_descriptor().value();
+    scene.revoke(ann);
+  }
+  void drop() {
+    EXPECT_TRUE(leading.unlock().is(Errc::revoked));
+    scene.world.run_for(100ms);
+  }
+  Receipt append_under(std::string_view name) {
+    return leader.run([&](const Column& plans) {
+      const Result<Guard> guard = ann.table.domain(name, kPage)->lock();
+      return guard ? plans.append(bytes("row")) : Receipt{.error = guard.error()};
+    });
+  }
+
+  Guard leading;
+  Helper helper{ann};
+  Helper leader{ann, [&] { leading = lock("leader"); }};
+};
+
+TEST_F(WatchedLeader, CallbacksDropLetsLeaderLockUntold) {
+  drop();
+  EXPECT_TRUE(append_under("ledger").is(Errc::revoked));
+  EXPECT_TRUE(helper.append().is(Errc::revoked));
+  EXPECT_TRUE(append_under("ledger"));
+}
+
+TEST_F(WatchedLeader, RowThatNobodyWaitsForTellsItNothing) {
+  drop();
+  EXPECT_TRUE(leader.run([](const Column& plans) {
+    return Receipt{.outcome = plans.submit(bytes("row")) ? Outcome::committed : Outcome::not_committed};
+  }));
+  EXPECT_TRUE(append_under("ledger").is(Errc::revoked));
+}
+
+TEST_F(WatchedLeader, WinsItsDomainAgainAtOnce) {
+  drop();
+  EXPECT_TRUE(append_under("leader"));
+  EXPECT_TRUE(append_under("next"));
+}
+
+TEST_F(WatchedLeader, GoesOnAfterARefusedChange) {
+  drop();
+  EXPECT_TRUE(leader.append().is(Errc::revoked));
+  EXPECT_TRUE(append_under("next"));
+}
+
+TEST_F(WatchedLeader, GoesOnAfterARefusedSubmission) {
+  drop();
+  EXPECT_TRUE(
+      leader.run([](const Column& plans) { return *plans.submit(bytes("row"))->wait(); }).is(Errc::revoked));
+  EXPECT_TRUE(append_under("next"));
+}
+
+TEST_F(WatchedLeader, GoesOnAfterAFailedFlush) {
+  drop();
+  const auto submit_and_flush = [&](const Column& plans) {
+    plans.submit(bytes("row")).value();
+    return Receipt{.error = flush(ann.table).error()};
+  };
+  EXPECT_TRUE(leader.run(submit_and_flush).is(Errc::revoked));
+  EXPECT_TRUE(append_under("next"));
+}
+
+TEST_F(WatchedLeader, GoesOnAfterItsOwnUnlock) {
+  drop();
+  EXPECT_TRUE(leader.run([&](const Column&) { return Receipt{.error = leading.unlock().error()}; })
+                  .is(Errc::not_held));
+  EXPECT_TRUE(append_under("next"));
+}
+
+TEST_F(WatchedLeader, GoesOnIfItHeardFirst) {
+  EXPECT_TRUE(
+      leader.run([&](const Column&) { return Receipt{.error = leading.check().error()}; }).is(Errc::revoked));
+  drop();
+  EXPECT_TRUE(append_under("next"));
+}
+
 TEST_F(Strays, EndedWorkersLossRefusesThreadsForGood) {
   Helper pool(ann);
   ann.process.async([&] { lose(lock("first")); }).get();
