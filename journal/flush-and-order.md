@@ -50,7 +50,7 @@ in which case the call succeeds. A large row needs no queue of its own for room:
 
 A submit with no time to wait does not enter a full queue at all. Entering and leaving would reset the column's count of tries, and a caller that polls would keep it from ever taking a place in the lock's queue.
 
-`append_all` waits for the peer's earlier submissions to its columns. Making it a job like `submit_all` would be simpler, but the holder of a guard would then wait behind another thread's row that needs that guard.
+`append_all` waits for the peer's earlier submissions and appends to its columns. Making it a job like `submit_all` would be simpler, but the holder of a guard would then wait behind another thread's row that needs that guard.
 So such a caller passes other callers' rows for several columns, and what stands behind them, but never its own. I first told callers apart by the address of their state, and a test
 deadlocked at once: a new thread had got the address of one that had ended. They have serial numbers now.
 

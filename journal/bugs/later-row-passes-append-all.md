@@ -14,6 +14,6 @@ State: open.
 | Run the handlers without leaving the lock's queue | The order in `a` was kept. But a handler that appended to `a` waited behind its own thread until its timeout, so one with none would hang. It does nothing for `b` |
 | `submit_all(...).wait()` in the program | The order was kept through the signal |
 
-**What is left to try.** Make `append_all` a blocking job for several columns. The queue has blocking jobs only for one column, so that is a change of design. A plain submission will not do in its place, because it waits for room and its failure is also reported by `flush`.
+**What is left to try.** Make `append_all` a blocking job for several columns. The queue has blocking jobs only for one column, so that is a change of design, and [flush-and-order.md](../flush-and-order.md) says why it was not chosen. A plain submission will not do in its place, because it waits for room and its failure is also reported by `flush`.
 
 **Tests.** `test_later_row_passes_append_all`, and the way `all` of `test_signal_lets_later_row_pass`. Both are expected failures.

@@ -1,4 +1,4 @@
-// append_all() takes its locks itself, but only after the submissions that were called before it.
+// append_all() takes its locks itself, but only after the rows that were sent before it.
 #include "column/append_locked.hpp"
 #include "column/tied_call.hpp"
 #include "submit/submitter.hpp"
@@ -15,9 +15,9 @@ void wait_for_earlier_rows(const Column& column, const Fence& fence, Time deadli
   require_not_pinned(peer, open.entry());
   Submitter& submitter = Submitter::of(peer);
   const ColumnQueue& queue = submitter.queue.column_of(column.domain());
-  if (queue.pending == 0) return;
+  if (queue.unfinished == 0) return;
   if (submitter.queue.wait_for({.column = &queue}, deadline, &fence) != 0)
-    fail(Errc::timeout, "earlier submissions to the column '", open.entry().name, "' are still on the way");
+    fail(Errc::timeout, "earlier rows for the column '", open.entry().name, "' are still on the way");
 }
 
 template <class RowOrRows>

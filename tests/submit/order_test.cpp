@@ -1,5 +1,6 @@
 // A call takes its place when it is made.
 #include "submit/calls.hpp"
+#include "submit/place_keeper.hpp"
 #include "tests/submit/serving.hpp"
 #include "tests/support/known.hpp"
 
@@ -44,6 +45,46 @@ TEST_F(Order, AppendAllOvertakesSubmit) {
   unblock();
   EXPECT_TRUE(appended.get());
   EXPECT_THAT(rows_unlocked(both[0]), ElementsAre("submitted", "appended"));
+}
+
+// The second append is in no lock's queue until the first has given up.
+TEST_F(Order, AppendAllPassesWaitingAppend) {
+  const std::vector<Column> both = ann.columns({"x", "y"});
+  block("x");
+  auto impatient = ann.process.async([&] { return both[0].append(bytes("never"), 300ms); });
+  scene.world.run_for(100ms);
+  auto first = ann.process.async([&] { return both[0].append(bytes("first")); });
+  scene.world.run_for(100ms);
+  auto second = ann.process.async([&] { return append_all(both, bytes("second")); });
+  EXPECT_TRUE(impatient.get().is(Errc::timeout));
+  unblock();
+  EXPECT_TRUE(first.get());
+  EXPECT_TRUE(second.get());
+  EXPECT_THAT(rows_unlocked(both[0]), ElementsAre("first", "second"));
+}
+
+TEST_F(Order, AppendAllPassesAppendAtASignal) {
+  const std::vector<Column> both = ann.columns({"x", "y"});
+  block("x");
+  bool signalled = false;
+  auto first = ann.process.async([&] {
+    const detail::PlaceKeeper::GoOn go_on = [](const detail::PlaceKeeper::Wait& wait) {
+      const detail::Interruption no_more([] { return false; });
+      return wait();
+    };
+    const detail::Interruption signal([&] { return signalled; });
+    const detail::PlaceKeeper keeper(detail::Access::peer(ann.table).platform(), go_on);
+    return both[0].append(bytes("first"), 10s);
+  });
+  scene.world.run_for(100ms);
+  auto second = ann.process.async([&] { return append_all(both, bytes("second")); });
+  scene.world.run_for(100ms);
+  signalled = true;
+  scene.world.run_for(200ms);
+  unblock();
+  EXPECT_TRUE(first.get());
+  EXPECT_TRUE(second.get());
+  EXPECT_THAT(rows_unlocked(both[0]), ElementsAre("first", "second"));
 }
 
 TEST_F(Order, AppendAllKeepsItsDeadlineBehindASubmission) {

@@ -50,7 +50,8 @@ void Backlog::add(Lock& lock, NewJob& made) {
   if (!job->blocking) ++pending_;
   job->for_each_part([&](const Job::Part& part) {
     part.column->waiting.splice(part.column->waiting.end(), made.node, made.node.begin());
-    if (!job->blocking) change(part.column->pending, 1);
+    change(part.column->unfinished, 1);
+    if (!job->blocking) ++part.column->pending;
   });
   spares_.restock(lock);
 }
@@ -70,10 +71,12 @@ void Backlog::charge(const Lock& /*lock*/, Job& job) {
 void Backlog::leave_offered(const Lock& /*lock*/, Job& job) {
   job.left_offered = true;
   ++job.part.column->left_offered;
-  change(job.part.column->pending, 1);
-  for (Flush* flush : flushes_) {
-    if (waits_for(*flush, job)) ++flush->remaining;
-  }
+  ++job.part.column->pending;
+}
+
+bool Backlog::holds_up_an_append_all(const Lock& /*lock*/, const Job& job) const {
+  return std::ranges::any_of(
+      flushes_, [&](const Flush* flush) { return flush->column != nullptr && waits_for(*flush, job); });
 }
 
 bool Backlog::waits_for(const Flush& flush, const Job& job) {
@@ -143,7 +146,7 @@ void Backlog::finish(Lock& lock, Jobs& jobs) {
     job->rows.clear();
     job->rows.shrink_to_fit();
     job->bulk.reset();
-    if (!job->blocking || job->left_offered) account_for(job);
+    account_for(job);
     if (job->loss && job->receipts != nullptr) job->receipts->lost.push_back(job);
     report(*job);
     job->admitted.store(!job->withdrawn, std::memory_order_release);
@@ -155,11 +158,13 @@ void Backlog::finish(Lock& lock, Jobs& jobs) {
 }
 
 void Backlog::account_for(const std::shared_ptr<Job>& job) {
-  --(job->blocking ? job->part.column->left_offered : pending_);
-  job->for_each_part([](const Job::Part& part) { change(part.column->pending, -1); });
+  job->for_each_part([](const Job::Part& part) { change(part.column->unfinished, -1); });
   for (Flush* flush : flushes_) {
     if (waits_for(*flush, *job)) --flush->remaining;
   }
+  if (job->blocking && !job->left_offered) return;
+  --(job->blocking ? job->part.column->left_offered : pending_);
+  job->for_each_part([](const Job::Part& part) { --part.column->pending; });
   if (!job->blocking && job->receipt.error && !job->withdrawn)
     job->loss = losses_.add(*job->receipt.error, job->sender);
 }
@@ -178,7 +183,7 @@ void Backlog::report(Job& job) {
 
 void Backlog::begin(const Lock& /*lock*/, Flush& flush) {
   flush.last_serial = serial_;
-  flush.remaining = flush.column != nullptr ? flush.column->pending.load() : pending_;
+  flush.remaining = flush.column != nullptr ? flush.column->unfinished.load() : pending_;
   flushes_.push_back(&flush);
 }
 

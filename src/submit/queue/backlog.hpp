@@ -44,7 +44,7 @@ class Backlog {
  public:
   // The submissions that were queued when it began.
   struct Flush {
-    const ColumnQueue* column = nullptr;  // If only one's count.
+    const ColumnQueue* column = nullptr;  // If only one's count. Then its appends count too.
     std::uint64_t last_serial = 0;
     std::uint64_t remaining = 0;
   };
@@ -65,9 +65,9 @@ class Backlog {
   bool admit(const Lock& lock, Job& job);
   // The same, even if there is none.
   void charge(const Lock& lock, Job& job);
-  // For an append whose caller leaves while it is offered. A steward may commit it even after a later call
-  // has had the lock, so from now on its column's flushes wait for it, as for a submission.
+  // For an append whose caller leaves while it is offered.
   void leave_offered(const Lock& lock, Job& job);
+  bool holds_up_an_append_all(const Lock& lock, const Job& job) const;
   // Puts jobs that were not committed back at the front of their column.
   void give_back(Lock& lock, ColumnQueue& column, Jobs jobs);
 

@@ -83,7 +83,7 @@ bool RowQueue::keep_place(Job& job, Time deadline, const std::function<bool()>& 
     const Time now = platform.now();
     Lock lock(context_.mutex);
     if (job.state == Job::kDone || job.place == Job::Place::written) return false;
-    bool has_later = false;
+    bool has_later = backlog.holds_up_an_append_all(lock, job);
     job.for_each_part([&](const Job::Part& part) {
       const Jobs& waiting = part.column->waiting;
       has_later |= !waiting.empty() && waiting.back()->serial > job.serial;

@@ -28,8 +28,9 @@ struct ColumnQueue : ColumnState {
   Path* path = nullptr;  // The one that has it.
   bool counted = false;  // Among the queue's busy columns.
   std::size_t charged = 0;
-  std::atomic<std::uint64_t> pending{0};  // Jobs that have outlived their calls, and have no receipt.
-  std::uint64_t left_offered = 0;         // Those of them that are appends. The rest are submissions.
+  std::atomic<std::uint64_t> unfinished{0};  // Jobs that have no receipt.
+  std::uint64_t pending = 0;                 // Those that have outlived their calls.
+  std::uint64_t left_offered = 0;            // Those of them that are appends. The rest are submissions.
   LifeId pruned_for = 0;  // The jobs that were bound to earlier lives than this one have been taken out.
   std::vector<ReturnedRun> returned;
 };
