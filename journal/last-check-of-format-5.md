@@ -18,6 +18,27 @@ The 441 cases that judge no time ran on 6e600853, beside other work, and 430 pas
 
 The last independent record was made on the code at the start of stage 4, on every back end, and far below the brief's size. It found [one loss](bugs/lost-guards-row-settles-as-committed.md), which is fixed. The README's known issues give cases in which promises 1, 2, 4 and 5 are still missed.
 
+## The record at the brief's size, on f7608145
+
+The script was an independent model's. Each run had 64 peers, 4,096 domains and an offer of 400,000 rows a second, on 32 quiet cores. None lost, doubled or changed a row.
+
+| Back end and faults | Seed | Outcome |
+|---|---|---|
+| Memory; kills, pauses and revocations | 2414577 | 6.9 M rows, and every promise held |
+| `direct`; the same | 5319382 | 6.9 M rows, and every promise held |
+| Mirrors; faults of peers | 2327412 | One reclaim took 292 ms. It committed 322,000 a second and refused 1.2 M, and rows waited up to 20.6 s |
+| Mirrors; faults of peers and mirrors | 5726927 | Eight reclaims were late, up to 1,450 ms. It committed 228,000 a second, and rows waited up to 40 s |
+
+The refusals were right, since that recorder's consumer truncates too slowly, and the release collapses in the same way. The waits had two causes: [senders queued for full columns](bugs/senders-queue-for-full-column.md), which is fixed for columns at a steward, and [appends keep the steward from a hot column](bugs/appends-keep-steward-from-hot-column.md), which is open.
+
+## The cases again, in stage 4's second session
+
+On f7608145, 143 of the 145 controls that judge no time passed. The other two belong to the cases that need a mended copy. The six cases above that had run out of time, set no scene or met a fence all passed on a machine with room, `new-lifes-row-refused-as-revoked` four times running.
+
+CASES
+
+A tester ran the main job from the unpacked Debian package and from pip's module, outside the checkout, on f7608145.
+
 ## Not run
 
-The time that was kept for the rest went to a third run of CI, after the second had found [a race in a fix](bugs/backup-with-no-locks-omits-a-long-holder.md). So these did not run on the final code: the independent record at the brief's size, the four recorders, the 43 cases that judge a time, the controls, and pip.
+Before the final commit, nobody ran the record at the brief's size on the last session's fixes, nor `ten-minutes`, nor the cases that judge a time. They need a quiet machine, and so does CI, which came first.

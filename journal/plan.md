@@ -1,6 +1,6 @@
 # The plan
 
-This round only fixes bugs, in four stages. **All four are done, apart from what is listed below. What comes next is [those leftovers](#left-over-in-order), in order.** CI refused the first two stages for [one run of the audit](flaky-tests.md#the-audit-after-stage-2), and the first three for [a real bug that one test met by luck](bugs/closed-handle-sends-named-tuple-to-wrong-column.md). So all four were handed in together. [The plan of format 4](plan-of-format-4.md) has the round before.
+This round only fixes bugs, in four stages. **All four are done, apart from what is listed below. What comes next is [those leftovers](#left-over-in-order), in order.** CI refused the first two stages for [one run of the audit](flaky-tests.md#the-audit-after-stage-2), and the first three for [a real bug that one test met by luck](bugs/closed-handle-sends-named-tuple-to-wrong-column.md). So all four were handed in together, as f7608145, and landed. The round's last session was a second pass of stage 4. [The plan of format 4](plan-of-format-4.md) has the round before.
 
 After the second refusal the files of stages 1 to 3 came back without their commits. They are now the three commits that follow 82d99659. So a commit that the journal names for those stages is not in this history.
 
@@ -32,6 +32,7 @@ The round began by [setting aside the work that CI had refused](not-landed/READM
 | The tests and promises that stage 2 changed, by an independent reader | [changed-tests-for-format-5.md](changed-tests-for-format-5.md) |
 | What stage 3 changed in the tests and the manual, by an independent reader | [changed-tests-in-stage-3.md](changed-tests-in-stage-3.md) |
 | What stage 4 changed in the tests, by an independent reader | [changed-tests-in-stage-4.md](changed-tests-in-stage-4.md) |
+| What its second pass changed in the tests, by an independent reader | [changed-tests-at-the-end.md](changed-tests-at-the-end.md) |
 | The tests that failed by luck in stage 4 | [In Python](flaky-tests-in-python.md), and [in C++ and the audit](flaky-tests-in-cpp.md) |
 | What held and what was missed at the end | [last-check-of-format-5.md](last-check-of-format-5.md) |
 | What no reclaim can avoid | [bounds-of-a-reclaim.md](bounds-of-a-reclaim.md) |
@@ -103,8 +104,14 @@ Each was a model that had written none of the code. The first three tested 82d99
 | 4 | The fixes of the tools | 25 | | 2 | | | | 3 | 588 revocations and restores under jobs, 829 backups and 28,000 removals |
 | 4 | The fixes of rows | 22 | | | | | 2 | 2 | 521 tokens settled rightly over 5,100 pauses, and 8,600 timeouts of sources |
 | 4 | The later fixes of restores, mirrors and tools | 19 | | 1 | | | 1 | | 228 restores with 287 kills, 195 killed upgrades and 220 backups of damaged regions |
+| 4, again | The core, with a record, on every back end | 59 | | 1 | | | | 1 | 2.1 M calls under 10,700 faults, in 88 runs. Each of 39 rules rejected a forgery |
+| 4, again | Every interface | 53 | 1 | 2 | | 1 | | 2 | 7.7 M rows of sources under 450 faults, and 39,000 cancelled calls |
+| 4, again | The operator's tools, the package and pip | 51 | 1 | 2 | | 1 | | | 190 steps of an operator under load, 581 jobs and 60 killed restores. It also listed seven false sentences |
+| 4, again | The fixes of stewards | 30 | | | 1 | 1 | | | 2.8 M outcomes under 344 faults, and 106 rounds of dead leaders |
+| 4, again | The fixes of disks and `run` | 32 | | 2 | | | 1 | 1 | 1.2 M appends under faults, 100 upgrades and 2,000 emulated losses of power |
+| 4, again | The fixes of Python and fences | 31 | | 4 | | 1 | | 2 | 1 M rows under signals, and 59 upgrades from format 4 |
 
-The finds are not running out: every tester of stage 4 made at least one. Most finds of the later testers were made by the fixes themselves. A rule for fences that guesses whom a thread works for had the most: ten finds in 13 minutes.
+The finds are not running out: every tester of stage 4 made at least one, in both passes. No tester ran the fixes of the last three testers' finds. Most finds of the later testers were made by the fixes themselves. A rule for fences that guesses whom a thread works for had the most: ten finds in 13 minutes.
 No tester has run stage 1's fixes of dates, cold pages, readers' limits, `cluster` and `direct`. In stage 2 none ran the fixes of damaged tags, stalled backups, SIGBUS or shortages of memory, or the fixes of the later testers' own finds. In stage 3 none ran the fixes of the servers or of older records, or again those of the later testers' finds.
 
 The shared recorders ran at the start of stage 2, and not after its fixes. `pipeline` held on four layouts with seed 90417, and lost a client to a stray SIGHUP on the fifth. `ten-minutes` with seed 90418 held in 62 scenes of 67. One failure became a find, and three fit rules that the changelog has changed. In `lone-power` a server once said that its list of revocations was lost, which 1,500 more losses of power did not repeat.
@@ -194,5 +201,7 @@ Next time, have the lanes build only what they run from the start, and stop them
 In stage 2 the lanes built with little optimisation, precompiled headers and one cache, which halved that time. Their fixes then broke each other five times, in ways that only a run of the whole suite showed. One of those lost a row. Run it as soon as the first fixes have met.
 
 In stage 3 the fixes were landed late, so their testers' finds came after the authors had stopped. Have each fix landed as soon as its own tests pass. The independent reader found two bugs that were called fixed only because their tests had changed, and a dozen promises that the shorter manual had lost.
+
+In stage 4's second pass, five of the later testers' 13 finds were made by that hour's fixes, and the full suite caught a sixth such bug.
 
 In stage 4 two helpers did nothing but repeat the tests on real processes, since one test's luck had twice refused everything. Several of those failures were bugs of the product.
