@@ -102,6 +102,7 @@ Medium::Medium(std::string path, Intent intent, int flags)
   absolute_path_ = std::filesystem::absolute(path_);
   root_ = root_folder();
   const struct stat found = descriptor_ ? status() : (struct stat){};
+  node_ = {found.st_dev, found.st_ino};
   if (S_ISREG(found.st_mode)) return;
   if (S_ISCHR(found.st_mode)) {
     dax_ = read_dax_geometry("/sys/dev/char/" + std::to_string(major(found.st_rdev)) + ":" +
@@ -177,7 +178,8 @@ std::uint64_t Medium::warnings() const {
 bool Medium::still_named() const {
   struct stat named {};
   const bool found = stat(absolute_path_.c_str(), &named) == 0;
-  if (found && same_file(named, status())) return true;
+  // Every receipt comes this way, so the usual answer takes one system call.
+  if (found && (std::pair(named.st_dev, named.st_ino) == node_ || same_file(named, status()))) return true;
   const bool path_tells = (found || errno == ENOENT || errno == ENOTDIR) && root_folder() == root_;
   return !path_tells && status().st_nlink != 0;
 }

@@ -86,6 +86,7 @@ class Medium {
  private:
   std::string path_;
   std::string absolute_path_;     // The program may change its folder.
+  std::pair<dev_t, ino_t> node_;  // What it led to when it was opened.
   std::pair<dev_t, ino_t> root_;  // The folder in which that path starts.
   Intent intent_;
   Descriptor descriptor_;
