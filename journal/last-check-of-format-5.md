@@ -35,7 +35,8 @@ The refusals were right, since that recorder's consumer truncates too slowly, an
 
 On f7608145, 143 of the 145 controls that judge no time passed. The other two belong to the cases that need a mended copy. The six cases above that had run out of time, set no scene or met a fence all passed on a machine with room, `new-lifes-row-refused-as-revoked` four times running.
 
-CASES
+On df566ff1, at a load of over 100, 438 of the cases that judge no time had run when I stopped them, and 429 passed. `hot-domain-repeats-epochs-after-rollback` and `flipped-plain-byte-passes-check` failed, and so did `restarted-container-misses-disks-rollback`, which was fixed afterwards. `new-lifes-row-refused-as-revoked` met another thread's fence again, and the two that need a mended copy were inconclusive.
+`committed-row-settles-as-lost` and `dataset-drops-keep-pages` ran out of time, and `full-disk-ends-serving-leader` set no scene.
 
 A tester ran the main job from the unpacked Debian package and from pip's module, outside the checkout, on f7608145.
 

@@ -43,34 +43,33 @@ The round began by [setting aside the work that CI had refused](not-landed/READM
 
 The README's known issues are the whole list. These come first:
 
-1. **Losses and wrong answers with a fix left to try.** Nothing is built for [logs-next-lap-overtakes-its-block](bugs/logs-next-lap-overtakes-its-block.md), [power-loss-brings-back-dead-writers-row](bugs/power-loss-brings-back-dead-writers-row.md), [failed-small-allocation-breaks-calls](bugs/failed-small-allocation-breaks-calls.md) or the partial fix of [hot-domain-repeats-epochs-after-rollback](bugs/hot-domain-repeats-epochs-after-rollback.md). [The index](bugs/README.md#the-round-after-format-4) marks the partial fixes.
-2. **Overload.** Its case passes on 32 quiet cores, but [on starved cores](bugs/overload-fills-senders-memory.md) leaders still fall and healthy peers are revoked. [A mirror is at its gigabyte](bugs/mirror-outgrows-its-gigabyte.md), and the silence in `mirrors-moves` is untraced.
-3. **Late cases that still fail:** [dead-holder-waits-for-stripe](bugs/dead-holder-waits-for-stripe.md) and [unrelated-guard-keeps-rows-from-steward](bugs/unrelated-guard-keeps-rows-from-steward.md) each have a design that is not built. [brief-locks-still-miss-dead-leader](bugs/brief-locks-still-miss-dead-leader.md) has a fix that works. It was taken out because it led one of CI's seeds into [a late reclaim behind a second death](bugs/guarded-rows-reclaim-late-on-stripes.md), which is real, untraced and has no test.
-4. **The checks.** [Their entry](gaps-in-the-checks.md) lists the gaps, and the searches' violations that nobody has traced. The search's clients drop a guard at its first error, which is how it missed [a loss](bugs/lost-guards-row-settles-as-committed.md).
-5. **Bugs that fixes brought,** and that were kept because the old bug was worse: [guards-append-spreads-outage-to-healthy-stripe](bugs/guards-append-spreads-outage-to-healthy-stripe.md), [paused-writer-keeps-column-for-leaders-lease](bugs/paused-writer-keeps-column-for-leaders-lease.md), and the rest of [drop-syncs-whole-dataset-under-lock](bugs/drop-syncs-whole-dataset-under-lock.md) and of [crashed-job-in-namespace-blocks-next-run](bugs/crashed-job-in-namespace-blocks-next-run.md).
-6. **The README's rows that say "None yet",** which need an overloaded machine, and the caveats that [the manual's entry](the-manual-after-format-4.md) marks as unlisted.
+1. **Losses and wrong answers with a fix left to try.** Their files name a fix that nobody has built for [another user after a restart](bugs/disk-snapshot-passes-for-another-user.md), the halved rows and transactions of a restore, [a page that went back under a steward](bugs/page-that-went-back-repeats-epochs.md), [a dead steward's row](bugs/power-loss-brings-back-dead-writers-row.md), [a server's file that went back under a job](bugs/restore-of-servers-file-spares-command.md) and [another user's paused run](bugs/recreated-file-runs-two-commands.md). Attempts failed at [the hot domain's floor](bugs/hot-domain-repeats-epochs-after-rollback.md), [the killed reaper's row](bugs/killed-reapers-row-lands-under-library-owner.md) and [the order behind an `append_all`](bugs/later-row-passes-append-all.md). [The index](bugs/README.md#the-round-after-format-4) marks the partial fixes.
+2. **The rate of `lock` and `append` by path,** which [the second pass's fixes](#what-the-second-pass-cost) took below the brief's.
+3. **Overload through mirrors.** [Appends keep the steward from a hot column](bugs/appends-keep-steward-from-hot-column.md), and reclaims are then late. [On starved cores](bugs/overload-fills-senders-memory.md) leaders still fall, and [a mirror is at its gigabyte](bugs/mirror-outgrows-its-gigabyte.md).
+4. **Late cases that still fail:** [dead-holder-waits-for-stripe](bugs/dead-holder-waits-for-stripe.md) and [unrelated-guard-keeps-rows-from-steward](bugs/unrelated-guard-keeps-rows-from-steward.md) each have a design that is not built.
+5. **The checks.** [Their entry](gaps-in-the-checks.md) lists the gaps. The swarm gives [two](bugs/swarm-tries-before-an-owed-release-is-retried.md) false [alarms](bugs/swarms-steward-leaves-before-its-first-pass.md) on rare seeds.
+6. **Bugs that fixes brought,** and that were kept because the old bug was worse: [guards-append-spreads-outage-to-healthy-stripe](bugs/guards-append-spreads-outage-to-healthy-stripe.md), [paused-writer-keeps-column-for-leaders-lease](bugs/paused-writer-keeps-column-for-leaders-lease.md), [relinked-path-ends-every-table](bugs/relinked-path-ends-every-table.md), and the rest of [packing-stalls-event-loop](bugs/packing-stalls-event-loop.md), of [drop-syncs-whole-dataset-under-lock](bugs/drop-syncs-whole-dataset-under-lock.md) and of [crashed-job-in-namespace-blocks-next-run](bugs/crashed-job-in-namespace-blocks-next-run.md).
+7. **The caveats** that [the manual's entry](the-manual-after-format-4.md) marks as unlisted.
 
 ## Leads that nobody has run
 
 - A record on stripes once found 189 dropped rows not erased, with seed 73319 at a load of 125.
-- After some losses of power, `sources()` showed nothing for a source that still opened at its old offset.
-- After an emulated loss of power, `settle` confirms a column's row that the restore left damaged. That emulation also reports lost rows of datasets, but it knows nothing of a drop's syncs.
-- By reading, `grow` and `remove` keep their domain while a change of the catalogue is unsettled, and `check` then skips the catalogue.
-- By reading, a thread that holds a domain through one `Table` waits for itself through a second.
-- By reading, a leader's own thread is no longer fenced once `on_loss` has dropped its guard.
 - Closing a table takes 2 s while a second table's bound append waits.
 - `aio.lock` slows sharply with tens of thousands of waiters on one domain.
 - A dataset's row numbers jump with no restore when its log passes a multiple of 2^39. Very small datasets sometimes keep far less than their limit of bytes.
 - By reading, a waiter that is cut off from its domain's stripe, and holds a lock on another, keeps a grant until a peer has stayed for its lease.
-- Through a server, a `source()` that a full disk refuses may still make the source. By path, 17 refusals made none. An oversized row once closed its source.
 - With 494 short cuts of stripes, a `lock` with a deadline of 18 ms returned after 6.5 s (`lone-silences-stops`, seed 901).
 - `lock_all` of 40 dead holders' domains with a timeout of 5 ms succeeded after 0.87 s, at a round trip of 2 ms.
 - Writers stalled for up to 2.8 s on busy cores when one mirror was cut off or its disk froze, and once for 5 s in a rolling upgrade.
 - A dataset's row was once still there 3.3 s after a limit of 0.3 s, while tables were being replaced.
-- Python keeps about 176 bytes for each `Table` that it has opened. A follower keeps 840 for each `add` and `remove`, until it reads.
-- A frame whose `float16` column is also its index raises `NotImplementedError`.
 - A refused restore of a damaged, busy region also named healthy busy columns, in 12 runs of 27.
 - `cluster` once mirrored a freshly formatted file that had old mirrors' marks beside it.
+- Two leads did not come back: `sources()` that showed nothing after a loss of power, in 150 tries, and a `source()` that a full disk refused but made, in 7,400.
+- By reading, a remnant is left of each of [format-spares-older-releases-command](bugs/format-spares-older-releases-command.md), [second-return-to-backup-is-undone](bugs/second-return-to-backup-is-undone.md), [restored-copy-kills-originals-command](bugs/restored-copy-kills-originals-command.md), [senders-queue-for-full-column](bugs/senders-queue-for-full-column.md) and [empty-column-refused-as-full](bugs/empty-column-refused-as-full.md). None has a row or a test.
+- `backup --no-locks` accepts a backup that has not been restored, so it may hide that a file is an old copy.
+- A running server whose file is cut to 4 MiB notices nothing. Its later rows survived a restore.
+- An asyncio holder still waits for itself if its exit stack is in an async generator that is iterated, or behind a custom `__await__`.
+- A pandas index named `"1"` is accepted beside a column named `1` with other values.
 
 ## Testers
 
@@ -187,11 +186,18 @@ Commits 82d99659 and a03380b1, which lacks the last few fixes. No run had a viol
 
 Only the first pair was quiet. The second load has now been worse in five pairs of six, by up to 30%, so that is a real cost. Most of it came with 26c0216f, which writes each tail twice: over ten pairs, the median fell from 391 to 322 thousand a second against its parent. That fix stays, since it saves a confirmed row. The last run of `lock` also had 22 revocations. The 66.7 ms at 4 M/s came in the quiet pair, and is untraced.
 
-## What the whole round cost
+## What all four stages cost
 
-Commits 82d99659 and bcfb797f, which lacks the last few fixes. [The manual](../docs/performance.md#what-the-fixes-of-050-cost) has the ranges. Neither waited more than 2.7 s for its host, and no run had a violation or a timeout.
+Commits 82d99659 and bcfb797f, before the second pass. Neither waited more than 2.7 s for its host, and no run had a violation or a timeout.
 
 `lock` beside busy programs made 328, 398 and 370 thousand a second before, and 256, 256 and 294 after. That is 31% less at the median, where stage 3 had 18 to 30%. The light loads' p99s rose by 0.03 to 0.25 ms. The first suspect for both is [the `fstat` before each receipt](bugs/appends-confirmed-into-deleted-file.md), which was timed alone only from Python. Stage 3's bad p99 at 4 M/s did not come back.
+
+## What the second pass cost
+
+Commits 82d99659 and 8f2693f8, which lacks the last few fixes. [The manual](../docs/performance.md#what-the-fixes-of-050-cost) has the ranges. No run had a violation. The machines waited 2, 15 and 37 s for their host with the release, and 16, 21 and 3 s with the new code.
+
+`lock` and `append` in memory no longer held 400,000 a second in any run, the quiet one included. They made 365, 329 and 317 thousand, and 335, 292 and 281. Beside busy programs `lock` made 207, 172 and 177 thousand, with 150,000 to 327,000 timeouts, against 398, 312 and 255 with none.
+The suspect is [the look at the path](bugs/appends-confirmed-into-deleted-file.md) in each `complete()`, several of which are inside the lock. It keeps confirmed rows out of a file that was moved aside, so it stays. I took one of its two system calls away. Builds with and without it could not be told apart on the crowded machine, where even f7608145 made under 200,000.
 
 ## How the work went
 

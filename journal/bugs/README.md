@@ -802,29 +802,33 @@ The first is only partly fixed.
 
 ### Open
 
-- [brief-locks-still-miss-dead-leader](brief-locks-still-miss-dead-leader.md)
+- [appends-keep-steward-from-hot-column](appends-keep-steward-from-hot-column.md)
+- [connection-fenced-for-good-by-flow-control](connection-fenced-for-good-by-flow-control.md)
 - [crowd-of-waiters-stalls-column](crowd-of-waiters-stalls-column.md)
 - [dead-guard-fences-restored-copy](dead-guard-fences-restored-copy.md)
 - [dead-holder-waits-for-stripe](dead-holder-waits-for-stripe.md)
-- [failed-small-allocation-breaks-calls](failed-small-allocation-breaks-calls.md)
 - [flipped-plain-byte-passes-check](flipped-plain-byte-passes-check.md)
 - [guards-append-spreads-outage-to-healthy-stripe](guards-append-spreads-outage-to-healthy-stripe.md)
+- [holder-waits-for-itself-through-second-table](holder-waits-for-itself-through-second-table.md)
 - [hot-domain-repeats-epochs-after-rollback](hot-domain-repeats-epochs-after-rollback.md)
 - [hundreds-of-peers-reclaim-late](hundreds-of-peers-reclaim-late.md)
 - [interrupted-restore-lists-replaced-files-losses](interrupted-restore-lists-replaced-files-losses.md)
+- [joint-token-deleted-with-other-column](joint-token-deleted-with-other-column.md)
+- [killed-reapers-row-lands-under-library-owner](killed-reapers-row-lands-under-library-owner.md)
 - [killed-tries-never-free-silent-holder](killed-tries-never-free-silent-holder.md)
-- [logs-next-lap-overtakes-its-block](logs-next-lap-overtakes-its-block.md)
+- [later-row-passes-append-all](later-row-passes-append-all.md)
 - [machine-snapshot-loses-rows-silently](machine-snapshot-loses-rows-silently.md)
 - [offset-stored-ahead-of-a-drop-stays-too-high](offset-stored-ahead-of-a-drop-stays-too-high.md)
-- [other-host-takes-over-from-stopped-keeper](other-host-takes-over-from-stopped-keeper.md)
 - [paused-writer-keeps-column-for-leaders-lease](paused-writer-keeps-column-for-leaders-lease.md)
 - [peek-calls-revoked-holders-domain-clean-after-a-rival](peek-calls-revoked-holders-domain-clean-after-a-rival.md)
 - [refused-dataset-leaves-its-name](refused-dataset-leaves-its-name.md)
 - [refused-unused-file-is-changed](refused-unused-file-is-changed.md)
-- [restarted-container-misses-disks-rollback](restarted-container-misses-disks-rollback.md)
-- [restored-copy-kills-originals-command](restored-copy-kills-originals-command.md)
+- [relinked-path-ends-every-table](relinked-path-ends-every-table.md)
 - [returning-unlock-refuses-rows](returning-unlock-refuses-rows.md)
-- [submit-all-deadlocks-lock-all](submit-all-deadlocks-lock-all.md)
+- [steward-drops-part-of-newest-submission](steward-drops-part-of-newest-submission.md)
+- [swarm-tries-before-an-owed-release-is-retried](swarm-tries-before-an-owed-release-is-retried.md)
+- [swarms-steward-leaves-before-its-first-pass](swarms-steward-leaves-before-its-first-pass.md)
+- [torn-slot-of-unnoticed-death-blocks-reclaim](torn-slot-of-unnoticed-death-blocks-reclaim.md)
 - [unrelated-guard-keeps-rows-from-steward](unrelated-guard-keeps-rows-from-steward.md)
 - [workers-next-lock-frees-leaders-thread](workers-next-lock-frees-leaders-thread.md)
 
@@ -835,21 +839,22 @@ The first is only partly fixed.
 - [append-after-death-reads-every-record](append-after-death-reads-every-record.md)
 - [append-passed-more-than-n-times](append-passed-more-than-n-times.md)
 - [append-resent-to-steward-loses-its-turn](append-resent-to-steward-loses-its-turn.md)
-- [appends-confirmed-into-deleted-file](appends-confirmed-into-deleted-file.md)
 - [backup-copies-plain-bytes-under-others-locks](backup-copies-plain-bytes-under-others-locks.md)
-- [backup-drops-rows-past-old-record](backup-drops-rows-past-old-record.md)
 - [brief-callers-never-reclaim-dead-leader](brief-callers-never-reclaim-dead-leader.md)
+- [callbacks-drop-lets-leader-lock-untold](callbacks-drop-lets-leader-lock-untold.md)
 - [change-in-outage-keeps-locks](change-in-outage-keeps-locks.md)
 - [cloned-machine-takes-paused-holder-for-dead](cloned-machine-takes-paused-holder-for-dead.md)
 - [crashed-job-in-namespace-blocks-next-run](crashed-job-in-namespace-blocks-next-run.md)
 - [damaged-revocation-keeps-dead-holders-lock](damaged-revocation-keeps-dead-holders-lock.md)
 - [dead-writers-row-drops-kept-rows](dead-writers-row-drops-kept-rows.md)
+- [disk-snapshot-passes-for-another-user](disk-snapshot-passes-for-another-user.md)
 - [drop-syncs-whole-dataset-under-lock](drop-syncs-whole-dataset-under-lock.md)
 - [exec-on-direct-keeps-lock](exec-on-direct-keeps-lock.md)
+- [failed-small-allocation-breaks-calls](failed-small-allocation-breaks-calls.md)
+- [format-spares-older-releases-command](format-spares-older-releases-command.md)
 - [full-disk-withholds-receipts-of-committed-rows](full-disk-withholds-receipts-of-committed-rows.md)
 - [guarded-rows-reclaim-late-on-stripes](guarded-rows-reclaim-late-on-stripes.md)
 - [half-written-disk-loses-rows-unnoticed](half-written-disk-loses-rows-unnoticed.md)
-- [held-snapshots-end-stops-event-loop](held-snapshots-end-stops-event-loop.md)
 - [killed-jobs-row-lands-under-next-run](killed-jobs-row-lands-under-next-run.md)
 - [killed-upgrade-loses-own-seats-count](killed-upgrade-loses-own-seats-count.md)
 - [large-cluster-stalls-after-deaths](large-cluster-stalls-after-deaths.md)
@@ -857,9 +862,10 @@ The first is only partly fixed.
 - [lone-survivor-frees-200000-late](lone-survivor-frees-200000-late.md)
 - [lone-survivor-reclaims-late](lone-survivor-reclaims-late.md)
 - [mirror-outgrows-its-gigabyte](mirror-outgrows-its-gigabyte.md)
-- [named-index-vanishes-through-pyarrow](named-index-vanishes-through-pyarrow.md)
 - [old-death-and-ruined-origin-block-backups](old-death-and-ruined-origin-block-backups.md)
+- [other-host-takes-over-from-stopped-keeper](other-host-takes-over-from-stopped-keeper.md)
 - [overload-fills-senders-memory](overload-fills-senders-memory.md)
+- [packing-stalls-event-loop](packing-stalls-event-loop.md)
 - [page-that-went-back-repeats-epochs](page-that-went-back-repeats-epochs.md)
 - [paused-bystander-locks-expiring-column](paused-bystander-locks-expiring-column.md)
 - [paused-stand-in-stops-other-columns](paused-stand-in-stops-other-columns.md)
@@ -869,15 +875,21 @@ The first is only partly fixed.
 - [read-all-aborts-on-memory-shortage](read-all-aborts-on-memory-shortage.md)
 - [reader-has-another-regions-job-killed](reader-has-another-regions-job-killed.md)
 - [readers-lock-blocks-restore-of-an-earlier-format](readers-lock-blocks-restore-of-an-earlier-format.md)
+- [recreated-file-runs-two-commands](recreated-file-runs-two-commands.md)
+- [restarted-container-misses-disks-rollback](restarted-container-misses-disks-rollback.md)
 - [restore-halves-row-past-truncated-column](restore-halves-row-past-truncated-column.md)
 - [restore-of-servers-file-spares-command](restore-of-servers-file-spares-command.md)
+- [restored-copy-kills-originals-command](restored-copy-kills-originals-command.md)
 - [ruined-name-blocks-every-backup](ruined-name-blocks-every-backup.md)
 - [second-restore-names-growths-copy-as-loss](second-restore-names-growths-copy-as-loss.md)
 - [second-return-to-backup-is-undone](second-return-to-backup-is-undone.md)
 - [second-tables-row-lands-after-takeover](second-tables-row-lands-after-takeover.md)
 - [senders-close-outwaits-silent-server](senders-close-outwaits-silent-server.md)
+- [senders-queue-for-full-column](senders-queue-for-full-column.md)
 - [server-refuses-service-in-its-group](server-refuses-service-in-its-group.md)
+- [signal-lets-later-row-pass](signal-lets-later-row-pass.md)
 - [stalling-leader-of-busy-stripe-keeps-lead](stalling-leader-of-busy-stripe-keeps-lead.md)
+- [submit-all-deadlocks-lock-all](submit-all-deadlocks-lock-all.md)
 - [thousands-held-reclaim-late-on-gigabit](thousands-held-reclaim-late-on-gigabit.md)
 - [unseen-disk-error-loses-confirmed-row](unseen-disk-error-loses-confirmed-row.md)
 - [with-many-locks-takes-quadratic-time](with-many-locks-takes-quadratic-time.md)
@@ -907,11 +919,15 @@ The first is only partly fixed.
 - [aio-schema-look-uses-up-stream](aio-schema-look-uses-up-stream.md)
 - [alert-on-mirrors-misses-refusing-stripe](alert-on-mirrors-misses-refusing-stripe.md)
 - [append-after-death-keeps-lock-for-minutes](append-after-death-keeps-lock-for-minutes.md)
+- [append-all-passes-waiting-append](append-all-passes-waiting-append.md)
 - [append-behind-submit-ends-unknown](append-behind-submit-ends-unknown.md)
 - [append-keeps-lock-through-outage](append-keeps-lock-through-outage.md)
 - [append-prints-epoch-zero](append-prints-epoch-zero.md)
+- [append-says-absent-row-may-commit](append-says-absent-row-may-commit.md)
+- [appends-confirmed-into-deleted-file](appends-confirmed-into-deleted-file.md)
 - [asyncio-holder-waits-for-itself](asyncio-holder-waits-for-itself.md)
 - [audits-thread-is-taken-for-a-stray](audits-thread-is-taken-for-a-stray.md)
+- [backup-drops-rows-past-old-record](backup-drops-rows-past-old-record.md)
 - [backup-hides-old-record-from-append](backup-hides-old-record-from-append.md)
 - [backup-keeps-locks-through-outage](backup-keeps-locks-through-outage.md)
 - [backup-misses-source-removed-after-its-moment](backup-misses-source-removed-after-its-moment.md)
@@ -922,12 +938,14 @@ The first is only partly fixed.
 - [better-backup-passes-lost-cursor](better-backup-passes-lost-cursor.md)
 - [bindings-lose-results-without-memory](bindings-lose-results-without-memory.md)
 - [bound-append-passes-earlier-submission](bound-append-passes-earlier-submission.md)
+- [brief-locks-still-miss-dead-leader](brief-locks-still-miss-dead-leader.md)
 - [burst-into-small-kept-column-stalls-it](burst-into-small-kept-column-stalls-it.md)
 - [busy-limited-dataset-starves-distant-reader](busy-limited-dataset-starves-distant-reader.md)
 - [busy-region-restore-names-false-loss](busy-region-restore-names-false-loss.md)
 - [busy-server-aborts-without-descriptors](busy-server-aborts-without-descriptors.md)
 - [c-source-skips-refused-row](c-source-skips-refused-row.md)
 - [c-truncation-outlives-its-leader](c-truncation-outlives-its-leader.md)
+- [callbacks-drop-frees-leaders-own-thread](callbacks-drop-frees-leaders-own-thread.md)
 - [cancelled-snapshot-keeps-its-hold](cancelled-snapshot-keeps-its-hold.md)
 - [cat-fails-beside-one-truncation](cat-fails-beside-one-truncation.md)
 - [change-across-stripes-keeps-locks-in-outage](change-across-stripes-keeps-locks-in-outage.md)
@@ -964,9 +982,9 @@ The first is only partly fixed.
 - [date-set-back-skips-rows](date-set-back-skips-rows.md)
 - [dead-steward-leaves-dropped-rows](dead-steward-leaves-dropped-rows.md)
 - [dead-table-says-it-carries-on](dead-table-says-it-carries-on.md)
+- [dead-writers-row-returns-where-record-ends-a-page](dead-writers-row-returns-where-record-ends-a-page.md)
 - [deaf-leader-gets-leeway-twice](deaf-leader-gets-leeway-twice.md)
 - [dictionary-of-views-is-expanded-first](dictionary-of-views-is-expanded-first.md)
-- [disk-snapshot-passes-for-another-user](disk-snapshot-passes-for-another-user.md)
 - [disk-snapshot-passes-with-no-state-folder](disk-snapshot-passes-with-no-state-folder.md)
 - [distant-run-keeps-lock-and-never-starts](distant-run-keeps-lock-and-never-starts.md)
 - [distant-run-n-never-gets-free-lock](distant-run-n-never-gets-free-lock.md)
@@ -974,9 +992,12 @@ The first is only partly fixed.
 - [drop-and-power-loss-erase-synced-rows](drop-and-power-loss-erase-synced-rows.md)
 - [drop-starts-its-timeout-twice](drop-starts-its-timeout-twice.md)
 - [drops-look-for-waiters-ends-life](drops-look-for-waiters-ends-life.md)
+- [each-closed-table-keeps-memory](each-closed-table-keeps-memory.md)
+- [empty-column-refused-as-full](empty-column-refused-as-full.md)
 - [emptying-left-over-mirrors-in-turn-reports-loss](emptying-left-over-mirrors-in-turn-reports-loss.md)
 - [ended-workers-loss-refuses-threads-for-good](ended-workers-loss-refuses-threads-for-good.md)
 - [ending-hold-makes-retention-drop-all](ending-hold-makes-retention-drop-all.md)
+- [ending-thread-hides-leaders-helper](ending-thread-hides-leaders-helper.md)
 - [equal-pandas-index-is-refused](equal-pandas-index-is-refused.md)
 - [errors-name-false-causes](errors-name-false-causes.md)
 - [expiry-after-restore-fails-caught-up-reader](expiry-after-restore-fails-caught-up-reader.md)
@@ -984,6 +1005,7 @@ The first is only partly fixed.
 - [failed-allocation-wedges-catalogue](failed-allocation-wedges-catalogue.md)
 - [failed-commit-spoils-next-token](failed-commit-spoils-next-token.md)
 - [failed-disk-strands-readers](failed-disk-strands-readers.md)
+- [failed-grow-unlocks-clean](failed-grow-unlocks-clean.md)
 - [first-row-after-restore-is-skipped-as-damage](first-row-after-restore-is-skipped-as-damage.md)
 - [first-serve-with-waiting-worker-condemns-stripe](first-serve-with-waiting-worker-condemns-stripe.md)
 - [first-takeover-needs-every-stripe](first-takeover-needs-every-stripe.md)
@@ -991,6 +1013,7 @@ The first is only partly fixed.
 - [flipped-catalogue-lock-blocks-backups](flipped-catalogue-lock-blocks-backups.md)
 - [flipped-term-gives-two-stewards](flipped-term-gives-two-stewards.md)
 - [follow-overruns-its-timeout](follow-overruns-its-timeout.md)
+- [follower-keeps-removed-names-until-it-reads](follower-keeps-removed-names-until-it-reads.md)
 - [follower-misses-dead-writers-committed-row](follower-misses-dead-writers-committed-row.md)
 - [follower-rereads-column-after-restore](follower-rereads-column-after-restore.md)
 - [follower-skips-rows-after-memory-error](follower-skips-rows-after-memory-error.md)
@@ -1002,6 +1025,8 @@ The first is only partly fixed.
 - [growth-past-flipped-name-loses-row](growth-past-flipped-name-loses-row.md)
 - [guarded-appenders-keep-steward-out](guarded-appenders-keep-steward-out.md)
 - [guards-row-outlives-failed-unlock](guards-row-outlives-failed-unlock.md)
+- [half-dropped-append-loses-synced-rows](half-dropped-append-loses-synced-rows.md)
+- [half-float-column-that-is-the-index-crashes-append](half-float-column-that-is-the-index-crashes-append.md)
 - [hand-over-refuses-rows-for-one-full-disk](hand-over-refuses-rows-for-one-full-disk.md)
 - [handler-of-second-table-keeps-catalogue](handler-of-second-table-keeps-catalogue.md)
 - [handlers-unlock-waits-for-own-change](handlers-unlock-waits-for-own-change.md)
@@ -1010,6 +1035,7 @@ The first is only partly fixed.
 - [held-snapshot-delays-exit-in-outage](held-snapshot-delays-exit-in-outage.md)
 - [held-snapshot-overruns-its-timeout](held-snapshot-overruns-its-timeout.md)
 - [held-snapshot-slows-writers-to-a-crawl](held-snapshot-slows-writers-to-a-crawl.md)
+- [held-snapshots-end-stops-event-loop](held-snapshots-end-stops-event-loop.md)
 - [independent-heartbeat-frees-leaders-thread](independent-heartbeat-frees-leaders-thread.md)
 - [joint-rows-and-truncations-hang-distant-reader](joint-rows-and-truncations-hang-distant-reader.md)
 - [keep-holds-lock-through-outage](keep-holds-lock-through-outage.md)
@@ -1034,13 +1060,16 @@ The first is only partly fixed.
 - [large-read-with-no-start-is-truncated](large-read-with-no-start-is-truncated.md)
 - [late-hold-says-unavailable](late-hold-says-unavailable.md)
 - [late-release-ends-anothers-hold](late-release-ends-anothers-hold.md)
+- [later-block-hides-logs-synced-rows](later-block-hides-logs-synced-rows.md)
 - [leeway-of-one-second-lasts-many](leeway-of-one-second-lasts-many.md)
 - [library-doubles-submitted-row](library-doubles-submitted-row.md)
 - [listing-races-past-1024-domains](listing-races-past-1024-domains.md)
 - [live-restore-names-false-losses](live-restore-names-false-losses.md)
+- [logs-next-lap-overtakes-its-block](logs-next-lap-overtakes-its-block.md)
 - [long-queues-fail-backup](long-queues-fail-backup.md)
 - [loops-released-holds-pile-up](loops-released-holds-pile-up.md)
 - [lost-cursor-reads-whole-column-and-fills-memory](lost-cursor-reads-whole-column-and-fills-memory.md)
+- [lost-guard-never-calls-on-loss](lost-guard-never-calls-on-loss.md)
 - [lost-guards-row-settles-as-committed](lost-guards-row-settles-as-committed.md)
 - [lost-replies-stall-stripe](lost-replies-stall-stripe.md)
 - [ls-calls-growing-dataset-damaged](ls-calls-growing-dataset-damaged.md)
@@ -1054,8 +1083,11 @@ The first is only partly fixed.
 - [mirrors-never-try-second-address](mirrors-never-try-second-address.md)
 - [move-to-other-stripes-old-port-closes-region](move-to-other-stripes-old-port-closes-region.md)
 - [moved-mirror-delays-pledge](moved-mirror-delays-pledge.md)
+- [named-index-vanishes-through-pyarrow](named-index-vanishes-through-pyarrow.md)
 - [nested-job-blocks-unrelated-dirty-run](nested-job-blocks-unrelated-dirty-run.md)
 - [ninth-restore-loses-idle-cursor](ninth-restore-loses-idle-cursor.md)
+- [offset-loses-its-fraction](offset-loses-its-fraction.md)
+- [offset-passes-row-refused-for-its-guard](offset-passes-row-refused-for-its-guard.md)
 - [old-copy-restored-aside-hides-lost-rows](old-copy-restored-aside-hides-lost-rows.md)
 - [old-stripe-gives-domain-deleted-bytes](old-stripe-gives-domain-deleted-bytes.md)
 - [older-task-refused-for-lock-that-others-close](older-task-refused-for-lock-that-others-close.md)
@@ -1065,6 +1097,7 @@ The first is only partly fixed.
 - [oversized-categorical-is-expanded-first](oversized-categorical-is-expanded-first.md)
 - [overtaken-follower-misses-last-rows](overtaken-follower-misses-last-rows.md)
 - [overtaken-follower-never-gets-a-row](overtaken-follower-never-gets-a-row.md)
+- [overwritten-file-still-confirms](overwritten-file-still-confirms.md)
 - [own-unlock-ignores-calls-deadline](own-unlock-ignores-calls-deadline.md)
 - [pandas-index-is-stored-as-nulls](pandas-index-is-stored-as-nulls.md)
 - [pandas-index-named-as-column-vanishes](pandas-index-named-as-column-vanishes.md)
@@ -1075,6 +1108,7 @@ The first is only partly fixed.
 - [periodic-writer-outgrows-limit](periodic-writer-outgrows-limit.md)
 - [pipeline-example-loses-sales-at-rotation](pipeline-example-loses-sales-at-rotation.md)
 - [pipeline-example-misreads-log](pipeline-example-misreads-log.md)
+- [pipeline-example-skips-rotated-log](pipeline-example-skips-rotated-log.md)
 - [polling-standby-delays-reclaim-by-seconds](polling-standby-delays-reclaim-by-seconds.md)
 - [pool-threads-flush-confirms-lost-row](pool-threads-flush-confirms-lost-row.md)
 - [power-loss-rewinds-first-dropped-offset](power-loss-rewinds-first-dropped-offset.md)
@@ -1089,7 +1123,7 @@ The first is only partly fixed.
 - [readers-lock-keeps-dropped-rows-space](readers-lock-keeps-dropped-rows-space.md)
 - [readers-lock-keeps-first-server-out](readers-lock-keeps-first-server-out.md)
 - [readers-lock-keeps-restarted-container-out](readers-lock-keeps-restarted-container-out.md)
-- [recreated-file-runs-two-commands](recreated-file-runs-two-commands.md)
+- [reclaim-late-behind-second-death](reclaim-late-behind-second-death.md)
 - [refill-after-lost-ledger-keeps-deleted-rows](refill-after-lost-ledger-keeps-deleted-rows.md)
 - [refused-batch-drops-kept-rows](refused-batch-drops-kept-rows.md)
 - [refused-live-restore-revokes-peers](refused-live-restore-revokes-peers.md)
@@ -1107,6 +1141,7 @@ The first is only partly fixed.
 - [released-hold-refuses-own-drop](released-hold-refuses-own-drop.md)
 - [remark-keeps-an-old-cause](remark-keeps-an-old-cause.md)
 - [removal-outlives-failed-unlock](removal-outlives-failed-unlock.md)
+- [removed-name-stops-follower](removed-name-stops-follower.md)
 - [renamed-old-copy-passes-for-the-latest](renamed-old-copy-passes-for-the-latest.md)
 - [replaced-holder-vouches-for-empty-mirror](replaced-holder-vouches-for-empty-mirror.md)
 - [restarted-steward-serves-another-region](restarted-steward-serves-another-region.md)
@@ -1124,6 +1159,7 @@ The first is only partly fixed.
 - [restore-of-sound-backup-rewinds-offset](restore-of-sound-backup-rewinds-offset.md)
 - [restore-restarts-source-beside-its-rows](restore-restarts-source-beside-its-rows.md)
 - [restored-backup-denies-committed-row](restored-backup-denies-committed-row.md)
+- [restored-clone-shuts-user-out-of-original](restored-clone-shuts-user-out-of-original.md)
 - [restored-dataset-denies-row-that-it-has](restored-dataset-denies-row-that-it-has.md)
 - [retention-leaves-dropped-rows-in-the-log](retention-leaves-dropped-rows-in-the-log.md)
 - [retried-drop-erases-synced-rows](retried-drop-erases-synced-rows.md)
@@ -1140,19 +1176,23 @@ The first is only partly fixed.
 - [sandboxed-client-behind-relay-never-reconnects](sandboxed-client-behind-relay-never-reconnects.md)
 - [scattered-reader-deposes-every-leader](scattered-reader-deposes-every-leader.md)
 - [second-cluster-from-template-refuses-client](second-cluster-from-template-refuses-client.md)
+- [second-range-level-stored-as-nulls](second-range-level-stored-as-nulls.md)
 - [second-table-opened-in-outage-is-not-fenced](second-table-opened-in-outage-is-not-fenced.md)
 - [second-tables-guard-deadlocks-process](second-tables-guard-deadlocks-process.md)
 - [second-tables-guard-row-outlives-unlock](second-tables-guard-row-outlives-unlock.md)
 - [second-tables-guard-stops-expiry](second-tables-guard-stops-expiry.md)
 - [seldom-locker-keeps-lock-through-outage](seldom-locker-keeps-lock-through-outage.md)
 - [sender-keeps-to-a-lifted-limit](sender-keeps-to-a-lifted-limit.md)
+- [series-of-structs-loses-its-index](series-of-structs-loses-its-index.md)
 - [served-region-never-gets-steward](served-region-never-gets-steward.md)
 - [server-confirms-into-deleted-file](server-confirms-into-deleted-file.md)
 - [session-work-outlives-killed-run](session-work-outlives-killed-run.md)
 - [settle-calls-restored-stewards-row-corrupt](settle-calls-restored-stewards-row-corrupt.md)
 - [settle-confirms-append-that-restore-took-out](settle-confirms-append-that-restore-took-out.md)
 - [settle-confirms-row-of-abandoned-batch](settle-confirms-row-of-abandoned-batch.md)
+- [settle-confirms-row-that-restore-left-damaged](settle-confirms-row-that-restore-left-damaged.md)
 - [sigcont-runs-frozen-job-beside-next-owner](sigcont-runs-frozen-job-beside-next-owner.md)
+- [signal-fails-source-opening](signal-fails-source-opening.md)
 - [silent-callers-strand-relayed-rows](silent-callers-strand-relayed-rows.md)
 - [slow-repairer-fenced-in-outage](slow-repairer-fenced-in-outage.md)
 - [slow-timekeepers-date-skips-rows](slow-timekeepers-date-skips-rows.md)
@@ -1184,6 +1224,7 @@ The first is only partly fixed.
 - [thread-appends-after-its-leader-is-deposed](thread-appends-after-its-leader-is-deposed.md)
 - [thread-shortage-strands-submitted-row](thread-shortage-strands-submitted-row.md)
 - [three-moves-strand-idle-reader](three-moves-strand-idle-reader.md)
+- [time-namespace-ends-hold-early](time-namespace-ends-hold-early.md)
 - [timed-out-batch-keeps-datasets-lock](timed-out-batch-keeps-datasets-lock.md)
 - [timed-out-opening-closes-running-source](timed-out-opening-closes-running-source.md)
 - [timed-out-opening-creates-source](timed-out-opening-creates-source.md)
@@ -1200,9 +1241,11 @@ The first is only partly fixed.
 - [unlock-waits-for-second-tables-finished-calls](unlock-waits-for-second-tables-finished-calls.md)
 - [unlocked-backup-ignores-its-wait](unlocked-backup-ignores-its-wait.md)
 - [unreachable-mirror-takes-and-keeps-the-lead](unreachable-mirror-takes-and-keeps-the-lead.md)
+- [unsettled-stripe-keeps-changes-domain-locked](unsettled-stripe-keeps-changes-domain-locked.md)
 - [unused-added-column-swells-later-ones](unused-added-column-swells-later-ones.md)
 - [unused-stripe-serves-among-used-ones](unused-stripe-serves-among-used-ones.md)
 - [upgrade-takes-room-of-free-domains](upgrade-takes-room-of-free-domains.md)
+- [upgraded-dataset-reads-garbage-in-added-column](upgraded-dataset-reads-garbage-in-added-column.md)
 - [write-fails-behind-unlock-behind-growth](write-fails-behind-unlock-behind-growth.md)
 - [write-hangs-beside-second-guard](write-hangs-beside-second-guard.md)
 - [zeroed-limits-go-unnoticed](zeroed-limits-go-unnoticed.md)

@@ -12,6 +12,6 @@ State: fixed.
 
 **Test.** `test_appends_confirmed_into_deleted_file`, for four ways of losing the name, an append and a submission, and both back ends.
 
-**Cost.** An append by path makes two system calls, where it made none. From Python on a crowded machine, its processor time rose from 6.7-7.1 to 8.5-10.5 µs on the shim, and from 5.3-5.7 to 7.6-8.4 µs on `direct`, in three runs each. The look at the path makes those four. With [the read past the tail](page-that-went-back-repeats-epochs.md) and [the telling of the state folder](restarted-container-misses-disks-rollback.md), which came at the same time, an append from Python on ext4 went from 9.2 to 13-17 µs, in six runs each on a crowded machine. A DAX device and a server's clients pay nothing.
+**Cost.** An append by path makes two system calls, where it made none. From Python on a crowded machine, its processor time rose from 6.7-7.1 to 8.5-10.5 µs on the shim, and from 5.3-5.7 to 7.6-8.4 µs on `direct`, in three runs each. The look at the path made those four, until it remembered the file's numbers. It is the suspect for [the main job's lost rate](../plan.md#what-the-second-pass-cost). With [the read past the tail](page-that-went-back-repeats-epochs.md) and [the telling of the state folder](restarted-container-misses-disks-rollback.md), which came at the same time, an append from Python on ext4 went from 9.2 to 13-17 µs, in six runs each on a crowded machine. A DAX device and a server's clients pay nothing.
 
 **Not chosen.** The file's time of change would spare most walks of the path, but misses a folder that is moved. A look at each counted write would cost one call for each store on `direct`. `inotify` needs no call, but its word can come after the next receipt.

@@ -1,6 +1,6 @@
 # submit-all-deadlocks-lock-all
 
-State: fixed where the lockers are separate peers. Among threads of one peer the row lands, but they still stand still for a while.
+State: partly fixed. It is fixed where the lockers are separate peers. Among threads of one peer the row lands, but they still stand still for a while.
 
 Found by a model that recorded the core's requests under faults. It came with the second fix of [submit-all-deadlocks-with-other-peers-guard](submit-all-deadlocks-with-other-peers-guard.md).
 
