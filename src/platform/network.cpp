@@ -8,6 +8,7 @@
 #include <asio/steady_timer.hpp>
 #include <cstring>
 
+#include "platform/dial.hpp"
 #include "platform/fail.hpp"
 #include "platform/fork.hpp"
 #include "platform/names.hpp"
@@ -100,18 +101,10 @@ class TcpStream : public std::enable_shared_from_this<TcpStream> {
  private:
   using Buffer = std::array<std::byte, 128 * 1024>;
 
-  std::error_code open(const AnyStream& protocol) {
-    std::error_code code;
-    socket_.close(code);
-    const int descriptor = ::socket(protocol.family(), SOCK_STREAM | SOCK_CLOEXEC | SOCK_NONBLOCK, 0);
-    if (descriptor < 0) return {errno, std::system_category()};
-    if (socket_.assign(protocol, descriptor, code)) ::close(descriptor);
-    return code;
-  }
-
   bool reach_relay(const HostAndPort& server) {
     const AnyStream::endpoint relay = relay_socket_for(server);
-    return !open(relay.protocol()) && ::connect(socket_.native_handle(), relay.data(), relay.size()) == 0 &&
+    return !open_afresh(socket_, relay.protocol()) &&
+           ::connect(socket_.native_handle(), relay.data(), relay.size()) == 0 &&
            leads_to_own_user(socket_.native_handle());
   }
 
@@ -135,17 +128,10 @@ class TcpStream : public std::enable_shared_from_this<TcpStream> {
 
   void connect(const tcp::endpoint& address) {
     if (ready_ == nullptr) return;
-    std::error_code code = open(address.protocol());
-    if (code) return break_off(reason_for(code));
-    socket_.set_option(tcp::no_delay(true), code);
-    socket_.async_connect(address, [self = shared_from_this(), address](std::error_code failure) {
-      // With no server on a local port, the kernel may give this end that very port, and connect it to
-      // itself.
-      if (!failure && self->socket_.local_endpoint(failure) == address) {
-        self->socket_.set_option(tcp::socket::linger(true, 0), failure);
-        failure = asio::error::connection_refused;
-      }
-      failure ? self->break_off(reason_for(failure)) : self->begin();
+    dial(socket_, {address}, [self = shared_from_this()](std::error_code code) {
+      if (code) return self->break_off(reason_for(code));
+      self->socket_.set_option(tcp::no_delay(true), code);
+      self->begin();
     });
   }
 

@@ -3,6 +3,7 @@ import os
 import re
 import signal
 import subprocess
+import textwrap
 
 import pytest
 
@@ -56,11 +57,35 @@ def test_an_append_to_a_server_whose_disk_is_full_says_so_and_works_once_there_i
 
 def test_a_client_that_the_kernel_connects_to_itself_finds_no_server(tmp_path):
     said = in_namespaces("""
-        echo 7411 7411 >/proc/sys/net/ipv4/ip_local_port_range
+        # The kernel tries the odd ports first, so a call gets 7411 unless another call still has it.
+        echo 7411 7450 >/proc/sys/net/ipv4/ip_local_port_range
+        seq -s , 7413 2 7450 >/proc/sys/net/ipv4/ip_local_reserved_ports
         fablock status tcp://127.0.0.1:7411 || echo "status $?"
         fablock init pool --size 16M --domains 4
-        timeout 1 fablock serve pool --listen 127.0.0.1:7411 || true""", tmp_path)
+        sed '/serving pool/q' <(fablock serve pool --listen 127.0.0.1:7411 2>&1)""", tmp_path)
     assert re.search(r"refused.*\nstatus 69\n.*serving pool", said, re.DOTALL), said
+
+
+@pytest.mark.parametrize("caller", [
+    "fablock status tcp://127.0.0.1:7411",
+    "grep -q relaying <(fablock relay tcp://127.0.0.1:7411 2>&1); fablock status tcp://127.0.0.1:7411",
+    "fablock serve copy --mirror 1 --cluster tcp://127.0.0.1:7411+127.0.0.1:7412+127.0.0.1:7413",
+], ids=["client", "relay", "mirror"])
+def test_outgoing_connection_keeps_server_from_its_port(caller, tmp_path):
+    (tmp_path / "callee.py").write_text(textwrap.dedent("""
+        import signal, socket
+        listener = socket.create_server(("127.0.0.1", 7411))
+        connection, (_, port) = listener.accept()
+        print(port, flush=True)
+        signal.pause()"""))
+    said = in_namespaces(f"""
+        fablock init pool --size 16M --domains 4
+        exec 3< <(/usr/bin/python3 callee.py)
+        until grep -q ':1CF3 00000000:0000 0A' /proc/net/tcp; do sleep 0.05; done  # 7411 listens.
+        ({caller}) >/dev/null 2>&1 &
+        read -r port <&3
+        sed '/serving pool/q' <(fablock serve pool --listen 127.0.0.1:$port 2>&1)""", tmp_path)
+    assert "serving pool" in said, said
 
 
 def test_a_secret_that_everybody_can_read_is_pointed_out(regions, tmp_path):

@@ -2,10 +2,9 @@
 
 #include <poll.h>
 
-#include <asio/connect.hpp>
 #include <asio/post.hpp>
 
-#include "platform/names.hpp"
+#include "platform/dial.hpp"
 #include "wire/url.hpp"
 
 namespace fablock::detail::server {
@@ -54,20 +53,13 @@ void Channel::accept(Screen screen, asio::io_context& for_trunk) {
 
 void Channel::connect(asio::io_context& context, const std::string& address, Screen screen) {
   callee_screen_ = std::move(screen);
-  const auto connected = [self = shared_from_this()](const std::error_code& code,
-                                                     const tcp::endpoint& theirs) {
-    std::error_code ignored;
-    if (code) return self->end(broken(code));
-    if (self->socket_.local_endpoint(ignored) != theirs) return self->begin();
-    self->end({Errc::unavailable, "nobody listens there"});
-  };
   const auto [host, port] = word::split_address(address);
-  const auto dial = [self = shared_from_this(), connected, host = host](const Endpoints& found) {
+  look_up(context, host, port, [self = shared_from_this(), host = host](const Endpoints& found) {
     if (self->closed_) return;
     if (found.empty()) return self->end({Errc::unavailable, "cannot find the host " + host});
-    asio::async_connect(self->socket_, found, connected);
-  };
-  look_up(context, host, port, dial);
+    dial(self->socket_, found,
+         [self](const std::error_code& code) { code ? self->end(broken(code)) : self->begin(); });
+  });
 }
 
 void Channel::begin() {

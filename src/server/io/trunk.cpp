@@ -1,10 +1,9 @@
 #include "server/io/trunk.hpp"
 
-#include <asio/connect.hpp>
 #include <asio/post.hpp>
 #include <asio/write.hpp>
 
-#include "platform/names.hpp"
+#include "platform/dial.hpp"
 #include "wire/framing.hpp"
 #include "wire/url.hpp"
 
@@ -153,17 +152,15 @@ std::shared_ptr<Lane> Trunk::connect(asio::io_context& context, const std::strin
   write_is_due_ = true;
   unanswered_since_ = Clock::now();
 
-  const auto connected = [self = shared_from_this()](const std::error_code& code,
-                                                     const tcp::endpoint& theirs) {
-    std::error_code ignored;
-    if (code || self->socket_.local_endpoint(ignored) == theirs) return self->end();
+  const auto connected = [self = shared_from_this()](const std::error_code& code) {
+    if (code) return self->end();
     configure(self->socket_);
     self->read();
     self->write();
   };
   const auto [host, port] = word::split_address(address);
   look_up(context, host, port, [this, connected](const Endpoints& found) {
-    if (!ended_) asio::async_connect(socket_, found, connected);
+    if (!ended_) dial(socket_, found, connected);
   });
   std::shared_ptr<Lane> first = add_lane();
   patrol();
