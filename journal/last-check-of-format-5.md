@@ -40,6 +40,16 @@ On df566ff1, at a load of over 100, 438 of the cases that judge no time had run 
 
 A tester ran the main job from the unpacked Debian package and from pip's module, outside the checkout, on f7608145.
 
-## Not run
+## On d1461a1b, after its CI
 
-Before the final commit, nobody ran the record at the brief's size on the last session's fixes, nor `ten-minutes`, nor the cases that judge a time. They need a quiet machine, and so does CI, which came first.
+An independent model recorded 64 peers on 4,096 domains, with an offer of 400,000 rows a second. It started its script twice by mistake, so the machine bore twice that load. No row was lost, doubled or wrong.
+
+| Back end | Seeds | Outcome |
+|---|---|---|
+| Memory | 3920280, 1992884 | Promises 1 to 5 held. With `direct`, the rates were 358,000 to 390,000 a second |
+| `direct` | 3585875, 3891357 | Promises 1 to 5 held |
+| Mirrors; faults of peers | 2327412 | Promise 4 was missed, at 494 to 529 ms. About 290,000 a second |
+| Mirrors; faults of peers and mirrors | 5726927 | Promise 4 was missed, at 829 to 1,317 ms. Alone on a quiet machine, reclaims took up to 765 ms, it committed 260,000 a second, and rows waited up to 23 s |
+
+The pipeline's record held by path, on a lone server, on stripes and, for one seed, on mirrors. The relay's ran out of time.
+The cases of security and the minor ones passed, and so did 13 of the 15 late ones that ran. `overload-fills-senders-memory` failed its one run: a row waited 32.9 s, against a limit of 30 and an earlier 22.6.
