@@ -2,6 +2,7 @@
 // ends it; a `post` starts a write, and a fence ends it. A `read` or a `write` does it all.
 #pragma once
 
+#include "fabric/interim.hpp"
 #include "lock/signs.hpp"
 #include "lock/slot.hpp"
 #include "lock/tear_watch.hpp"
@@ -23,6 +24,7 @@ class DomainView {
   Seat me() const { return member_.seat; }
   void fence() const { fabric().fence(); }
   void complete() const { fabric().complete(); }
+  InterimStep interim(bool applies = true) const { return InterimStep(member_.pool.costs(), applies); }
   Tuning tuning() const { return Tuning(member_.pool.costs()); }
   Time now() const { return member_.platform.now(); }
   void mark(std::string_view branch) const { member_.platform.mark(branch, index_); }
@@ -58,6 +60,7 @@ class DomainView {
   Slot load_slot(Seat seat);
   // Makes `next` a grant. A repairer must never find one whose request it cannot see (I2).
   void grant(Record& next, const Heir& heir) const {
+    const InterimStep step = interim();
     fabric().secure(lines_.slot(heir.seat));
     next.owned = true;
     next.seat = heir.seat;

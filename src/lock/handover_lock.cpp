@@ -42,6 +42,12 @@
 #include "platform/fail.hpp"
 
 namespace fablock::detail {
+namespace {
+
+// Such a visit gives no caller its grant. It answers with the commit that follows.
+bool is_for_rows(const Call& call) { return call.manner != Manner::wait || call.has_another_way; }
+
+}  // namespace
 
 HandoverLock::HandoverLock(Member& member, DomainIndex index)
     : view_(member, index),
@@ -67,6 +73,7 @@ Visit HandoverLock::visit(const Call& call) {
     if (!entered.is(Errc::timeout)) entered.value();
     return attempt_.visit;
   }
+  const InterimStep step = view_.interim(is_for_rows(call));
   // Or this life's own write could tear against an older one, or a revoked life take its successor's grant.
   view_.secure_record();
   view_.restart_slot_age();
@@ -221,6 +228,7 @@ bool HandoverLock::announce(const Pace& pace) {
   attempt_.rung_for = record_.holder_epoch();
   view_.write_bell({attempt_.rung_for, {view_.me(), attempt_.request}});
   if (first) {
+    const InterimStep step = view_.interim();
     view_.complete();
     view_.mark("lock.announced");
   }

@@ -148,7 +148,10 @@ std::optional<Heir> HandoverLock::take_turns(bool new_round) {
   const Seat end = view_.request_turns(record_.cursor, view_.tuning().cursor_stride());
   view_.fence();
   if (!new_round) return move_cursor(end);
-  view_.complete();
+  {
+    const InterimStep step = view_.interim();
+    view_.complete();
+  }
   if (!member_.keep_roster_recent()) return take_turns(false);
   return member_.roster.changed.ticket() != ticket ? take_turns(false) : move_cursor(end);  // [joiners]
 }

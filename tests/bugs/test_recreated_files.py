@@ -56,6 +56,34 @@ def test_appends_confirmed_into_deleted_file(scene, way, row, backend):
     promised_outcome(outcome, "Revoked", "UnknownOutcome", "BadRegion", bug="done")
 
 
+@pytest.mark.parametrize("backend", ["shim", "direct"])
+@pytest.mark.parametrize("call", ["job.lock()", "job.try_lock()", "table.lock_all(['job'])"])
+def test_no_grant_comes_from_a_deleted_file(scene, call, backend):
+    (scene.folder / "live").mkdir()
+    peer = Peer(scene, region := scene.region("--fabric", backend, **SMALL), lease=600)
+    peer.run("job = table.domain('job'); job.lock().unlock()")
+    outcome = peer.attempt(f"os.unlink({region!r}); guard = {call}")
+    promised_outcome(outcome, "Revoked", "BadRegion", bug="done")
+
+
+@pytest.mark.parametrize("call, answers", [("events.append(b'row')", 1), ("job.lock().unlock()", 2)])
+def test_each_answer_looks_at_the_path_once(scene, call, answers):
+    """The periodic look falls on a few calls, so the median counts."""
+    (scene.folder / "live").mkdir()
+    counting = "env", f"LD_PRELOAD={scene.program('counted_looks')}"
+    peer = Peer(scene, scene.region(**SMALL), inside=counting, lease=600)
+    peer.run(f"""
+        import ctypes
+        events, job = table.column('events'), table.domain('job')
+        looks, counts = ctypes.CDLL(None).looks_so_far, []
+        for _ in range(101):
+            before = looks()
+            {call}
+            counts.append(looks() - before)
+        """)
+    promised(peer.run("sorted(counts)[50]") == answers, peer.value)
+
+
 @pytest.mark.parametrize("options", [(), ("--memory",)], ids=["durable", "memory"])
 def test_server_confirms_into_deleted_file(scene, options):
     (scene.folder / "live").mkdir()

@@ -6,6 +6,7 @@
 #include "fabric/file/boot_stamp.hpp"
 #include "fabric/file/claimed_byte.hpp"
 #include "fabric/file/errand.hpp"
+#include "fabric/interim.hpp"
 #include "platform/blocking.hpp"
 #include "platform/fail.hpp"
 #include "platform/memory.hpp"
@@ -243,7 +244,7 @@ void PoolFile::prepare_to_confirm(bool beats) const {
   } else {
     witness_.await();
   }
-  if (!visits_ || medium_.still_named()) return;
+  if (InterimStep::take() || !visits_ || medium_.still_named()) return;
   Fate present = Fate::present;
   fate_.compare_exchange_strong(present, Fate::replaced);
   require_present(Errc::revoked);
