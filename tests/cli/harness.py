@@ -4,6 +4,7 @@ import os
 import pathlib
 import re
 import signal
+import socket
 import subprocess
 import time
 
@@ -52,6 +53,20 @@ def gone(pid):
     return state(pid) in (None, "Z", "X")
 
 
+def is_in_a_frozen_cgroup(pid):
+    mounts = [line.split() for line in pathlib.Path("/proc/self/mountinfo").read_text().splitlines()]
+    tops = [words[4] for words in mounts if "cgroup2" in words and words[3] == "/"]
+    name = re.search(r"^0::/(.*fablock-job-.*)", pathlib.Path(f"/proc/{pid}/cgroup").read_text(), re.M)
+    return bool(tops and name) and "frozen 1" in pathlib.Path(tops[0], name[1], "cgroup.events").read_text()
+
+
+def frozen(pid):
+    """One that is slow to act on its SIGSTOP is held as it is, by the keeper's tracer or its cgroup."""
+    status = pathlib.Path(f"/proc/{pid}/status").read_text()
+    has_sigstop = int(re.search(r"^ShdPnd:\s(\w+)", status, re.M)[1], 16) >> (signal.SIGSTOP - 1) & 1
+    return state(pid) in ("T", "t") or (has_sigstop and is_in_a_frozen_cgroup(pid))
+
+
 def stop_with_ancestors(front, process):
     """Stops `fablock run` from its front down to that process. Each would continue its child."""
     if process != front:
@@ -76,13 +91,21 @@ class Region:
         self.path = self.name = str(path)
         self.server = None
         self.started = []
+        self.ports = []
         fablock("init", path, *options)
         if served:
             self.serve()
 
+    def reserve_address(self):
+        """An idle socket keeps other tests off the port while its server is down."""
+        self.ports.append(idle := socket.socket())
+        idle.bind(("127.0.0.1", 0))
+        idle.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+        return f"127.0.0.1:{idle.getsockname()[1]}"
+
     def serve(self, *options):
-        self.server = self.start("serve", self.path, "--listen", "127.0.0.1:0", "--memory", "--threads", 2,
-                                 *options, stderr=subprocess.STDOUT)
+        self.server = self.start("serve", self.path, "--listen", self.reserve_address(), "--memory",
+                                 "--threads", 2, *options, stderr=subprocess.STDOUT)
         self.name = url_said_by(self.server)
 
     def __str__(self):
@@ -97,6 +120,8 @@ class Region:
         for process in reversed(self.started):
             process.kill()
             process.wait()
+        for idle in self.ports:
+            idle.close()
 
     def hold(self, domain, script="echo $$; exec cat", lease=120, **options):
         """Starts `run`, and returns once its script has printed a line of numbers, which become `numbers`."""

@@ -72,7 +72,11 @@ def test_mirrored_stripes_go_into_one_file_which_mirrors_can_serve_again(tmp_pat
         for name in a b; do echo row $name | fablock append $FABLOCK_REGION $name; done
         fablock backup $FABLOCK_REGION {backup}""")
     fablock("restore", "--above", 100, backup)
-    output = in_cluster(backup, "for name in a b; do fablock cat $FABLOCK_REGION $name; done")
+    # Two mirrors of each stripe have to be filled first, and `cat` waits only 3 s for a leader.
+    output = in_cluster(backup, """
+        until [ $(fablock status --json $FABLOCK_REGION | grep -o '"role":"leader"' | wc -l) = 2 ]
+        do sleep 0.05; done
+        for name in a b; do fablock cat $FABLOCK_REGION $name; done""")
     assert b"row a\nrow b\n" in output
 
 

@@ -13,6 +13,7 @@ class OldRegion(Region):
     def __init__(self, path, served, stripes):
         self.path = self.name = str(path)
         self.started = []
+        self.ports = []
         if served:
             self.name = "tcp://" + ",".join(self.serve_stripe(stripe) for stripe in range(stripes))
 

@@ -9,7 +9,7 @@ import subprocess
 
 import pytest
 
-from harness import EX_USAGE, FABLOCK, fablock, restore_older_copy
+from harness import EX_USAGE, FABLOCK, eventually, fablock, restore_older_copy
 
 SHAPE = "--peers", 4, "--domains", 8, "--size", "16M"
 REGION_AT = 2 << 20
@@ -162,6 +162,8 @@ def test_a_lone_servers_note_hears_of_restores_from_another_machine(file, tmp_pa
     (1, ["init", "--force", *SHAPE]), (3, ["init", "--force", *SHAPE]), (3, ["restore"])])
 def test_a_note_that_another_machine_has_outdated_is_not_trusted(file, mirrors, command, tmp_path):
     with serving("cluster", file, "--mirrors", mirrors, "--peers", 0) as url, on_another_machine(tmp_path):
+        if mirrors > 1:  # Two have to be filled first, and a tool waits only 3 s for a leader.
+            eventually(lambda: b'"role":"leader"' in fablock("status", "--json", url, status=None).stdout)
         fablock(*command, "--above", 2**44, url)
         highest = append(url)
     put_back(file)

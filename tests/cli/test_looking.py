@@ -249,8 +249,10 @@ def test_counts_outlast_the_peers_that_made_them(regions, served):
         fablock("append", region, "events", stdin=b"row")
     for _ in range(3):
         holder = region.hold("job")
-        assert f"pid {holder.pid} on " in fablock(
-            "run", "--verbose", "-w", 1, region, "job", "--", "true", status=1).stderr.decode()
+        said = fablock("run", "--verbose", "-w", 1, region, "job", "--", "true", status=1).stderr.decode()
+        # A server that stands still at the deadline is named instead. See leader/timeout_message_test.cpp.
+        silent = f"fablock: the word server at {region.name.removeprefix('tcp://')} does not answer\n"
+        assert f"pid {holder.pid} on " in said or (served and said == silent)
         fablock("revoke", "--pid", holder.pid, region)
         assert holder.wait() == EX_TEMPFAIL
     samples = metrics_of(region)

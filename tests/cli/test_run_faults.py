@@ -7,7 +7,7 @@ import subprocess
 
 import pytest
 
-from harness import (EX_OSERR, EX_TEMPFAIL, FABLOCK, PATIENCE, eventually, fablock, gone, parent_of, state,
+from harness import (EX_OSERR, EX_TEMPFAIL, FABLOCK, PATIENCE, eventually, fablock, frozen, gone, parent_of,
                      stop_with_ancestors)
 
 # A command with a child, and with a daemon that has left its session and lost its parent. All ignore SIGTERM.
@@ -182,7 +182,7 @@ def test_the_command_is_frozen_while_the_server_does_not_answer(regions):
     region = regions(served=True, dead_after_ms=1000)
     holder = region.hold("job", "exec 3<&0; cat <&3 & echo $$ $!; wait", lease=2)
     region.server.send_signal(signal.SIGSTOP)
-    eventually(lambda: all(state(pid) == "T" for pid in holder.numbers))
+    eventually(lambda: all(map(frozen, holder.numbers)))
     region.server.send_signal(signal.SIGCONT)
     assert holder.communicate(b"alive", timeout=PATIENCE)[0] == b"alive"
     assert holder.returncode == 0 and not region.dirty("job")
@@ -193,7 +193,7 @@ def test_a_command_that_is_frozen_for_a_server_that_stays_away_can_be_ended(regi
     holder = region.hold("job", FAMILY, lease=2)
     region.server.kill()
     assert b"frozen" in holder.stderr.readline()
-    eventually(lambda: all(state(pid) == "T" for pid in holder.numbers))
+    eventually(lambda: all(map(frozen, holder.numbers)))
     holder.terminate()
     assert b"lost the lock on job" in holder.communicate(timeout=PATIENCE)[1]
     assert holder.returncode == EX_TEMPFAIL

@@ -4,6 +4,7 @@ import re
 import subprocess
 import sys
 import textwrap
+import time
 
 import fablock
 import pytest
@@ -14,6 +15,21 @@ PATIENCE = 60  # Seconds. It only turns a hang into a failure.
 def is_dirty(table, name):
     with table.lock(name, timeout=PATIENCE) as guard:
         return guard.dirty
+
+
+def eventually(holds):
+    give_up = time.monotonic() + PATIENCE
+    while not holds():
+        assert time.monotonic() < give_up
+        time.sleep(0.02)
+
+
+def blame(region, holder):
+    """The pattern of a timeout's message. A server that stands still at the deadline is named instead.
+    tests/leader/timeout_message_test.cpp shows that one which answers is not."""
+    if not region.startswith("tcp://"):
+        return holder
+    return f"{holder}|^the word server at {re.escape(region.removeprefix('tcp://'))} does not answer$"
 
 
 @pytest.fixture

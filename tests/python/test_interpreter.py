@@ -4,16 +4,18 @@ import asyncio
 import contextlib
 import ctypes
 import itertools
+import json
 import multiprocessing
 import os
 import signal
+import subprocess
 import sys
 import threading
 import time
 
 import fablock
 import pytest
-from conftest import PATIENCE, is_dirty
+from conftest import PATIENCE, eventually, is_dirty
 
 
 class Alarm(Exception):
@@ -41,8 +43,8 @@ def ring():
 def test_ctrl_c_ends_a_wait_and_leaves_no_claim(table, child, wait):
     with table.lock("a"):
         waiter = child(f"""
-            threading.Timer(0.3, os.kill, [os.getpid(), signal.SIGINT]).start()
             try:
+                threading.Timer(0.3, os.kill, [os.getpid(), signal.SIGINT]).start()
                 table.{wait}
             except KeyboardInterrupt:
                 print("interrupted", flush=True)
@@ -109,8 +111,12 @@ def test_other_threads_run_while_a_dropped_guard_waits_for_a_paused_server(table
     assert is_dirty(table, "a")
 
 
-def test_a_waiter_keeps_its_place_while_no_signal_comes(table):
+def test_a_waiter_keeps_its_place_while_no_signal_comes(region, table):
     epochs = {}
+
+    def queued_threads():
+        status = json.loads(subprocess.check_output(["fablock", "status", "--json", region]))
+        return sum(peer["queued_threads"] for peer in status["peers"])
 
     def wait(who):
         with table.lock("a", timeout=PATIENCE) as guard:
@@ -119,6 +125,7 @@ def test_a_waiter_keeps_its_place_while_no_signal_comes(table):
     def hold_while_both_queue():
         with table.lock("a"):
             holding.set()
+            eventually(lambda: queued_threads() == 1)
             time.sleep(0.3)
             later.start()
             later.join(0.3)
@@ -234,8 +241,8 @@ def test_a_waiting_append_does_not_need_the_interpreters_lock(table, child, in_m
 
 def test_a_grant_that_comes_with_the_interruption_goes_back_clean(table, other, on_alarm):
     held = other.lock("a")
-    on_alarm(lambda: (held.unlock(), ring()))
     with pytest.raises(Alarm):
+        on_alarm(lambda: (held.unlock(), ring()))
         table.lock("a")
     assert not is_dirty(other, "a")
 

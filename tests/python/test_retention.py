@@ -6,17 +6,10 @@ import time
 
 import fablock
 import pytest
-from conftest import PATIENCE
+from conftest import PATIENCE, eventually
 from fablock import aio, errors
 
 SIZE = 2**14
-
-
-def eventually(holds):
-    give_up = time.monotonic() + PATIENCE
-    while not holds():
-        assert time.monotonic() < give_up
-        time.sleep(0.02)
 
 
 def takes_a_lap(dataset):
