@@ -26,7 +26,8 @@ fs::path state_folder() {
 
 fs::path memory_folder(std::string_view purpose) {
   const fs::path folder = text(memory_prefix(purpose), geteuid());
-  mkdir(folder.c_str(), S_IRWXU);
+  // mkdir() locks all of /dev/shm, even if the folder exists.
+  if (access(folder.c_str(), F_OK) != 0) mkdir(folder.c_str(), S_IRWXU);
   struct stat found {};
   const bool own = lstat(folder.c_str(), &found) == 0 && S_ISDIR(found.st_mode) && found.st_uid == geteuid();
   return own ? folder : fs::path();

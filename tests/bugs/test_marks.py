@@ -255,3 +255,12 @@ def test_unused_first_stripe_of_format_2_is_served_blank(scene):
     servers[0].start()
     status, said = scene.attempt("ls", url, env=os.environ | {"XDG_STATE_HOME": str(scene.folder / "new")})
     promised(status != 0 and "stripe 0 is served from a file that was never used" in said, said)
+
+
+def test_every_visit_locks_dev_shm(scene):
+    """A program that loses its processor under that lock holds up every other's marks."""
+    region = used_region(scene)
+    watched = os.environ | {"LD_PRELOAD": str(scene.program("needless_mkdir"))}
+    status, said = scene.attempt("append", region, "nightly", stdin="row", env=watched)
+    assert status == 0, said
+    promised("/dev/shm" not in said, said)
