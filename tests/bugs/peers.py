@@ -1,4 +1,5 @@
 """Peers in interpreters of their own, which run what a test tells them to. So any call may hang."""
+import contextlib
 import json
 import sys
 import textwrap
@@ -34,7 +35,8 @@ class Peer:
         self.run(f"table = fablock.Table({str(region)!r}, **{options})" if region else "pass")
 
     def begin(self, code):
-        self.process.say(json.dumps(textwrap.dedent(code)))
+        with contextlib.suppress(BrokenPipeError):  # The outcome tells of its death.
+            self.process.say(json.dumps(textwrap.dedent(code)))
         return self
 
     def outcome(self, seconds=PATIENCE):

@@ -227,17 +227,20 @@ def test_timed_out_threaded_flush_eats_loss(table, other):
     async def main():
         with other.lock("small"):
             column.submit(bytes(3000))
+            flushing = await started(asyncio.to_thread(flush))
+            assert begun.wait(PATIENCE)  # A job that has not begun would be cancelled.
             with pytest.raises(asyncio.TimeoutError):
-                await asyncio.wait_for(asyncio.to_thread(flush), 0.1)
+                await asyncio.wait_for(flushing, 0.1)
         await asyncio.to_thread(flushed.wait)
         return await outcome(asyncio.to_thread(table.flush))
 
     def flush():
+        begun.set()
         with contextlib.suppress(fablock.Error):
             table.flush()
         flushed.set()
 
-    flushed = threading.Event()
+    begun, flushed = threading.Event(), threading.Event()
     promised(run(main()) is fablock.errors.ColumnFull, "a task's flush succeeded, though its row was refused")
 
 

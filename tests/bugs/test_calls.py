@@ -8,6 +8,7 @@ import pytest
 from known import promised
 from peers import Peer
 from servers import Server
+from test_wrapped_jobs import stop
 
 
 def test_openssl_cleanup_loses_closing_rows(scene, monkeypatch):
@@ -56,6 +57,7 @@ def test_direct_cloned_child_writes_late(scene):
     child = int(parent.hear())
     holder = scene.domain(region, "job")["holder"]
     promised(holder["pid"] == child, f"{holder} is not process {child}")
+    stop(child)  # One that sees the request first leaves its seat, and need not be killed.
     scene.fablock("revoke", region, holder["seat"])
     parent.expect(f"the child ended by {signal.SIGKILL:d}")
 

@@ -182,8 +182,9 @@ def test_pipeline_example_skips_rotated_log(scene, language):
         sales.drop_before(sales.bounds()[1])
         worker = psutil.Process(ingest.worker.pid)
         for sale in 2, 3, 4:
+            (new := scene.folder / "new").write_bytes(b"%d 4 5\n" % sale)  # An empty log is not kept open.
             ingest.log.rename(scene.folder / f"before {sale}")
-            ingest.log.write_bytes(b"%d 4 5\n" % sale)
+            new.rename(ingest.log)
             within(PATIENCE / 3, lambda: str(ingest.log) in [file.path for file in worker.open_files()])
         table.dataset("totals").source("roll-up").append((4,), sales.bounds()[1])
     promised(ingest.comes_to("2,4,5", "3,4,5", "4,4,5"), ingest.sales())

@@ -187,9 +187,9 @@ def test_stripes_overfill_shared_disk(scene):
     filler.attempt("while True: [column.append(bytes(512 << 10), 3) for column in columns]")
     filler.attempt("for _ in range(1500): [column.domain.lock(2).unlock() for column in columns]", 2 * STUCK)
     for name in "abcd":
-        scene.attempt("truncate", "-w", 1, url, name, seconds=2)
-    append, row = ("append", "-w", 2, url, "a"), "x" * (4 << 20)
-    promised(within(STUCK, lambda: scene.attempt(*append, stdin=row, seconds=3)[0] == 0), "no row fits")
+        promised((ending := scene.attempt("truncate", url, name))[0] == 0, ending)
+    promised(within(PATIENCE, lambda: scene.attempt("append", url, "a", stdin="x" * (4 << 20))[0] == 0),
+             "no row fits")
 
 
 @pytest.mark.parametrize("fabric", ["shim", "direct"])

@@ -14,7 +14,7 @@ from machines import empty_the_memory
 from peers import CONTAINER, STUCK, Peer
 from scene import FABLOCK, PATIENCE, eventually, within
 from servers import Server
-from test_wrapped_jobs import parent_of, stop
+from test_wrapped_jobs import numbers_from, parent_of, stop
 
 SHAPE = "--peers", 8, "--domains", 64, "--size", "256M"  # A served region keeps its own.
 ACCEPTING_TOOLS = pytest.mark.parametrize("tool", [["restore", "--accept-loss"], ["init", "--force", *SHAPE]],
@@ -36,7 +36,7 @@ class Job:
         self.token.chmod(0o666)
         self.front = scene.start(program, "run", "--lease", lease, region, "job", "--",
                                  "flock", "--no-fork", self.token, "sh", "-c", script, self.token, **how)
-        self.keeper = int(self.front.hear())
+        [self.keeper] = numbers_from(self.front)
         self.reaper = parent_of(self.keeper)
         self.keepers_handle = os.pidfd_open(self.keeper)
         scene.callback(self._end)

@@ -197,8 +197,8 @@ def test_damaged_revocation_keeps_dead_holders_lock(scene, words):
         flip(region, revocation + 8 * word, 4)
     holder.process.end()
     other = Peer(scene, region, lease=60)
-    outcome = other.attempt(f"table.lock('job', {STUCK}).unlock()")
-    assert outcome in ("done", "Timeout", "Corrupt"), other.value
+    outcome = other.attempt("table.lock('job').unlock()")
+    assert outcome in ("done", "hung", "Corrupt"), other.value
     promised(outcome == "done", other.value)
 
 
@@ -220,11 +220,11 @@ def test_damaged_revocation_keeps_dead_holders_lock_on_direct(scene, rows):
     other = Peer(scene, region, lease=60)
 
     def is_granted():
-        outcome = other.attempt(f"table.lock('job', {STUCK}).unlock()")
+        outcome = other.attempt("table.lock('job').unlock()")
         promised(outcome in ("done", "Corrupt"), other.value)  # The latter lasts until the word is mended.
         return outcome == "done"
 
-    promised(within(STUCK, is_granted), other.value)
+    promised(within(PATIENCE, is_granted), other.value)
 
 
 @pytest.mark.parametrize("row", [2, pytest.param(3, marks=known_bug(steady=False))],
