@@ -48,6 +48,6 @@ made that copy look used, so a later restore named a loss that was none. Two exi
 
 ## What still leaves no witness
 
-- The machine restarts, and the state folder went back too, is missing, or is another user's.
+- The machine restarts, and the state folder went back too, is missing, or is another user's and [no lasting twin](bugs/disk-snapshot-passes-for-another-user.md) speaks for it.
 - [A killed container's writes while its state folder stalls](bugs/restarted-container-misses-disks-rollback.md), if its `/dev/shm` goes with it.
 - [A whole machine](bugs/machine-snapshot-loses-rows-silently.md), until a client that saw more returns.

@@ -10,10 +10,12 @@ Found by a model that tried the known issues and limits on real processes.
 
 **Fix.** The file's twin in memory gets the region's access, and whoever opens the region reads every user's. A twin counts only if its owner may write the region. [Witnesses of a disk](../witnesses.md) says why there is not one twin for all.
 
-**Test.** `test_disk_snapshot_passes_for_another_user`. `test_the_twin_of_a_user_who_may_only_read_accuses_nobody` holds the other side.
+A restart empties the memory. So a file that its group or others may write has a lasting twin too, in `/var/tmp/fablock-files-UID`, under the same rules. It is written whenever the second mark is, with the counts of writes.
 
-**Cost.** A listing of `/dev/shm` at each join and close, and twice a second on the marks' thread.
+**Test.** `test_disk_snapshot_passes_for_another_user`, with and without a restart. `test_the_twin_of_a_user_who_may_only_read_accuses_nobody` and `test_a_lasting_twin_accuses_only_if_its_owner_may_write` hold the other side.
 
-**What is left.** After a restart of the machine only the first user's state folder remembers, and the second user may not read that. All that the second can read is then as in a history where the first user never came back after the snapshot, and that one must go on. So no rule over today's marks can tell.
+**Cost.** A listing of `/dev/shm` at each join and close, and twice a second on the marks' thread. A shared file adds one of `/var/tmp`, and a second write for each that the state folder gets. If `/var/tmp` stalls, its users feel that as they do a stalled state folder. A private file on a disk pays one `fstat` for each of those writes. None of it was timed.
 
-A mark in a lasting folder that all users share, such as `/var/tmp`, would make the two differ wherever that folder is on another disk. That has not been tried.
+**What is left.** If `/var/tmp` goes back too, is cleaned, or is not shared, only the first user's state folder remembers after a restart, and the second user may not read that. All that the second can read is then as in a history where the first user never came back after the snapshot, and that one must go on.
+
+A file that only its owner may write has no lasting twin, so the owner and root do not hear each other after a restart. `test_disk_snapshot_of_a_private_region_passes_for_root` is an expected failure. A twin for every file would mend that, but would make every region on a disk wait for `/var/tmp`, wherever its user has put the state folder. That was not tried.

@@ -5,11 +5,11 @@ import pathlib
 import subprocess
 
 
-def twins_of(path, user=None):
-    """The marks in memory of the regions whose paths begin so."""
+def twins_of(path, user=None, within="/dev/shm"):
+    """The marks in memory, or `within` /var/tmp, of the regions whose paths begin so."""
     found = []
     for kind in "marks", "files":
-        for twin in pathlib.Path(f"/dev/shm/fablock-{kind}-{user or os.geteuid()}").glob("*"):
+        for twin in pathlib.Path(f"{within}/fablock-{kind}-{user or os.geteuid()}").glob("*"):
             with contextlib.suppress(FileNotFoundError):
                 found += [twin] * (os.fsencode(path) in twin.read_bytes())
     return found

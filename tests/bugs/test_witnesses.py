@@ -1,4 +1,5 @@
 """A disk that went back is noticed by whatever on its machine remembers more, under any name and user."""
+import functools
 import os
 import pathlib
 import shutil
@@ -90,13 +91,15 @@ def test_disk_snapshot_passes_with_no_state_folder(scene, served, state_folder):
     expect_refused(use(scene, region, served, **disk.own))
 
 
-@needs_root
-@pytest.mark.parametrize("restarted", [False, pytest.param(True, marks=known_bug())])
-def test_disk_snapshot_passes_for_another_user(scene, restarted):
-    def append_as(user):
-        return scene.start(scene.shared_build() / "bin/fablock", "append", region, "events", user=user,
-                           group=user, extra_groups=[GROUP]).finish(stdin=b"row")
+def append_as_member(scene, region, user):
+    command = scene.shared_build() / "bin/fablock", "append", region, "events"
+    return scene.start(*command, user=user, group=user, extra_groups=[GROUP]).finish(stdin=b"row")
 
+
+@needs_root
+@pytest.mark.parametrize("restarted", [False, True])
+def test_disk_snapshot_passes_for_another_user(scene, restarted):
+    append_as = functools.partial(append_as_member, scene, scene.folder / "machine/region")
     disk = Machine(scene)
     region = scene.region(name="machine/region", **SMALL)
     for file in disk.folder.iterdir():
@@ -111,6 +114,38 @@ def test_disk_snapshot_passes_for_another_user(scene, restarted):
     expect_refused(append_as(SECOND))
     scene.restore_with_loss(region)
     assert append_as(SECOND) == append_as(FIRST) == (0, "")
+
+
+@needs_root
+@known_bug
+def test_disk_snapshot_of_a_private_region_passes_for_root(scene):
+    disk = Machine(scene)
+    region = scene.region(name="machine/region", **SMALL)
+    for file in disk.folder.iterdir():
+        os.chown(file, FIRST, FIRST)
+    for step in disk.snapshot, disk.take_disk_back:
+        assert append_as_member(scene, region, FIRST) == (0, "")
+        step()
+    empty_the_memory(region, FIRST)
+    expect_refused(append_as_member(scene, region, 0))
+
+
+@needs_root
+@pytest.mark.parametrize("owner", ["writer", "reader"])
+def test_a_lasting_twin_accuses_only_if_its_owner_may_write(scene, owner):
+    user = 170000 + os.getpid()
+    disk = Machine(scene)
+    os.chown(region := scene.region(name="machine/region", **SMALL), user if owner == "writer" else 0, GROUP)
+    os.chmod(region, 0o664)
+    for step in disk.snapshot, disk.go_back:
+        append(scene, region, **disk.own)
+        step()
+    os.mkdir(folder := f"/var/tmp/fablock-files-{user}")
+    scene.callback(shutil.rmtree, folder)
+    [twin] = twins_of(region, within="/var/tmp")
+    os.chown(shutil.move(twin, folder), user, user)
+    outcome = use(scene, region, False, **disk.own)
+    expect_refused(outcome) if owner == "writer" else promised(outcome == (0, ""), outcome)
 
 
 @needs_root

@@ -131,12 +131,27 @@ DistantMark DistantMark::in_memory(const FileAccess& region) const {
 
 std::vector<DistantMark> DistantMark::in_others_memory(const FileAccess& region) const {
   std::vector<DistantMark> twins;
-  for (const fs::path& folder : others_memory_folders(folder_name(subject_))) {
-    DistantMark& twin = twins.emplace_back(*this);
-    twin.path_ = folder / name_;
-    twin.access_ = region;
-  }
+  for (const fs::path& folder : others_memory_folders(folder_name(subject_)))
+    twins.push_back(shared_in(folder, region));
   return twins;
+}
+
+DistantMark DistantMark::lasting(const FileAccess& region) const {
+  return shared_in(lasting_folder(folder_name(subject_)), region);
+}
+
+std::vector<DistantMark> DistantMark::all_lasting(const FileAccess& region) const {
+  std::vector<DistantMark> twins;
+  for (const fs::path& folder : all_lasting_folders(folder_name(subject_)))
+    twins.push_back(shared_in(folder, region));
+  return twins;
+}
+
+DistantMark DistantMark::shared_in(const fs::path& folder, const FileAccess& region) const {
+  DistantMark twin = *this;
+  twin.path_ = folder.empty() ? folder : folder / name_;
+  twin.access_ = region;
+  return twin;
 }
 
 // It asks to write, since for a mere read the owner of the mark's folder would be believed too.

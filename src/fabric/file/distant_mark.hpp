@@ -28,6 +28,9 @@ class DistantMark {
   DistantMark in_memory(const FileAccess& region) const;
   // The twins that other users may keep of a file's mark.
   std::vector<DistantMark> in_others_memory(const FileAccess& region) const;
+  // A twin of a file's mark that outlasts a restart, and those that any user may keep.
+  DistantMark lasting(const FileAccess& region) const;
+  std::vector<DistantMark> all_lasting(const FileAccess& region) const;
 
   // Empty if there is nowhere to keep it.
   const std::string& path() const { return path_; }
@@ -42,6 +45,7 @@ class DistantMark {
 
  private:
   bool is_shared() const { return access_.mode() != 0; }
+  DistantMark shared_in(const std::filesystem::path& folder, const FileAccess& region) const;
   void make_room() const;
 
   std::string beside_;

@@ -208,7 +208,22 @@ Testimony Marks::read(Reach reach) const {
   said.has_twin_of_place = hear_twin(of_place().in_memory(access));
   hear_twin(of_file().in_memory(access));
   if (reach == Reach::all) std::ranges::for_each(of_file().in_others_memory(access), hear_twin);
+  if (reach == Reach::all && has_lasting_twin())
+    std::ranges::for_each(of_file().all_lasting(access), hear_twin);
   return said;
+}
+
+// With an access list, the group's bits are its mask.
+bool Marks::has_lasting_twin() const {
+  return (medium_.status().st_mode & (S_IWGRP | S_IWOTH)) != 0 && !medium_.in_memory();
+}
+
+std::vector<Descriptor> Marks::open_of_file() const {
+  std::vector<Descriptor> files;
+  files.push_back(of_file().open());
+  if (has_lasting_twin()) files.push_back(of_file().lasting(medium_.access()).open());
+  std::erase_if(files, [](const Descriptor& file) { return !file; });
+  return files;
 }
 
 // Servers may share a home and a path, but not a host's name and a mirror's number too.
@@ -235,6 +250,7 @@ std::vector<DistantMark> Marks::of_path_to_hear() const {
 OpenMarks Marks::write_distant(const Mark& mark) const {
   OpenMarks open;
   for (const DistantMark& second : {of_place(), of_file()}) open.add(second, mark);
+  if (has_lasting_twin()) open.add(of_file().lasting(medium_.access()), mark);
   // What has been written over a condemned file may be another table, or an older copy.
   if (mark.rank.count == CopyRank::kCondemned) return open;
   if (of_server_) {

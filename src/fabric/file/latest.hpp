@@ -26,6 +26,8 @@
 //   - their twins in memory, which outlast a state folder that is on the file's disk, and in which peers
 //   count
 //     their writes without waiting for a disk. The file's twin speaks to the machine's other users too;
+//   - the file's lasting twin, in /var/tmp, which speaks to them after a restart. Only a file that its group
+//     or others may write has one;
 //   - the path's, in the state folder too, which outlasts the file and its folder, and is never cleared
 //     away. It has a table's restore number and floors, and a server's count.
 //
@@ -113,7 +115,7 @@ struct OpenMarks {
 
 class Marks {
  public:
-  enum class Reach : std::uint8_t { near, all };  // The near ones are those outside the state folder.
+  enum class Reach : std::uint8_t { near, all };  // The near ones need no disk but the file's.
   enum class Sync : std::uint8_t { no, yes };
 
   // Those of peers, or of one stripe's server: counts that grow apart need marks of their own. The medium
@@ -136,10 +138,10 @@ class Marks {
   Testimony read(Reach reach = Reach::all) const;
   // The one beside the file gets the file's access.
   OpenMarks write(const Mark& mark, Sync sync, Reach reach = Reach::all) const;
-  // Those in the state folder alone, as far as they can be written.
+  // Those on other disks alone, as far as they can be written.
   OpenMarks write_distant(const Mark& mark) const;
-  // The one there that goes by the file itself. Nothing if it is missing.
-  Descriptor open_of_file() const { return of_file().open(); }
+  // Those of them that go by the file itself, unless they are missing.
+  std::vector<Descriptor> open_of_file() const;
   // The path's alone. A format gives the file that it has replaced its own rank here.
   void mark_path(const Mark& mark) const;
 
@@ -148,6 +150,7 @@ class Marks {
   // Empty if the table's id is not known.
   std::optional<DistantMark> of_path(std::optional<std::uint32_t> mirror) const;
   std::vector<DistantMark> of_path_to_hear() const;
+  bool has_lasting_twin() const;
   DistantMark of_place() const { return {state_folder_, path_, place_, DistantMark::Of::place}; }
   DistantMark of_file() const { return {state_folder_, path_, file_, DistantMark::Of::file}; }
 

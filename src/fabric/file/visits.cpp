@@ -160,7 +160,7 @@ void Visits::tell_state_folder() const {
 }
 
 void Visits::tell_state_folder_of_writes() const {
-  if (const Descriptor file = marks_.open_of_file())
+  for (const Descriptor& file : marks_.open_of_file())
     put_write_counts(file, {.pool_id = label_.id, .rank = {restore_number(medium_)}}, counts_);
 }
 
