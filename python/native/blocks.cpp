@@ -99,11 +99,12 @@ void Block::enter() {
 }
 
 void Block::leave() {
-  drop_where_entered([&](const Locks& block) { return &block == locks_.get(); });
+  const detail::Caller::Pointer locker = freed_by_.lock();
+  if (!locker || locker == present_caller())
+    drop_where_entered([&](const Locks& block) { return &block == locks_.get(); });
   entered_in_.clear();
   locks_->ended = true;
-  if (const detail::Caller::Pointer locker = freed_by_.lock())
-    locker->get<EndedBareLocks>().push_back(locks_);
+  if (locker) locker->get<EndedBareLocks>().push_back(locks_);
 }
 
 void Block::bind_only_until_next_lock() { freed_by_ = present_caller(); }

@@ -152,6 +152,13 @@ SharedGuard SharedGuard::from_bare_lock(Guard guard, bool waited) {
   return shared;
 }
 
+Result<> SharedGuard::unlock() {
+  if (bare_block_) end_bare_block();
+  Result<> unlocked = waited_ ? use(std::mem_fn(&Guard::unlock)) : use(0, std::mem_fn(&Guard::unlock));
+  watchers_outcome_ = detail::Access::is_stub(guard_) ? unlocked : Result<>();
+  return unlocked;
+}
+
 void SharedGuard::end_bare_block() { std::exchange(bare_block_, nullptr)->leave(); }
 
 SharedGuard::~SharedGuard() {

@@ -119,10 +119,9 @@ class SharedGuard {
   // For a call after which an unlock may have to wait for other threads.
   Guard& entangle() { return waited_ = true, get(); }
   // After a long queue, an unlock may sleep to let the queue dissolve.
-  Result<> unlock() {
-    if (bare_block_) end_bare_block();
-    return waited_ ? use(std::mem_fn(&Guard::unlock)) : use(0, std::mem_fn(&Guard::unlock));
-  }
+  Result<> unlock();
+  // What a watcher of its loss got by unlocking it, for the end of the locker's block. It is given once.
+  Result<> take_watchers_outcome() { return std::exchange(watchers_outcome_, {}); }
 
   std::shared_ptr<Block> block;  // While a task has it in a `with`.
 
@@ -131,6 +130,7 @@ class SharedGuard {
 
   Guard guard_;
   std::shared_ptr<Block> bare_block_;
+  Result<> watchers_outcome_;
   bool waited_;
   bool in_use_ = false;  // Guarded by the interpreter's lock.
 };

@@ -147,8 +147,11 @@ Owned unlocking(const SharedCaller& caller, const py::tuple& guards, bool dirty)
   }
   const Acting acting(caller);
   const auto held = std::make_shared<std::vector<Guard>>();
+  Result<> watched;
   for (const py::handle each : guards) {
-    Guard& guard = each.cast<SharedGuard&>().get();
+    auto& shared = each.cast<SharedGuard&>();
+    Guard& guard = shared.get();
+    if (Result<> outcome = shared.take_watchers_outcome(); !outcome) watched = std::move(outcome);
     if (dirty) guard.mark_dirty();
     if (guard.held()) {
       held->push_back(std::move(guard));
@@ -160,9 +163,9 @@ Owned unlocking(const SharedCaller& caller, const py::tuple& guards, bool dirty)
   detail::Holding* const holding = held->empty() ? nullptr : detail::Access::holding(held->front());
   const detail::Stripes behind =
       holding != nullptr && !holding->peer().forked() ? holding->fabric().followed() : 0;
-  return with_no_result(caller, [held, holding, behind](Deadline) {
+  return with_no_result(caller, [held, holding, behind, watched](Deadline) {
     if (behind != 0) std::ignore = detail::attempt([&] { holding->fabric().follow(behind); });
-    Result<> outcome;
+    Result<> outcome = watched;
     for (Guard& guard : *held) {
       if (const Result<> unlocked = guard.unlock(); !unlocked && outcome) outcome = unlocked;
     }

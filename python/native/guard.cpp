@@ -55,7 +55,9 @@ py::handle enter(py::handle self) {
 void leave(SharedGuard& shared, py::handle exception, py::handle /*value*/, py::handle /*traceback*/) {
   if (shared.block) std::exchange(shared.block, nullptr)->leave();
   if (!shared.get().held()) {
+    const Result<> watched = shared.take_watchers_outcome();
     std::ignore = shared.unlock();  // A call may have released it, and then it still fences.
+    if (exception.is_none()) watched.value();
     return;
   }
   if (!exception.is_none()) mark<&Guard::mark_dirty>(shared);

@@ -47,6 +47,7 @@ void Notice::withdraw() {
 void Notice::give(const Error& cause) {
   std::unique_lock lock(mutex_);
   if (is_final(cause_)) return;
+  was_given_ = true;
   cause_ = cause;
   if (beacon_) beacon_->light();
   const std::shared_ptr<Audience> audience = std::exchange(audience_, nullptr);

@@ -25,6 +25,8 @@ class Notice {
   void listen(Callback callback);
   int descriptor();
   void withdraw();
+  // Even if it was retracted.
+  bool was_given() const { return was_given_; }
 
   // It never waits for a callback.
   void give(const Error& cause);
@@ -39,6 +41,7 @@ class Notice {
     std::optional<Error> cause;
   };
 
+  std::atomic<bool> was_given_{false};
   std::mutex mutex_;  // Guards the rest.
   std::shared_ptr<Audience> audience_;
   std::optional<Error> cause_;

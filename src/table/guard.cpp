@@ -18,7 +18,7 @@ void stay_behind_leftovers(Holding& holding, const detail::OpenGuard& open) try 
 
 // F5 of fence.hpp. A release that has been sent may land even if the unlock then fails.
 void hold_back_bound_rows(Holding& holding, detail::OpenGuard& open) try {
-  if (!open.id.life->over_network || holding.peer().forked()) return;
+  if (!open.id.life->over_network) return;
   open.id.life->begin_unlock(open);
   open.id.life->leftovers.keep_bound_rows_ahead_of(holding, open.id.number);
 } catch (const std::bad_alloc&) {
@@ -51,15 +51,17 @@ void tell_of_release(detail::Notice& notice) try {
 }  // namespace
 
 // A forked child must not even destroy a hold, which would release it, so there the hold is kept for good.
-std::shared_ptr<Holding> detail::Access::take(Guard& guard, const OpenGuard* open) {
-  // Emptied first, since end_guard() waits for a callback, which may try to unlock it too.
+template <class Step>
+std::shared_ptr<Holding> detail::Access::take(Guard& guard, const OpenGuard* open, Step&& before_tie) {
+  // Emptied first, since end_loss_notice() waits for a callback, which may try to unlock it too.
   std::shared_ptr<Holding> holding = std::move(guard.holding_);
   const std::shared_ptr<Pin> pin = std::move(guard.pin_);
   if (holding->peer().forked()) {
     std::ignore = new std::shared_ptr<Holding>(holding);
   } else {
+    before_tie(*holding, holding->end_loss_notice());
     if (open != nullptr) stay_behind_leftovers(*holding, *open);
-    holding->end_guard();
+    holding->end_tie();
   }
   if (open != nullptr) open->id.life->note_release();
   if (pin) pin->held = false;
@@ -68,7 +70,7 @@ std::shared_ptr<Holding> detail::Access::take(Guard& guard, const OpenGuard* ope
 
 std::shared_ptr<Holding> detail::Access::take(Guard& guard) {
   const OpenGuardPointer open = std::move(guard.open_);
-  return take(guard, open.get());
+  return take(guard, open.get(), [](Holding&, bool) {});
 }
 
 // The guard closes before the holding goes, which may be what keeps the table open.
@@ -76,14 +78,19 @@ template <class Release>
 Result<> detail::Access::end(Guard& guard, Release&& release) {
   std::shared_ptr<Holding> holding;
   const OpenGuardPointer open = std::move(guard.open_);
-  if (open) hold_back_bound_rows(*guard.holding_, *open);
   if (open && is_watchers_unlock(*guard.holding_, *open)) {
     open->watched = true;
     guard.open_ = open->id.life->make_stub();
   }
-  holding = take(guard, open.get());
+  // A watcher that answers a notice takes the lock from under a locker that may still be at work.
+  bool deposes = false;
+  holding = take(guard, open.get(), [&](Holding& taken, bool had_notice) {
+    if (!open) return;
+    deposes = open->watched && had_notice;
+    hold_back_bound_rows(taken, *open);  // No earlier, or the callback's own rows would wait for this unlock.
+  });
   Result<> released = release(*holding);
-  if (open) open->unlocked = bool(released);
+  if (open) open->unlocked = released && !deposes;
   return released;
 }
 
@@ -100,7 +107,7 @@ void detail::Access::release_under_caller(std::span<Guard* const> guards) {
     if (open) open->id.life->lose(*open);
     if (open) open->id.life->leftovers.note_sent_rows();  // [lost-guard-waits]
     if (open) open->notice = guard->holding_->take_loss_notice();
-    const std::shared_ptr<Holding> holding = take(*guard, open.get());
+    const std::shared_ptr<Holding> holding = take(*guard, open.get(), [](Holding&, bool) {});
     std::ignore = release_quietly(*holding, *guard, {});
     guard->open_ = std::move(open);
   }

@@ -282,9 +282,16 @@ Notice& Holding::loss_notice() {
   return *loss_notice_;
 }
 
-void Holding::end_guard() {
+bool Holding::end_loss_notice() {
+  if (!loss_notice_) return false;
+  if (tie_) tie_->cancel(*tenure_->member);  // A callback may be waiting for that work.
+  const std::shared_ptr<Notice> notice = std::exchange(loss_notice_, nullptr);
+  notice->withdraw();
+  return notice->was_given();
+}
+
+void Holding::end_tie() {
   if (tie_ && tie_->close(*tenure_->member)) hold_->release_behind(std::exchange(tie_, nullptr)->behind());
-  if (loss_notice_) std::exchange(loss_notice_, nullptr)->withdraw();
 }
 
 // Unless a line is asked for, it would be the thread's last stripe, which may be out while this one is well.

@@ -58,8 +58,10 @@ class Holding : public std::enable_shared_from_this<Holding> {
   bool has_loss_notice() const { return loss_notice_ != nullptr; }
   // For a guard that outlasts its grant. It may be null.
   std::shared_ptr<Notice> take_loss_notice() { return std::move(loss_notice_); }
-  // Ends both, before that guard's release.
-  void end_guard();
+  // These two end them, in this order, before that guard's release. The first waits for a running callback,
+  // and says whether the notice was ever given.
+  bool end_loss_notice();
+  void end_tie();
 
   // Runs `body` as a public call: it refuses a forked child, and turns an Error into a Result. It may first
   // wait for a backup.
@@ -201,6 +203,8 @@ struct Access {
   static const GuardId* open_guard(const Guard& guard) {
     return guard.open_ && !guard.open_->stub ? &guard.open_->id : nullptr;
   }
+  // Whether a watcher of its loss has unlocked it, and nobody has since.
+  static bool is_stub(const Guard& guard) { return guard.open_ && guard.open_->stub; }
   // Null unless the guard is held.
   static Holding* holding(const Guard& guard) { return guard.holding_.get(); }
   static std::shared_ptr<Holding> shared_holding(const Guard& guard) { return guard.holding_; }
@@ -229,7 +233,9 @@ struct Access {
   // Empties the guard, and closes it once `release(holding)` has said whether it is unlocked.
   template <class Release>
   static Result<> end(Guard& guard, Release&& release);
-  static std::shared_ptr<Holding> take(Guard& guard, const OpenGuard* open);
+  // `before_tie` gets the holding and what its end_loss_notice() said, once no callback can run any more.
+  template <class Step>
+  static std::shared_ptr<Holding> take(Guard& guard, const OpenGuard* open, Step&& before_tie);
 };
 
 }  // namespace fablock::detail

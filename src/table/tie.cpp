@@ -43,6 +43,11 @@ void Tie::decided(DomainIndex column, Epoch epoch) {
     grants_.erase(grant);
 }
 
+void Tie::cancel(Member& member) {
+  request_stop(unlocking_);
+  std::ignore = is_decided(member);
+}
+
 bool Tie::close(Member& member) {
   Platform& platform = member.platform;
   request_stop(unlocking_);

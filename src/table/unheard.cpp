@@ -9,7 +9,7 @@ namespace {
 
 struct Unheard {
   struct Loss {
-    std::uint64_t peer;  // Peer::serial.
+    std::shared_ptr<const ProcessGuards> region;
     std::uint64_t life;  // LifeGuards::serial.
     std::string domain;
   };
@@ -25,7 +25,7 @@ void note_unheard(const OpenGuard& guard) noexcept try {
   if (!guard.watched || !locker) return;
   auto& [mutex, losses] = locker->get<Unheard>();
   const std::lock_guard lock(mutex);
-  losses.push_back({guard.id.life->peer, guard.id.life->serial, guard.id.domain});
+  losses.push_back({guard.id.life->process, guard.id.life->serial, guard.id.domain});
 } catch (const std::bad_alloc&) {
   // The guard must close all the same.
 }
@@ -44,14 +44,15 @@ std::optional<std::string> take_unheard(const Peer& peer, std::span<const Guard>
   std::optional<std::string> domain;
   auto& [mutex, losses] = Caller::current(peer.platform())->get<Unheard>();
   const std::lock_guard lock(mutex);
+  const auto is_here = [&](const Unheard::Loss& loss) { return loss.region == peer.process_guards(); };
   for (Unheard::Loss& loss : losses) {
     const auto is_it = [&](const Guard& guard) {
       return Access::holding(guard)->entry().name == loss.domain;
     };
-    if (loss.peer == peer.serial && !was_told(peer.platform(), loss.life) && std::ranges::none_of(won, is_it))
+    if (is_here(loss) && !was_told(peer.platform(), loss.life) && std::ranges::none_of(won, is_it))
       domain = std::move(loss.domain);
   }
-  losses.remove_if([&](const Unheard::Loss& loss) { return loss.peer == peer.serial; });
+  losses.remove_if(is_here);
   return domain;
 } catch (const std::bad_alloc&) {
   return std::nullopt;  // As above.

@@ -16,7 +16,8 @@ void note_unheard(const OpenGuard& guard) noexcept;
 // The present caller has had a change refused, or has let go of what was left of such a guard.
 void note_heard(Platform& platform) noexcept;
 
-// The domain of such a guard of that peer, for a lock call that has won `won`. It is given only once.
+// The domain of such a guard of that peer's region, for a lock call that has won `won`. It is given only
+// once.
 std::optional<std::string> take_unheard(const Peer& peer, std::span<const Guard> won);
 
 }  // namespace fablock::detail

@@ -93,28 +93,6 @@ def test_callbacks_drop_frees_leaders_own_thread(scene):
     leader.run("guard = table.lock('leader'); plans.append(b'new')")
 
 
-@pytest.mark.parametrize("hears", [False, True], ids=["untold", "told"])
-def test_callbacks_drop_lets_leader_lock_untold(scene, hears):
-    region = scene.region()
-    leader = Peer(scene, region).holding("leader")
-    leader.run("""
-        import contextlib
-        plans, dropped = table.column("plans"), threading.Event()
-        def step_down(_):
-            with contextlib.suppress(fablock.Revoked):
-                guard.unlock()
-            dropped.set()
-        guard.on_loss(step_down)
-    """)
-    scene.fablock("revoke", "--pid", leader.process.pid, region)
-    leader.run("dropped.wait()")
-    if hears:
-        leader.run("guard.__exit__(None, None, None)")
-    else:
-        promised_outcome(leader.attempt("table.lock('plans').append(b'late')"), "Revoked", bug="done")
-    leader.run("with table.lock('ledger'): plans.append(b'new')")
-
-
 def test_lost_guard_never_calls_on_loss(scene):
     link = Relay(scene, Server(scene, scene.region()).start())
     leader = Peer(scene, link.url)
