@@ -26,7 +26,7 @@ A steward may not be able to drop yet, because it lacks the limit, the starts of
 | Its parcel waits | Chosen. Parcels already wait for a column's lock. The steward prepares two drops ahead, so steady traffic seldom waits |
 
 Only the first was run, as the released code. A pass takes one lap of a kept column at most. One parcel may still bring more than the limit, and the rest is then dropped at the end of the same batch.
-A steward cannot tell one large submission from many small ones, so it trims both at once, where a guard leaves a large submission whole until the next row. Both keep the promise, since the rows that go are committed and beyond the limit.
+A steward cannot tell one large submission from many small ones, so it trims both at once, where a guard leaves a large submission whole until the next row. Both keep the promise, since the rows that go are committed and beyond the limit. [A later fix](bugs/steward-drops-part-of-newest-submission.md) made the steward spare its newest call too.
 
 ### Dropping after the commit
 

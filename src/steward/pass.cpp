@@ -123,7 +123,7 @@ RunVerdict StewardPass::place(ServedColumn& column, const RunHeader& run, Packed
   has_limits_ |= column.may_have_limit();
 
   const auto placed = static_cast<std::uint32_t>(runs_.size());
-  runs_.push_back({rows, name, run.stamped});
+  runs_.push_back({rows, name, run.stamped, run.joined});
   if (has_grown(column)) {
     runs_[std::exchange(grown_[column.place_in_pass].last_run, placed)].next = placed;
   } else {
@@ -188,7 +188,7 @@ void StewardPass::write_commit(AccessBatch& batch, StewardCounts& counts) {
   for (const GrownColumn& grown : grown_) {
     if (!grown.column->may_have_limit()) continue;
     for (std::uint32_t next = grown.first_run; next != kNoRun; next = runs_[next].next)
-      ServedRetention::note_rows(*grown.column, runs_[next].rows);
+      ServedRetention::note_rows(*grown.column, runs_[next].rows, runs_[next].joined);
     retention.note_commit(*grown.column);
   }
   finish(counts);

@@ -45,7 +45,7 @@ class StewardPass {
   struct PlacedRun {
     PackedRows rows;
     OfferName name;
-    bool stamped;
+    bool stamped, joined;
     std::uint32_t next = kNoRun;  // In the same column.
   };
   struct GrownColumn {

@@ -40,6 +40,7 @@ struct RetainedColumn {
   bool is_due = false;
   Position sought = 0;  // The starts up to here are wanted.
   Position expired = 0;
+  Position newest_call = kNoLimit;  // Where the last run starts, unless it joins several calls.
   Position offsets_kept_to = kNoLimit;
   bool has_task = false;
   bool task_failed = false;  // Only the lock can then drop rows, or say why not.
@@ -255,12 +256,13 @@ bool ServedRetention::plan_due_drop(const Shared& column) {
     plan(column, column->expired);
   }
   const std::optional<Position> head = head_for(column, column->tail());
-  if (head) plan(column, *head);
+  if (head) plan(column, std::min(*head, column->newest_call));
   return head.has_value();
 }
 
-void ServedRetention::note_rows(const ServedColumn& column, PackedRows rows) {
+void ServedRetention::note_rows(const ServedColumn& column, PackedRows rows, bool joined) {
   RowStarts& starts = column.retained->starts;
+  column.retained->newest_call = joined ? kNoLimit : starts.tail();
   for_each_row(rows, [&](Bytes row) { starts.add_row(frame_lines(row.size())); });
 }
 

@@ -2,7 +2,8 @@
 //
 // It moves a head as column/head_plan.hpp says, in the batch of the pass that needs the room. The drop
 // follows that pass's commit, unless the ring has no room for its frames. A run waits until its drop can be
-// made, so no batch leaves a column past its limit. For age it follows the timekeeper's word.
+// made, so no batch leaves a column past its limit, unless its newest call is larger than that. For age it
+// follows the timekeeper's word.
 //
 // While a pass is judged, a drop is only a plan. Nothing else changes until the pass's batch is certain.
 //
@@ -55,7 +56,7 @@ class ServedRetention {
   // These are for a batch that is going to be posted. The second is called for each run that it commits to a
   // column with a limit, and the third after the last of those.
   void note_drops_written();
-  static void note_rows(const ServedColumn& column, PackedRows rows);
+  static void note_rows(const ServedColumn& column, PackedRows rows, bool joined);
   void note_commit(const ServedColumn& column);
 
  private:

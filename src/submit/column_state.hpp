@@ -17,6 +17,7 @@ class ColumnState {
   const DomainEntry& entry() const { return open->entry(); }
   // Of the jobs that no path has taken yet. Null if there is none.
   const Job* first() const { return waiting.empty() ? nullptr : waiting.front().get(); }
+  bool has_one_job() const { return waiting.size() == 1; }
   // Whether a caller waits in append() for one of those jobs. It may have left since.
   bool has_append() const { return !waiting.empty() && waiting.front()->serial <= last_append; }
   // For the first job. It leaves out what only the paths know: whether each accepts that job.

@@ -175,7 +175,9 @@ TEST_P(StewardsDrops, SourcedColumnStaysOverLimit) {
 
 TEST_P(StewardsDrops, FollowARunThatIsLongerThanTheLimit) {
   scene.start_steward();
-  send(Texts(1000, "row"));
+  TestRun& run = sender.send(entry, Texts(1000, "row"));
+  run.header.joined = true;  // One call's rows would stay whole until the next write.
+  ASSERT_EQ(scene.verdict_of(run).kind, RunVerdict::committed);
   scene.world.run_for(1ms);
   expect_near_limit();
 }

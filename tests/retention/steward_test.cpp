@@ -1,6 +1,4 @@
 // A steward keeps its columns within their limits by itself.
-#include <gtest/gtest-spi.h>
-
 #include "fablock/source.hpp"
 #include "lock/office/rest.hpp"
 #include "submit/submitter.hpp"
@@ -43,16 +41,24 @@ TEST_P(RetainingSteward, MakesRoomAmongRowsThatWereThereBeforeAndAmongItsOwn) {
   EXPECT_EQ(marks["retention.made_room"], 0);
 }
 
-// A known issue. Under a guard the batch stays whole until another write comes.
+// As under a guard, the batch stays whole until another write comes.
 TEST_P(RetainingSteward, StewardDropsPartOfNewestSubmission) {
   column.keep({.bytes = kPage}).value();
   scene.start_steward();
   submit(1);
-  const std::vector<Bytes> batch(2 * kPage / detail::kLineBytes, bytes("row"));
-  const Receipt receipt = column.submit(batch)->wait().value();
-  ASSERT_TRUE(receipt);
-  scene.world.run_for(100ms);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(column.bounds()->head, receipt.position) << "promised", "promised");
+  for (const std::size_t rows : {128, 60}) {
+    for (const int calls_ahead : {0, 5}) {
+      for (int call = 0; call < calls_ahead; ++call) column.submit(bytes("ahead")).value();
+      const Receipt receipt = column.submit(std::vector(rows, bytes("row")))->wait().value();
+      ASSERT_TRUE(receipt);
+      scene.world.run_for(100ms);
+      EXPECT_LE(column.bounds()->head, receipt.position) << rows << " rows behind " << calls_ahead;
+      submit(1);
+      scene.world.run_for(100ms);
+      EXPECT_LE(bytes_in(column), kPage);
+    }
+  }
+  EXPECT_EQ(marks["retention.made_room"], 0);
 }
 
 TEST_P(RetainingSteward, TakesABacklogOfManyLaps) {

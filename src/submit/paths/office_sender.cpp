@@ -58,7 +58,9 @@ bool OfficeSender::pack_run(Lock& lock, ColumnState& column) {
   std::uint64_t lines = 0;
   const auto takes = [&](const Job& job) {
     const bool first = std::exchange(lines, lines + job.lines) == 0;
-    return (first || (lines <= most_lines && !column.is_full)) && carries(job);
+    // Retention spares the newest call, but a steward cannot see where that starts in a joined run.
+    const bool goes_alone = column.is_full || (job.row_count > 1 && column.has_one_job());
+    return (first || (lines <= most_lines && !goes_alone)) && carries(job);
   };
   JobRun& jobs = runs_.emplace_back(UndecidedRun{&column, {}, column.undecided == 0}).jobs;
   jobs = rows_.take(lock, column, Job::Place::offered, std::min(outbox.room(), most), takes);
