@@ -195,20 +195,33 @@ def test_killed_servers_refused_file_is_told_from_its_copy(scene, tool):
     promised(job.gone(), "the command goes on")
 
 
-@known_bug
-@ACCEPTING_TOOLS
-def test_restore_of_file_that_went_back_spares_command(scene, tool):
-    """Its marks remember later state, as they would for a snapshot whose original is still in use."""
+def job_after_restore_of_older_state(scene, tool, pattern):
+    """Its guardians are stopped, and the files that match go back."""
     server = Server(scene, region := scene.region()).start()
     job = Job(scene, server.url)
     job.stop_guardians()
     server.process.end(signal.SIGTERM)
-    copy(region, earlier := scene.folder / "earlier")
+    earlier = {file: scene.folder / f"earlier-{at}" for at, file in enumerate(scene.folder.glob(pattern))}
+    for file, saved in earlier.items():
+        copy(file, saved)
     scene.fablock("append", server.start().url, "events", stdin="later")
     server.process.end(signal.SIGTERM)
-    copy(earlier, region)
+    for file, saved in earlier.items():
+        copy(saved, file)
     scene.fablock(*tool, "--above", 2**32, region)
-    promised(job.gone(), "the command goes on")
+    return job
+
+
+@ACCEPTING_TOOLS
+def test_restore_of_file_that_went_back_spares_command(scene, tool):
+    promised(job_after_restore_of_older_state(scene, tool, "region").gone(), "the command goes on")
+
+
+@known_bug
+@ACCEPTING_TOOLS
+def test_restore_of_disk_that_went_back_spares_command(scene, tool):
+    """Only distant marks remember later state, as for a snapshot whose original is still in use."""
+    promised(job_after_restore_of_older_state(scene, tool, "region*").gone(), "the command goes on")
 
 
 @ACCEPTING_TOOLS

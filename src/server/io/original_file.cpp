@@ -1,5 +1,7 @@
 #include "server/io/original_file.hpp"
 
+#include <sys/stat.h>
+
 #include "fabric/file/boot_stamp.hpp"
 #include "server/core/recovery.hpp"
 #include "server/core/state_machine.hpp"
@@ -47,8 +49,22 @@ bool is_at_home(StripeFile& file) {
          !is_snapshot(file.medium());
 }
 
-bool may_mean_a_copy(const std::optional<Fault>& fault) {
-  return fault && (fault->kind == Fault::Kind::copied || fault->kind == Fault::Kind::old_disk);
+// A snapshot of a volume has the file and the mark beside it from one moment. So if that mark has counted
+// further, the file has gone back where it lies. A client may have condemned a snapshot's mark.
+bool went_back_alone(StripeFile& file, const Testimony& marks) {
+  struct stat mark {};
+  if (!marks.beside || marks.beside->rank.count == CopyRank::kCondemned ||
+      stat(marks.path.c_str(), &mark) != 0 || mark.st_dev != file.medium().status().st_dev)
+    return false;
+  const Area area(file.label(), 0);
+  TwinRecord record(file.disk(), area.ledger_at(), area.seed());
+  const Recovery found = recover(file.disk(), area, record, file.store_options());
+  return CopyRank{found.ledger.restore, found.log_end()} < marks.beside->rank;
+}
+
+bool may_be_a_copy(StripeFile& file, const std::optional<Fault>& fault, const Testimony& marks) {
+  return fault && (fault->kind == Fault::Kind::copied ||
+                   (fault->kind == Fault::Kind::old_disk && !went_back_alone(file, marks)));
 }
 
 }  // namespace
@@ -62,7 +78,8 @@ void read_if_original(const std::string& path, const std::function<void(Fabric&,
   ThreadedLoop loop(0);
   Deaf listener;
   Store store(loop, file.disk(), options, listener);
-  if (may_mean_a_copy(store.fault()) || !store.hard_state().empty() || file.label().mirrored) return;
+  if (!store.hard_state().empty() || file.label().mirrored) return;
+  if (may_be_a_copy(file, store.fault(), marks.testimony())) return;
   for (const Entry& entry : store.take_unapplied()) store.apply(entry);
   if (store.view().state().access.restoring) return;
   StoredWords words(store.view());
