@@ -18,6 +18,10 @@ Found by a model that ran the journal's own list of known losses.
 
 **Peers that have the domain open.** On a disk, every grant of a column that has had rows now reads past its tail, and so does the first row of each hold in any other. A life also refuses an epoch that is not above its own last one there, which covers a domain with no rows. `test_page_that_went_back_passes_a_peer_that_has_the_column_open` and `test_page_that_went_back_repeats_a_peers_own_epoch` are the tests. It costs one read for each such grant. Looking only at a hold's first row would not do, since a bare lock spends the epoch that shows a loss of one hold.
 
+**Stewards.** A steward looked only once it had taken the column. That spends three epochs, so a loss of up to three holds passed for an abandoned draft, and it took a row of the very next epoch for an earlier term's and wrote over it. On a disk it now looks before it claims the column, and declines one with rows of an epoch that the record has not reached. The sender then takes the lock in the lost epoch, and condemns the record. `StewardOnADisk.PageThatWentBackRepeatsEpochs` is the test. It costs one read for each take on a disk. Asking the slots, as `check` does, would miss a record that an office has let go.
+
+**After a restart.** A model found this while it fixed the stewards' part. The first grant after a restart skips to the clock's floor. So the rows of a single lost hold passed for an abandoned draft, and the next append erased them and succeeded. A life that opens a column whose next grant will skip now asks the slots, as `check` does, whether anybody holds the epoch of those rows. `test_page_that_went_back_passes_after_a_restart` is the test. It costs a read of every slot, but only if such rows are there.
+
 **What cannot be told from an ordinary history.**
 
 | The page | The ordinary history with the same file |
@@ -27,4 +31,4 @@ Found by a model that ran the journal's own list of known losses.
 
 Only a second copy of each record, on another page and written before each grant and receipt, would make those differ. The table has no room for one, and both pages can go back. `test_page_that_went_back_repeats_epochs_of_a_domain_with_no_rows` is the expected failure.
 
-**What is left, and could be told.** A bare lock does not look if the page is from before the column's first row, since that read would take a page of memory for every unused domain. A steward looks only once it has taken the column, and gives it up to a sender. That spends three epochs, so a loss of up to three holds then passes for an abandoned draft.
+**What is left, and could be told.** A bare lock does not look if the page is from before the column's first row, since that read would take a page of memory for every unused domain. After a restart neither does an append notice such a page, since its grant has skipped to the floor before it looks. For the same reason, a single hold that directly followed an office's is missed then: the slots of a record that an office has let go are not trusted. These two were found by reading. A grant that said which epoch it had skipped from would cure both.

@@ -24,4 +24,8 @@ It costs one more read for each grant of a column on a disk, and a sync under th
 
 **A trap.** A draft's header survives if a plain write begins just after it. Erasing it would then change plain bytes, so a domain that has any is left alone.
 
-**What is left.** A dead writer's rows are not erased, so that no reclaim waits for the disk. They come back unnamed if the head line has since lost their cut to later ones, or if the writer was a steward. So can a draft that a truncation has zeroed, with no sync, before the next row. The first is the test's expected failure, and the others were found by reading.
+**Dead stewards.** An office logs no cut, and its next term wrote over the rows of a pass that had never happened. On a disk a steward now leaves any row past the tail to a sender, whose grant erases and syncs it. `StewardOnADisk.PowerLossBringsBackDeadWritersRow` is the test. After a steward's death between its frames and its journal, each column of that pass costs a lock and a sync, and its rows take the lock for 50 ms.
+
+**Older cuts.** The head line has only three cuts, so later deaths hid the one that mattered. The restore now reads the spilled ones too, as far back as none is missing. That keeps the trap above shut: a cut that the restore has forgotten is a missing link. The test has a case with eight later deaths.
+
+**What is left.** A dead writer's rows are not erased, so that no reclaim waits for the disk. They come back unnamed if their cut has left the head line, and the disk also lacks the page to which it was spilled, or the region has no room for one. So can a draft that a truncation has zeroed, with no sync, before the next row. The first is the test's expected failure, and the last was found by reading. Syncing that page before the head line forgets the cut would cure the first, but would put a sync into a reclaim.

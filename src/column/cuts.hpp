@@ -10,6 +10,9 @@ namespace fablock::detail {
 // For the owner, before it appends. It may be cut short itself, and done again.
 void log_cut(const Ring& ring, HeadLine line, Cut cut);
 
+// The head line's cuts, and the spilled ones as far back as none is missing.
+std::vector<Cut> unbroken_cuts(const Ring& ring, const HeadLine& line);
+
 struct HoldsEnd {
   Position tail = 0;  // The hold committed nothing from here on.
   bool sure =

@@ -207,6 +207,7 @@ void RestoredColumn::scan(SplitRows& split) {
       (split.doubts_drops() && std::exchange(names_dropped_parts_, false)) ||
       std::ranges::any_of(partners_, [&](DomainIndex index) { return split.lost_rows_last_round(index); });
   if (!first && !has_news) return;
+  if (first) find_cuts();
   std::vector<Bounds> doubted;
   const auto doubt = [&](const Bounds& row) {
     if (split.is_in_doubt(entry().index, row.tail)) return;
@@ -253,10 +254,19 @@ void RestoredColumn::scan(SplitRows& split) {
   take_rows_out_of_bounds();
 }
 
+// A cut that salvage() has forgotten hides all the earlier ones.
+void RestoredColumn::find_cuts() {
+  if (bounds().head == bounds().tail) return;
+  std::vector<Cut> cuts = unbroken_cuts(ring_, line_);
+  std::ranges::sort(cuts, {}, &Cut::tail);
+  Epoch least = 0;
+  for (const Cut& cut : cuts) least_epoch_from_[cut.tail] = least = std::max(least, cut.epoch);
+}
+
 // Its writer died before the commit, and the disk has lost the rows that a later holder wrote over it.
 bool RestoredColumn::was_cut_off(Position at, const FrameHeader& header) const {
-  const auto ends_its_hold = [&](const Cut& cut) { return header.epoch < cut.epoch && cut.tail <= at; };
-  return header.epoch != 0 && std::ranges::any_of(line_.cuts, ends_its_hold);
+  const auto next = least_epoch_from_.upper_bound(at);
+  return header.epoch != 0 && next != least_epoch_from_.begin() && header.epoch < std::prev(next)->second;
 }
 
 void RestoredColumn::take_cut_off_row(Position at, const FrameHeader& header, const FrameBody& body,

@@ -59,6 +59,7 @@ class RestoredColumn {
   StoredBounds hear_lines(const Root& root, const Line& first, const Line& second);
   void salvage_blank_start(const Line& line);
   Bounds replay_redo();
+  void find_cuts();
   bool was_cut_off(Position at, const FrameHeader& header) const;
   void take_cut_off_row(Position at, const FrameHeader& header, const FrameBody& body, SplitRows& split);
   void find_half_withdrawn(const Bounds& damaged, const FrameVisitor& visit) const;
@@ -88,6 +89,7 @@ class RestoredColumn {
   bool names_dropped_parts_ = false;  // No round has doubted those yet.
   std::size_t rows_in_doubt_ = 0;
   Position first_in_doubt_ = kMaxPosition;
+  std::map<Position, Epoch> least_epoch_from_;  // Of a committed row, by the cuts.
   std::vector<Bounds> cut_off_;
   std::vector<Bounds> strays_;  // Runs of the rows that were out of bounds.
 };

@@ -28,15 +28,18 @@ std::uint64_t most_lines_used(const Bounds& bounds, std::uint64_t capacity) {
   return may_have_gaps(bounds.head, bounds.tail) ? (distance - 1) % capacity + 1 : capacity;
 }
 
-// For Owner::prepare_for_rows() to erase or to report. Only an office has the epoch just below `held`.
-bool is_anothers_row(const std::optional<FrameHeader>& header, Epoch held) {
-  return header && !header->promises && header->epoch != held - 1 && header->epoch != held;
+// A take would spend the epochs that show the loss. If the record has moved on, the take fails by itself.
+bool may_have_gone_back(const LostCommits& column, const Record& record) {
+  return column.has_rows_past(tail_of(record.cargo), record.holder_epoch()) &&
+         read_record(column.fabric, column.layout, column.entry.index) == record;
 }
 
 }  // namespace
 
 ServedColumns::ServedColumns(Term& term, std::function<bool(Seat, Life)> known_revoked)
     : platform_(term.platform()),
+      pool_(term.pool()),
+      fabric_(term.fabric()),
       map_(term.map()),
       erases_in_turns_(!term.pool().costs().network),
       on_disk_(LostCommits::can_happen(term.pool())),
@@ -102,6 +105,9 @@ std::optional<ColumnPlace> ServedColumns::admit(DomainIndex index, const Record&
     return decode_blank_start(layout, *entry, lines[1]).value_or(0) == 0;  // [admit-no-plain-bytes]
   });
   if (!is_plain_column || !*is_plain_column) return std::nullopt;
+  const LostCommits lost{fabric_, layout, *entry, pool_};
+  const Result<bool> in_doubt = attempt([&] { return on_disk_ && may_have_gone_back(lost, record); });
+  if (!in_doubt || *in_doubt) return std::nullopt;
   return ColumnPlace{entry->generation, entry->extent, entry->origin, entry->dataset};
 }
 
@@ -197,7 +203,9 @@ void ServedColumns::see_checks(Time now) {
     const Line line = line_of(batch_, read);
     const FrameHome home{map_.salt(), column->index, column->generation};
     const Position tail = column->held->tail();
-    const bool needs_an_owner = on_disk_ && is_anothers_row(decode_header(home, tail, bytes_of(line)), epoch);
+    // Owner::prepare_for_rows() erases or reports any row there, even an earlier term's.
+    const std::optional<FrameHeader> header = decode_header(home, tail, bytes_of(line));
+    const bool needs_an_owner = on_disk_ && header && !header->promises;
     if (!needs_an_owner && (line == Line{} || decider_named_by(home, tail, line) == 0)) {
       column->state = State::ready;
     } else {

@@ -130,6 +130,8 @@ class ServedColumns {
   void see_checks(Time now);
 
   Platform& platform_;
+  Pool& pool_;
+  Fabric& fabric_;
   const OfficeMap map_;
   const bool erases_in_turns_;
   const bool on_disk_;

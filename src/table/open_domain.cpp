@@ -1,5 +1,7 @@
 #include "table/open_domain.hpp"
 
+#include <limits>
+
 #include "catalogue/clock_floor.hpp"
 #include "fabric/access.hpp"
 #include "lock/office/term_heartbeat.hpp"
@@ -28,7 +30,12 @@ Holding::Holding(std::shared_ptr<Peer> peer, std::shared_ptr<Tenure> tenure, Dom
   head_is_current_in = record.holder_epoch();
   note_annex(head_at_open);
   adopt_clock_floor(tenure_->locks);
-  if (tail_of(record.cargo) != entry_.origin) first_sound_epoch_ = lost_commits().first_sound_epoch(record);
+  if (tail_of(record.cargo) == entry_.origin) return;
+  first_sound_epoch_ = lost_commits().first_sound_epoch(record);
+  // A grant that skips to the floor would pass for a sound one, so the slots must tell.
+  if (first_sound_epoch_ != 0 && first_sound_epoch_ <= tenure_->locks.floor() &&
+      lost_commits().went_back(record))
+    first_sound_epoch_ = std::numeric_limits<Epoch>::max();
 }
 
 bool Holding::acquire(Time deadline) { return visit({.deadline = deadline}).grant.has_value(); }

@@ -4,6 +4,7 @@ import pytest
 
 from files import find_all, overwrite, peek
 from known import known_bug, promised, promised_outcome
+from machines import empty_the_memory
 from peers import Peer
 from records import LINE, TABLE, record_of
 
@@ -52,6 +53,17 @@ def test_page_that_went_back_repeats_epochs(scene, later_holds):
         promised(status == 65, f"an append gave {status}: {said}")
     scene.restore_with_loss(region)
     assert rows_of(region) == confirmed and scene.grant(region, "events")[0] > highest
+
+
+@pytest.mark.parametrize("later_holds", [1, 5])
+def test_page_that_went_back_passes_after_a_restart(scene, later_holds):
+    """The next grant then skips to the clock's floor, which is past the lost epochs."""
+    region, confirmed, _ = region_whose_page_went_back(scene, later_holds)
+    empty_the_memory(region)
+    status, said = scene.attempt("append", region, "events", stdin="next")
+    promised(status == 65 and "events" in said, f"an append gave {status}: {said}")
+    scene.restore_with_loss(region)
+    assert rows_of(region) == confirmed
 
 
 @pytest.mark.parametrize("later_holds, rows", [(1, "1 row"), (5, "5 rows")])
@@ -144,8 +156,10 @@ def test_offset_stored_ahead_of_a_drop_stays_too_high(scene):
     promised(Peer(scene, region).run("table.column('events').sources()") == {"log": 0}, "no row was dropped")
 
 
-@pytest.mark.parametrize("later_deaths", [0, pytest.param(8, marks=known_bug())])
-def test_power_loss_brings_back_dead_writers_row(scene, later_deaths):
+@pytest.mark.parametrize("later_deaths, loses_cuts",
+                         [(0, False), (8, False), (0, True), pytest.param(8, True, marks=known_bug())])
+def test_power_loss_brings_back_dead_writers_row(scene, later_deaths, loses_cuts):
+    """The older cuts lie between the lock table and the rows."""
     region = scene.region(domains=4, size="16M")
     writer = Peer(scene, region).holding("events")
     record = record_of(region, writer)
@@ -154,13 +168,14 @@ def test_power_loss_brings_back_dead_writers_row(scene, later_deaths):
     writer.process.end()
     overwrite(region, record, uncommitted)  # As if it had died just before its commit.
     page = find_all(region, b"never committed")[0] // PAGE * PAGE
-    on_disk = peek(region, page, PAGE)
+    lost_from = record // PAGE * PAGE + PAGE if loses_cuts else page
+    on_disk = peek(region, lost_from, page + PAGE - lost_from)
     scene.fablock("append", region, "events", stdin="next")
     for _ in range(later_deaths):
         writer = Peer(scene, region).holding("events")
         writer.run(f"guard.append(bytes({PAGE}))")
         writer.process.end()
-    overwrite(region, page, on_disk)
+    overwrite(region, lost_from, on_disk)
     status, said = scene.attempt("restore", region)
     promised(status == 65 and "never committed" in said, said)
     scene.restore_with_loss(region)
