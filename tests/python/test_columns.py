@@ -157,25 +157,34 @@ def test_a_row_goes_to_all_its_columns_or_to_none(table, other):
     assert other.settle(receipt.token)
 
 
-def test_an_append_that_a_revocation_cuts_short_gives_a_token_that_settles_it(table, region, revoke):
-    column, expected, token = table.column("a", size=2**27), [], None
+def test_an_append_that_a_revocation_cuts_short_gives_a_token_that_settles_it(table, other, region, revoke):
+    """The rows grow until a revocation meets a commit. On a shared core, it never meets a small row's."""
+    def append():
+        if len(expected) == 100:  # So the column has room for any number of rounds.
+            assert texts(reader.read()) == expected
+            other.column("a").truncate()
+            expected.clear()
+        expected.append((b"%d" % next(numbers)).ljust(size))
+        column.append(expected[-1])
+
+    column, reader = table.column("a", size=2**27), fablock.ColumnReader(region, "a")
+    numbers, size, expected, token = itertools.count(), 1, [], None
     with ThreadPoolExecutor() as pool:
         while token is None:
-            expected.append(b"%d" % len(expected))
-            column.append(expected[-1])  # Only a life that has served a call is sure to be missed.
+            append()  # Only a life that has served a call is sure to be missed.
             revocation = pool.submit(revoke, table)
             try:
-                for row in (b"%d" % number for number in itertools.count(len(expected))):
-                    column.append(row)
-                    expected.append(row)
+                while True:
+                    append()
             except fablock.Revoked:
-                pass
+                expected.pop()
             except fablock.UnknownOutcome as unknown:
                 token = pickle.loads(pickle.dumps(unknown)).token
             revocation.result()
-    if table.settle(token):
-        expected.append(row)
-    assert texts(fablock.ColumnReader(region, "a").read(max_bytes=2**27)) == expected
+            size = min(16 * size, 2**19)
+    if not table.settle(token):
+        expected.pop()
+    assert texts(reader.read()) == expected
 
 
 @pytest.mark.parametrize("mark_clean", [False, True])
