@@ -25,4 +25,11 @@ std::vector<std::filesystem::path> files_in(const std::filesystem::path& folder)
   return files;
 }
 
+std::vector<std::filesystem::path> folders_above(const std::filesystem::path& file) {
+  std::vector<std::filesystem::path> folders;
+  for (const std::filesystem::path& part : file.parent_path())
+    folders.push_back(folders.empty() ? part : folders.back() / part);
+  return folders;
+}
+
 }  // namespace fablock::detail

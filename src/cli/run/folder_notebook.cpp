@@ -1,16 +1,42 @@
 #include "cli/run/folder_notebook.hpp"
 
+#include <fcntl.h>
 #include <fmt/core.h>
+#include <sys/stat.h>
+#include <sys/syscall.h>
+#include <unistd.h>
 
 #include <fstream>
+#include <future>
 
+#include "platform/fail.hpp"
+#include "platform/folder.hpp"
 #include "platform/state_folder.hpp"
 #include "platform/system.hpp"
+#include "platform/threads.hpp"
 
 namespace fablock::cli {
 
 using namespace detail;
 namespace fs = std::filesystem;
+
+namespace {
+
+// Nothing can kill a write to a frozen file system. In a thread it would keep this process from ending.
+void replace_in_child(const fs::path& file, const std::string& contents) {
+  const std::vector<fs::path> folders = folders_above(file);
+  const std::string draft = fmt::format("{}.{:x}", file.string(), system_platform().random());
+  run_in_child(ChildFiles::none, [&] {
+    for (const fs::path& folder : folders) syscall(SYS_mkdirat, AT_FDCWD, folder.c_str(), ACCESSPERMS);
+    const long opened =
+        syscall(SYS_openat, AT_FDCWD, draft.c_str(), O_WRONLY | O_CREAT | O_EXCL, DEFFILEMODE);
+    if (syscall(SYS_write, opened, contents.data(), contents.size()) == std::ssize(contents))
+      syscall(SYS_renameat2, AT_FDCWD, draft.c_str(), AT_FDCWD, file.c_str(), 0);
+    syscall(SYS_unlinkat, AT_FDCWD, draft.c_str(), 0);
+  });
+}
+
+}  // namespace
 
 FolderNotebook::FolderNotebook(const Member& member) : Notebook(member) {
   if (const fs::path folder = state_folder(); !folder.empty())
@@ -45,17 +71,16 @@ Sightings FolderNotebook::read_folder() const {
 }
 
 void FolderNotebook::write_folder(const Sightings& sightings) const {
+  constexpr std::chrono::milliseconds kPatience{250};
   if (path_.empty()) return;
-  std::error_code ignored;
-  fs::create_directories(path_.parent_path(), ignored);
-  const fs::path draft = fmt::format("{}.{:x}", path_.string(), system_platform().random());
-  std::ofstream file(draft);
-  file << clock() << '\n';
+  std::string lines = fmt::format("{}\n", clock());
   for (const auto& [seat, one] : sightings)
-    file << fmt::format("{} {} {} {}\n", seat, one.life, one.count, one.since.time_since_epoch().count());
-  file.close();
-  if (file) fs::rename(draft, path_, ignored);
-  fs::remove(draft, ignored);
+    lines += fmt::format("{} {} {} {}\n", seat, one.life, one.count, one.since.time_since_epoch().count());
+  const auto writing =
+      std::make_shared<std::packaged_task<void()>>([file = path_, lines] { replace_in_child(file, lines); });
+  const std::future<void> written = writing->get_future();
+  if (attempt([&] { start_system_thread("fablock-notes", [writing] { (*writing)(); }).detach(); }))
+    written.wait_for(kPatience);
 }
 
 }  // namespace fablock::cli

@@ -45,6 +45,9 @@ bool is_held_by_a_debugger(pid_t keeper) {
          std::ranges::any_of(detail::threads_of(keeper), watches_the_command) && !is_in_a_frozen_tree(keeper);
 }
 
+// It cannot be collected while one of its threads is in a write that nothing can interrupt.
+bool is_dying(pid_t keeper) { return detail::read_stat(keeper).value_or(detail::ProcessStat{}).exiting; }
+
 // The keeper is spared, since only its debugger could collect it, and peers would wait for that.
 void kill_command(const Charge& charge) {
   constexpr int kMostPasses = 100;
@@ -74,7 +77,7 @@ siginfo_t await_end_of_keeper(const Charge& charge) {
       kill(charge.keeper, SIGCONT);
     } else if (sigtimedwait(&news, nullptr, &until_next_look) < 0 && errno == EAGAIN) {
       held_looks = is_held_by_a_debugger(charge.keeper) ? held_looks + 1 : 0;
-      if (held_looks >= kMostHeldLooks) kill_command(charge);
+      if (held_looks >= kMostHeldLooks || is_dying(charge.keeper)) kill_command(charge);
     }
   }
 }

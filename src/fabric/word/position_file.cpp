@@ -96,8 +96,7 @@ void save_positions(std::span<const PositionToSave> positions, std::uint64_t wri
   if (positions.empty()) return;
   std::vector<fs::path> folders, surplus;
   if (std::ranges::any_of(positions, is_missing, &PositionToSave::file)) {
-    for (const fs::path& part : positions.front().file.parent_path())
-      folders.push_back(folders.empty() ? part : folders.back() / part);
+    folders = folders_above(positions.front().file);
     surplus = surplus_files(folders.back());
   }
   // Nothing can kill a write to a frozen file system. In a thread it would keep this process from ending.
