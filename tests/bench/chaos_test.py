@@ -3,6 +3,7 @@
 import json
 import os
 import signal
+import socket
 import subprocess
 import threading
 import time
@@ -89,13 +90,13 @@ def test_an_interrupted_run_leaves_nothing_behind(bench, tmp_path):
 
 
 class Server:
-    def __init__(self, bench, region):
+    def __init__(self, bench, region, address):
         subprocess.run([bench.fablock, "init", region, "--peers", "4", "--domains", "10"], check=True)
-        self.command = [bench.fablock, "serve", region, "--listen"]
-        self.start("127.0.0.1:0")
+        self.command = [bench.fablock, "serve", region, "--listen", address]
+        self.start()
 
-    def start(self, address):
-        self.process = subprocess.Popen([*self.command, address], stdout=subprocess.PIPE, text=True)
+    def start(self):
+        self.process = subprocess.Popen(self.command, stdout=subprocess.PIPE, text=True)
         self.url = self.process.stdout.readline().split()[-1]
 
     def kill(self):
@@ -105,9 +106,13 @@ class Server:
 
 @pytest.fixture
 def server(bench, tmp_path):
-    server = Server(bench, tmp_path / "region")
-    yield server
-    server.kill()
+    """An idle socket keeps its port from other tests while it is down."""
+    with socket.socket() as keeper:
+        keeper.bind(("127.0.0.1", 0))
+        keeper.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+        server = Server(bench, tmp_path / "region", f"127.0.0.1:{keeper.getsockname()[1]}")
+        yield server
+        server.kill()
 
 
 @pytest.mark.parametrize("api", ["lock", "append", "submit"])
@@ -149,7 +154,7 @@ def test_parts_outlive_their_server_and_merge_into_one_verdict(bench, server, tm
     server.process.send_signal(signal.SIGCONT)
     time.sleep(0.3)
     server.kill()
-    server.start(server.url.removeprefix("tcp://"))
+    server.start()
     for part in parts:
         errors = part.communicate()[1]
         assert part.returncode == 0, errors
