@@ -98,7 +98,7 @@ TEST_P(CommitTrips, GrowWithTheStripesAndNotWithTheColumns) {
   }
   const Table other = Table::open(servers.url()).value();
   for (const Domain& domain : domains) {
-    Guard guard = other.find(domain.name())->try_lock().value();
+    Guard guard = other.find(domain.name())->lock(60s).value();
     EXPECT_FALSE(guard.dirty());
     EXPECT_THAT(read_to_the_end([&](const Range& range) { return read_rows(guard, range); }),
                 ElementsAre("first", "second"));

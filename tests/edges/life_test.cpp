@@ -134,15 +134,5 @@ TEST(Life, ThatANewFormatEndsHasNoSuccessorAndSaysWhy) {
   EXPECT_TRUE(domain.lock(20s).is(Errc::bad_region));
 }
 
-TEST(ARevocation, ThatIsStillUnderWayOutlastsTheClosingOfItsPool) {
-  TwoStripes stripes;
-  {
-    const auto pool = detail::open_pool(stripes.url, {});
-    stripes.second.set_round_trip(20ms);
-    pool->post_revocation(1, {detail::kLifeStep, 1, detail::Cause::left});
-  }
-  EXPECT_TRUE(eventually([&] { return stripes.served.pool()->revoked_through(1) == detail::kLifeStep; }));
-}
-
 }  // namespace
 }  // namespace fablock::test

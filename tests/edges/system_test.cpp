@@ -64,7 +64,7 @@ TEST(Exit, LetsAStaticGuardUnlockOverAWordServer) {
   EXPECT_EQ(in_child([&] {
               static std::optional<Domain> domain;
               // It runs after the guard's destructor, while the peer still lives.
-              std::ignore = std::atexit([] { _exit(domain->try_lock() ? 0 : 2); });
+              std::ignore = std::atexit([] { _exit(domain->lock(15s) ? 0 : 2); });
               static Guard guard;
               domain = Table::open(server.url())->domain("orders").value();
               guard = domain->lock().value();

@@ -115,7 +115,14 @@ TEST_P(BatchContract, ARevokedLifesBatchesFailAndLandNowhere) {
   EXPECT_EQ(bob_reads(0, 1), 0);
 }
 
-TEST_P(BatchContract, ARelaxedBatchSeesOthersVolatileAndCommittedWritesButNoneOfARevokedLife) {
+// Volatile writes go with their leader, and real mirrors elect another whenever it stalls.
+using VolatileBatches = BatchContract;
+INSTANTIATE_TEST_SUITE_P(Conformance, VolatileBatches,
+                         testing::Values("mapped", "direct", "simulated", "served", "served_interleaved",
+                                         "served_proxied", "simulated_served", "simulated_mirrored"),
+                         rig_name);
+
+TEST_P(VolatileBatches, ARelaxedBatchSeesOthersVolatileAndCommittedWritesButNoneOfARevokedLife) {
   const std::vector<std::byte> parcel = pattern(300'000, 0);  // Two runs, each way.
   AccessBatch send(kTwoStripes, 0), look(kTwoStripes, 0);
   send.write_volatile(place(kLines) + 3, parcel);

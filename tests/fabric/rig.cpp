@@ -170,6 +170,8 @@ std::unique_ptr<Rig> make_rig(const std::string& name) {
   if (name == "served_proxied") return std::make_unique<ProxiedRig>();
   if (name == "simulated_served")
     return std::make_unique<SimulatedRig>(sim::WorldOptions{.servers = sim::ServerOptions{}});
+  if (name == "simulated_mirrored")
+    return std::make_unique<SimulatedRig>(sim::WorldOptions{.servers = sim::ServerOptions{.mirrors = 3}});
   if (name == "simulated") return std::make_unique<SimulatedRig>();
   if (name == "served_mirrored") return std::make_unique<MirroredRig>();
   if (name.starts_with("served")) return std::make_unique<ServedRig>(name == "served_interleaved");

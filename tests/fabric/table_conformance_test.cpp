@@ -107,7 +107,9 @@ TEST_P(TableContract, AHeldDomainIsBusyOrTimesOutAndOthersAreNot) {
   for (const Table& table : {ann, bob}) {
     EXPECT_THAT(table.domain("a")->try_lock(), FailsWith(Errc::busy));
     EXPECT_THAT(table.domain("a")->lock(5ms), FailsWith(Errc::timeout));
-    EXPECT_TRUE(table.domain("b")->try_lock());
+    // A try gives up on a real server that is late. SteadyPeers tests it through simulated ones.
+    const Domain free = table.domain("b").value();
+    EXPECT_TRUE(GetParam().starts_with("served") ? free.lock(kPatience) : free.try_lock());
   }
   held.unlock().value();
   EXPECT_FALSE(lock(bob, "a").dirty());

@@ -90,7 +90,8 @@ TEST_P(CTest, TheNextOwnerHasAHigherEpochAndSeesTheWrites) {
   ASSERT_OK(fablock_unlock(&guard));
 
   std::array<char, 6> text{};
-  ASSERT_OK(fablock_trylock(a, &guard));
+  // A try gives up on a server that is late. SteadyPeers tests it through servers.
+  ASSERT_OK(GetParam() == "tcp" ? fablock_timedlock(a, kLong, &guard) : fablock_trylock(a, &guard));
   ASSERT_OK(fablock_read(guard, 10, text.data(), text.size()));
   EXPECT_STREQ(text.data(), "hello");
   EXPECT_GT(fablock_epoch(guard), epoch);

@@ -81,7 +81,11 @@ TEST_P(Leaders, ACallThatNeedNotWaitSucceedsAfterAStop) {
   guard.unlock().value();
 }
 
-TEST_P(Leaders, ATimeoutNamesTheHolder) {
+// A late server would be named in the holder's place, so SteadyPeers tests this through servers.
+using MappedLeaders = Leaders;
+INSTANTIATE_TEST_SUITE_P(On, MappedLeaders, testing::Values("mapped"));
+
+TEST_P(MappedLeaders, ATimeoutNamesTheHolder) {
   const std::string holder = "pid " + std::to_string(getpid()) + " on ";
   const std::string place =
       "seat " + std::to_string(theirs.identity().seat) + ", epoch " + std::to_string(held.epoch());

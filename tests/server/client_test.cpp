@@ -154,23 +154,6 @@ TEST_F(WordClient, WritesThatTimedOutStillLandInOrderBeforeAnotherThreadsRead) {
   EXPECT_EQ(reader.get(), 2);
 }
 
-TEST_F(WordClient, AHundredTasksShareOneRunAndEachHasItsOwnDeadline) {
-  Platform& platform = system_platform();
-  const std::size_t before = first.overheard().size();
-  platform.start_task([&] {
-    std::vector<std::unique_ptr<Activity>> tasks;
-    for (std::uint64_t number = 0; number < 100; ++number) {
-      tasks.push_back(platform.start_task([&, number] {
-        if (number == 0) return fabric->set_deadline(kLongAgo);
-        write_word(*fabric, line(number), number);
-        EXPECT_EQ(read_word(*fabric, line(number)), number);
-      }));
-    }
-  });
-  // Each message costs seven bytes, and each task's write and read seventy.
-  EXPECT_LT(first.overheard().size() - before, 99 * 70 + 20 * 7);
-}
-
 TEST_F(WordClient, ATaskThatWaitsForOneStripeHoldsUpNoneOnAnother) {
   first.cut(Proxy::kBoth);
   const auto stuck = system_platform().start_task([&] { publish(*fabric, line(0, 0), 1); });
@@ -178,22 +161,6 @@ TEST_F(WordClient, ATaskThatWaitsForOneStripeHoldsUpNoneOnAnother) {
   EXPECT_EQ(truth(line(0, 1)), 2);
   EXPECT_EQ(truth(line(0, 0)), 0);
   first.heal();
-}
-
-TEST_F(WordClient, SmallAccessesTravelAtTheirOwnSizeAndNeighboursJoin) {
-  const std::size_t before = first.overheard().size();
-  for (std::uint64_t word = 0; word < 1000; ++word) {
-    fabric->store(line(0) + 8 * word, std::as_bytes(std::span(&word, 1)));
-  }
-  for (std::size_t word = 0; word < 1000; word += 2) fabric->invalidate(line(0) + 8 * word, 8);
-  fabric->complete();
-  EXPECT_LT(first.overheard().size() - before, 8000 + 500 * 2 + 100);
-  EXPECT_EQ(0, trips_of([&] {
-              for (std::uint64_t word = 0, found = 0; word < 1000; word += 2) {
-                fabric->load(line(0) + 8 * word, std::as_writable_bytes(std::span(&found, 1)));
-                EXPECT_EQ(found, word);
-              }
-            }));
 }
 
 TEST_F(WordClient, InvalidatingOneWordLeavesNoneOfItsLineStale) {

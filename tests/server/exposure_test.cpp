@@ -2,6 +2,7 @@
 #include <sys/resource.h>
 
 #include <fstream>
+#include <future>
 #include <list>
 #include <random>
 
@@ -212,13 +213,20 @@ TEST(PassingShortage, OfMemoryThreadsOrDescriptorsOnlyHoldsAServerUp) {
     const rlimit none{0, usual.rlim_max};
     ASSERT_EQ(prlimit(server.child().pid(), resource, &none, nullptr), 0);
     RawChannel newcomer(server.address());
+    std::atomic<bool> newcomers_turn = false;  // A caller that is silent through a slow store is dropped.
     const std::jthread relief([&] {
       std::this_thread::sleep_for(300ms);
       prlimit(server.child().pid(), resource, &usual, nullptr);
+      newcomers_turn = true;
+    });
+    auto attached = std::async(std::launch::async, [&] {
+      eventually([&] { return newcomers_turn.load(); });
+      return attach(newcomer, Role::observer);
     });
     fabric->store(next, std::as_bytes(std::span(block)));
     fabric->complete();
-    EXPECT_EQ(attach(newcomer, Role::observer), "ok");
+    newcomers_turn = true;
+    EXPECT_EQ(attached.get(), "ok");
     EXPECT_EQ(read_word(*pool->observe(), std::exchange(next, next + (8 << 20))), 7);
   }
 }

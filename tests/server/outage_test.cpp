@@ -54,9 +54,15 @@ TEST_P(Partition, CostsAPeerItsLifeAndItsDelayedWritesAndThenItRejoins) {
 
   proxy.cut(GetParam());
   auto delayed = std::async(std::launch::async, [&] {
-    Result<> told = write_number(old, 1) ? write_number(old, 1) : old.check();
-    while (told.is(Errc::unavailable)) told = old.check();  // If the cut outlasts a guard's patience.
-    return told;
+    // The cut may outlast a guard's patience.
+    const auto once_answered = [&](Result<> told) {
+      while (told.is(Errc::unavailable)) told = old.check();
+      return told;
+    };
+    // The answer that the cut holds back may be from before the revocation, be it the write's or a check's.
+    Result<> first = write_number(old, 1);
+    if (GetParam() == Proxy::kToClient) first = once_answered(first);
+    return once_answered(first ? write_number(old, 1) : old.check());
   });
   Guard heir = same.lock().value();
   EXPECT_TRUE(heir.dirty());

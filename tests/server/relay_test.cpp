@@ -100,16 +100,24 @@ TEST_F(Relay, CarriesManyClientsOnOneConnectionThoughOneStopsReading) {
   // A client that a crowded machine keeps waiting goes by itself.
   EXPECT_TRUE(eventually([&] {
     const std::size_t before = echo_.connections();
+    const auto began = std::chrono::steady_clock::now();
+    Result<> carried;
     in_task([&] {
-      Caller stalled(echo_);
-      stalled.exchange();
-      for (int turn = 0; turn < 8; ++turn) {
-        stalled.send(200'000);
-        Caller(echo_).exchange();
-      }
-      stalled.expect_echoes();
+      carried = detail::attempt([&] {
+        Caller stalled(echo_);
+        stalled.exchange();
+        for (int turn = 0; turn < 8; ++turn) {
+          stalled.send(200'000);
+          Caller(echo_).exchange();
+        }
+        stalled.expect_echoes();
+      });
     });
-    return echo_.connections() == before + 1;
+    // A server drops a client that reads nothing for that long.
+    if (!carried) {
+      EXPECT_GE(std::chrono::steady_clock::now() - began, server::kLinkTimeout) << carried.error().what();
+    }
+    return carried && echo_.connections() == before + 1;
   }));
 }
 
@@ -212,21 +220,30 @@ TEST(RelayProcess, CostsNoRowAndNoLifeWhenItIsPausedOrKilledOrANeighbourIsRevoke
   for (const int fault : {SIGSTOP, SIGKILL}) {
     Command relay({"relay", served.url()});
     ASSERT_THAT(relay.read_line(), testing::StartsWith("relaying for"));
-    RelayedSender sender(served, detail::text("kept", fault, "-")), neighbour(served, "revoked");
-    const Identity before = sender.table.identity(), revoked = neighbour.table.identity();
-    ASSERT_TRUE(eventually([&] {
-      sender.write_a_row_to_each();
-      neighbour.write_a_row_to_each();
+    std::optional<RelayedSender> sender, neighbour;
+    const auto both_are_relayed = [&] {
+      std::this_thread::sleep_for(25ms);  // So that the columns last.
+      sender->write_a_row_to_each();
+      neighbour->write_a_row_to_each();
       return clients_of_relay(served.address()) >= 2;
+    };
+    // A peer that the relay has kept waiting for 100 ms connects by itself, and stays so.
+    int pairs = 0;
+    ASSERT_TRUE(eventually([&] {
+      neighbour.reset();
+      sender.emplace(served, detail::text("kept", fault, "-", ++pairs, "-"));
+      neighbour.emplace(served, "revoked");
+      return eventually(both_are_relayed, 10s);
     }));
+    const Identity before = sender->table.identity(), revoked = neighbour->table.identity();
 
     revoke_fully(*served.pool(), revoked.seat, revoked.life);
-    sender.write_a_row_to_each();
+    sender->write_a_row_to_each();
     kill(relay.child().pid(), fault);
-    for (int turn = 0; turn < 5; ++turn) sender.write_a_row_to_each();
+    for (int turn = 0; turn < 5; ++turn) sender->write_a_row_to_each();
 
-    sender.expect_its_rows_once_and_in_order();
-    EXPECT_EQ(sender.table.identity().life, before.life);
+    sender->expect_its_rows_once_and_in_order();
+    EXPECT_EQ(sender->table.identity().life, before.life);
   }
 }
 
