@@ -26,6 +26,12 @@ def pick(record, *keys):
     return tuple(record[key] for key in keys)
 
 
+def beaten_ms(status, party):
+    """An age is the party's own heartbeats, which a stall leaves out, and then its silence."""
+    [peer] = [peer for peer in status["peers"] if peer["pid"] == party["pid"]]
+    return party["for_ms"] - peer["last_heartbeat_ms"]
+
+
 def stop(process):
     process.send_signal(signal.SIGSTOP)
     os.waitpid(process.pid, os.WUNTRACED)
@@ -35,7 +41,10 @@ def test_status_names_the_holder_the_waiters_and_what_is_dirty(region):
     fablock("run", region, "broken", "--", "false", status=1)
     region.grant("idle")
     holder = region.hold("job", "echo $FABLOCK_EPOCH; exec cat")
-    waiters = [region.queue("job", "true") for _ in range(2)]
+    waiters = [region.queue("job", "true")]
+    # They are listed by age, so a stall could cost the first a small lead.
+    eventually(lambda: beaten_ms(seen := region.status(), seen["domains"][0]["waiters"][0]) > 2000)
+    waiters.append(region.queue("job", "true"))
 
     status = region.status()
     job, broken = status["domains"]
@@ -52,14 +61,17 @@ def test_status_names_the_holder_the_waiters_and_what_is_dirty(region):
 
 
 def test_a_hold_is_timed_from_its_grant_and_not_from_its_wait(region):
+    def both_are_old():
+        [job] = (status := region.status())["domains"]
+        return all(beaten_ms(status, party) > 600 for party in (job["holder"], job["waiters"][0]))
+
     first = region.hold("job")
     second = region.queue("job", "sh", "-c", "echo; exec cat")
-    eventually(lambda: region.domain("job")["waiters"][0]["for_ms"] > 500)
-    assert region.domain("job")["holder"]["for_ms"] > 500
+    eventually(both_are_old)
     first.communicate()
     second.stdout.readline()
     status = region.status()
-    assert status["peers"][0]["up_ms"] - status["domains"][0]["holder"]["for_ms"] > 400
+    assert status["peers"][0]["up_ms"] - beaten_ms(status, status["domains"][0]["holder"]) > 500
 
 
 def test_looking_takes_no_seat_and_changes_no_byte(regions, served):
@@ -239,8 +251,8 @@ def test_the_manuals_alert_on_waits_passes_over_a_standby(region):
         return {series.split('"')[1] for series, age in metrics_of(region).items()
                 if series.startswith(metric + "{") and age > int(limit)}
 
-    eventually(lambda: len(long_waits()) == 2)
-    assert {domain for domain in long_waits() if not re.fullmatch(excluded, domain)} == {"stuck"}
+    both = eventually(lambda: len(found := long_waits()) == 2 and found)
+    assert {domain for domain in both if not re.fullmatch(excluded, domain)} == {"stuck"}
 
 
 def test_counts_outlast_the_peers_that_made_them(regions, served):
