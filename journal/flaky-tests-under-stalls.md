@@ -9,14 +9,14 @@ It stalled them in three ways. Only the last found much, since most tests bear a
 | The same, up to 25 times | `bench_chaos`, `bench_machines`, and the followers of `bench_command` | 62, of which 10 were skipped | 0 |
 | A preloaded library sleeps 5 to 900 ms at random: after a look at the clock, an unlock or a thread's start | The same C++ tests | 925 | 0, and 7 out of time |
 | The same | Twelve suspects, and the mirrors' tests | 316 | 1 |
-| Either of those | The manual's `sh` blocks, but for those that compile or simulate, and its Python programs | 71 | 0 |
+| Either of those | The manual's `sh` blocks, but for those that compile or simulate, and its Python programs | 135 | 2 |
 | A server's thread sleeps 220 or 300 ms after one in 3 to 30 of its reads | C++ tests with servers | 736 | See below |
 
-Runs were ended after 90 or 150 s, with 28 to 90 at once. The 22 tests that ran out of time were repeated with less beside them, and 21 passed in under 50 s.
+Runs were ended after 90 or 150 s, with 28 to 90 at once. The 22 tests that ran out of time were repeated with less beside them, and passed: 21 in under 50 s, and one at its second repeat, in 59 s.
 
 ## Causes
 
-None was the product's fault. A client takes a server for silent after about 100 ms. It then sends its run again, a try gives up, and a call that is past its deadline names the server.
+The manual's `fablock cluster demo` failed by [a bug of that command](bugs/revoked-demo-peer-fails-cluster.md). No other failure was the product's fault. A client takes a server for silent after about 100 ms. It then sends its run again, a try gives up, and a call that is past its deadline names the server.
 Checks that need a prompt server are now in the simulator, in `tests/server/steady_link_test.cpp`.
 
 | Test | Seen | Cause | Change |
@@ -34,7 +34,7 @@ Checks that need a prompt server are now in the simulator, in `tests/server/stea
 | `PassingShortage.OfMemoryThreadsOrDescriptorsOnlyHoldsAServerUp` | Twice | By reading, its newcomer said nothing during a slow store of 8 MB to the disk, and strangers get 5 s | The newcomer speaks when the store or the shortage ends, whichever is first |
 | `test_parts_outlive_their_server_and_merge_into_one_verdict` | By reading | It let go of a port that the kernel had picked | An idle socket holds it |
 
-The changed tests that still have real servers, apart from `CommitTrips` and the last, then passed 140 of 140 runs under the servers' stalls.
+The changed tests that still have real servers, apart from `CommitTrips` and the last, then passed 140 of 140 runs under the servers' stalls. Those two passed 20 of 20 each. None was run under a sanitizer.
 
 ## What is left
 

@@ -247,12 +247,22 @@ detail::Label find_region(const ClusterArguments& arguments) {
   return label;
 }
 
+// A peer that is paused or kept from its core loses its life, and goes on in the next.
+template <class Call>
+auto in_any_life(const Call& call) {
+  for (;;) {
+    auto result = call();
+    if (!result.is(Errc::revoked)) return std::move(result).value();
+  }
+}
+
 // Appends to a few shared columns, and says at the end how that went.
 void run_demo_peer(const std::string& url, std::uint32_t number) {
-  const Table table = Table::open(url).value();
+  const Table table = in_any_life([&] { return Table::open(url); });
   std::vector<Column> columns;
   for (unsigned column = 0; column < kDemoColumns; ++column) {
-    columns.emplace_back(table.domain(fmt::format("demo/{}", column)).value(), OnDirty::mark_clean);
+    const std::string name = fmt::format("demo/{}", column);
+    columns.emplace_back(in_any_life([&] { return table.domain(name); }), OnDirty::mark_clean);
   }
   std::minstd_rand chance(number + 1);
   std::uint64_t committed = 0, failed = 0;

@@ -185,6 +185,27 @@ TEST(Cluster, RunsServersAndPeersAsProcessesAndKeepsWhatTheyCommitted) {
   EXPECT_THAT(stored, testing::AllOf(testing::Ge(committed), testing::Le(committed + failed)));
 }
 
+// The revocation nearly always comes before the peer has made its last column.
+TEST(Cluster, RevokedDemoPeerFailsCluster) {
+  FormatOptions options = small_table();
+  options.peers = 2;
+  const TemporaryRegion region(options);
+  Command cluster({"cluster", region.path(), "--peers", "1"});
+  std::string line;
+  while (!line.starts_with("region ")) ASSERT_NE(line = cluster.read_line(), "");
+  const std::string url = line.substr(7, line.size() - 8);
+  const auto comes = [&](const char* name) {
+    return eventually([&] { return bool(ColumnReader::open(url, name)); });
+  };
+  ASSERT_TRUE(comes("demo/0"));
+  const auto pool = detail::open_pool(url, {});
+  for (const detail::Seat seat : {0, 1}) revoke_fully(*pool, seat, detail::kLifeStep);
+  EXPECT_TRUE(comes("demo/7"));
+  cluster.child().send(SIGTERM);
+  const std::string said = cluster.read_all();
+  EXPECT_EQ(cluster.child().wait(), 0) << said;
+}
+
 TEST(Cluster, GivesACommandTheRegionAndReportsItsFailure) {
   const TemporaryFolder folder;
   Command cluster({"cluster", folder.file("pool"), "--memory", "--servers", "1", "--peers", "2", "--", "sh",
