@@ -233,6 +233,21 @@ TEST_F(Losses, LostMirrorElectsLaggingOne) {
   expect_closed();
 }
 
+TEST_F(Losses, LostElectionHangsRestore) {
+  begin();
+  keep_clients_away();
+  for (const Number number : {1, 2}) restart_empty(number);
+  run_until([&] { return host(0).mirror->restorable() != nullptr; });
+  bool ready = false;
+  host(0).mirror->prepare_restore([&] { ready = true; });
+  const auto leads = [&] { return host(0).report().standing == Standing::leader; };
+  run_until(leads);
+  for (const Number number : {1, 2}) cut(0, number, 3s);
+  run_until([&] { return !leads(); });
+  ASSERT_FALSE(ready);
+  run_until([&] { return ready && all_whole(); });
+}
+
 TEST_F(Losses, IdleFounderServesEmptyStripe) {
   stripe_.emplace(world_, search::Setup{.one_file = true});
   keep_clients_away();

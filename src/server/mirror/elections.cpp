@@ -21,6 +21,7 @@ bool Mirror::follow(Number leader, Term term) {
   if (leader_) word::Reader::malformed("another mirror claims the term that this one leads");
   if (follower_ && follower_->leader() != leader) word::Reader::malformed("two mirrors claim one term");
   note_founded();
+  turn_restores_away();
   if (!follower_) follower_.emplace(leader, term, replica_, links_, options_.tuning);
   timer_.note_leader((rank_ + kMirrors + leader - self_) % kMirrors);
   timer_.hear_leader(leeway_.ticks());
@@ -87,7 +88,6 @@ void Mirror::stop_leading() {
   timer_.lose_leader();
   timer_.await_election();
   bid_later();
-  recovery_.take_waiting();
   stop_serving();
 }
 
@@ -132,11 +132,17 @@ const StripeView* Mirror::restorable() const {
   return chosen || recovery_.under_way() ? &replica_.store().view() : nullptr;
 }
 
+// They wait through any number of elections, unless this mirror is not going to serve them.
+void Mirror::turn_restores_away() {
+  if (!recovery_.take_waiting().empty()) listener_->on_deposed();
+}
+
 // The mirror with the most left goes on from that, above anything that the others have, and is elected.
 void Mirror::prepare_restore(Step ready) {
   if (serving_) return ready();
   recovery_.await_service(std::move(ready));
-  if (recovery_.under_way() || restorable() == nullptr) return;
+  if (recovery_.under_way()) return;
+  if (restorable() == nullptr) return turn_restores_away();
   follower_.reset();
   raft_.reset();
   pledges_.drop_held();

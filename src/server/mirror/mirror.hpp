@@ -123,6 +123,7 @@ class Mirror : public Consensus, private Committer, private Links::Listener, pri
   void check_role();
   void stop_leading();
   bool stop_serving();
+  void turn_restores_away();
   void bid_later();
 
   // absence.cpp
