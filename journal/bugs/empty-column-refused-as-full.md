@@ -26,6 +26,6 @@ A column with a limit of bytes, with a policy that is not read yet or with a gap
 
 **Test.** `StalledTruncations.EmptyColumnRefusedAsFull`, and three more of that suite for the erasing. Each stalls the server at every round trip of the call, and each failed at seven of them.
 
-**What is left.** If the call is not repeated and its caller lives on, the rows are not erased until the column's next truncation. Until then, rows that need their room go by the lock.
+**What was left.** If the call was not repeated and its caller lived on, the rows were not erased until the column's next truncation. See [cut-truncation-is-never-erased](cut-truncation-is-never-erased.md).
 
 **Cost.** A truncation that drops nothing makes two more reads in turn. The search reads two lines for each column, where it read one.

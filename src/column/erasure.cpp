@@ -1,5 +1,7 @@
 #include "column/erasure.hpp"
 
+#include "platform/memory.hpp"
+
 namespace fablock::detail {
 
 bool Erasure::operator()(Holding& holding) {
@@ -40,6 +42,12 @@ void Erasure::finish(const Ring& ring, HeadLine line) const {
   line.erasing = false;
   if (is_all && line.head == head) ring.write_head_line(line);
   ring.fabric.complete();
+}
+
+void erase_later_if_cut_short(Holding& holding, const Result<>& call) {
+  if (!call.is(Errc::unavailable) && !call.is(Errc::timeout) && !call.is(Errc::cancelled)) return;
+  Peer& peer = holding.peer();
+  std::ignore = attempt_in_memory([&] { peer.chores.inherit(peer, holding.shared_tenure()); });
 }
 
 std::optional<Position> unfinished_drop(const Owner& owner, const HeadLine& line) {

@@ -27,6 +27,10 @@ struct Erasure {
   void finish(const Ring& ring, HeadLine line) const;
 };
 
+// For a call that had begun to commit a drop. If a silent server ended it, the life goes on and so gets no
+// sweep. Its peer then searches for what is left, as a sweeper would: see table/chores.hpp.
+void erase_later_if_cut_short(Holding& holding, const Result<>& call);
+
 // The head of a committed truncation that has yet to move that head line, or to be erased.
 std::optional<Position> unfinished_drop(const Owner& owner, const HeadLine& line);
 

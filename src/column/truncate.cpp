@@ -181,12 +181,16 @@ Result<> truncate_all(std::span<const Column> columns, std::span<const Position>
                  text("there are ", positions.size(), " positions for ", columns.size(), " columns"));
   }
   CallDoubt doubt;
+  std::shared_ptr<Holding> first;
   const auto work = [&](std::span<Guard> guards, Time until) {
+    first = Access::shared_holding(guards.front());
     truncate_locked(guards, positions, until, doubt);
   };
   return doubt.run([&] {
-    return columns.size() > 1 ? with_all_locked_for_catalogue(columns, deadline, doubt, work)
-                              : with_all_locked(columns, deadline, work);
+    Result<> done = columns.size() > 1 ? with_all_locked_for_catalogue(columns, deadline, doubt, work)
+                                       : with_all_locked(columns, deadline, work);
+    if (doubt.begun()) erase_later_if_cut_short(*first, done);
+    return done;
   });
 }
 

@@ -1,4 +1,5 @@
 // Opening a dataset, and the calls that change one.
+#include "column/erasure.hpp"
 #include "column/unlocked.hpp"
 #include "dataset/input.hpp"
 #include "dataset/source.hpp"
@@ -169,9 +170,13 @@ Result<> Dataset::drop_before(RowNumber row, Deadline deadline) const {
     return contents()->maker.call([&] {
       const Time until = deadline.from(contents()->platform.now());
       sync_ahead(*Access::open(domain()), until);
-      with_lock(log_, until, [&](Holding& holding) {
+      std::shared_ptr<Holding> held;
+      const Result<> done = with_lock(log_, until, [&](Holding& holding) {
+        held = holding.shared_from_this();
         Packer(contents()->stored()).drop_before(holding, row, doubt);
-      }).value();
+      });
+      if (doubt.begun()) erase_later_if_cut_short(*held, done);
+      done.value();
     });
   });
 }

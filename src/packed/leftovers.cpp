@@ -1,7 +1,8 @@
-// Finishing the erasures that ended lives have left. Nothing records whose an erasure is, so this looks at
-// all domains.
+// Finishing the erasures that ended lives and calls have left. Nothing records whose an erasure is, so this
+// looks at all domains.
 #include "catalogue/truncation.hpp"
 #include "column/chore_hold.hpp"
+#include "column/redo.hpp"
 #include "packed/packer.hpp"
 
 namespace fablock::detail {
@@ -13,6 +14,15 @@ void request_signs(const Ring& ring) {
   if (ring.entry.dataset) return request_heads(ring);
   request_line(ring.fabric, head_line(ring.layout, ring.entry.index));
   request_line(ring.fabric, delivery_line(ring.layout, ring.entry.index));
+  request_line(ring.fabric, ring.layout.domain(ring.entry.index).record());
+}
+
+// The repair finishes that transaction, or drops it if it was not committed.
+bool has_redo_that_drops(const Ring& ring, Position head) {
+  Cell record(ring.layout.domain(ring.entry.index).record(), ring.layout.salt());
+  if (phase_of(unpack<Record>(record.load(ring.fabric)).cargo) != Phase::redo) return false;
+  const std::optional<Redo> redo = standing_redo(ring);
+  return redo && redo->bounds.head > head;
 }
 
 // A dataset that is still being made has no heads, which passes for damage.
@@ -28,7 +38,8 @@ bool has_leftovers(const Ring& ring) {
   if (line.erasing && !settles_tokens(ring, {line.head, std::max(line.head, tail_of(ring.read_cargo()))}))
     return true;
   const Line deliveries = load_line(ring.fabric, delivery_line(ring.layout, ring.entry.index));
-  return delivered_head(ring.fabric, ring.layout, ring.entry, deliveries) > line.head;
+  return delivered_head(ring.fabric, ring.layout, ring.entry, deliveries) > line.head ||
+         has_redo_that_drops(ring, line.head);
 }
 
 // What is wrong with one domain is for its own users to hear of.

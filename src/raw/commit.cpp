@@ -3,6 +3,7 @@
 #include "catalogue/offer_space.hpp"
 #include "catalogue/redo_space.hpp"
 #include "column/commit.hpp"
+#include "column/erasure.hpp"
 #include "column/redo.hpp"
 #include "fabric/order.hpp"
 #include "platform/memory.hpp"
@@ -48,7 +49,10 @@ class Commit {
     change_.end();
     if (done) receipt_.outcome = Outcome::committed;
     if (!receipt_) receipt_.error = done.error();
-    if (!done && in_doubt_ && !done.is(Errc::revoked)) abandon();
+    if (done || !in_doubt_ || done.is(Errc::revoked)) return receipt_;
+    if (std::ranges::any_of(parties_, [](const Party& party) { return party.redo.bounds.head != 0; }))
+      erase_later_if_cut_short(*decider().holding, done);
+    abandon();
     return receipt_;
   }
 

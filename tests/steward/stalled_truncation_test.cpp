@@ -14,6 +14,8 @@ class StalledTruncation {
       columns.push_back(scene.owner.column(name));
       columns.back().append(bytes(row)).value();
     }
+    // Or the caller's own search would erase the rows before any other way could.
+    detail::Access::peer(scene.owner.table).chores.close();
     scene.world.at(scene.world.now() + stall_after,
                    [this] { scene.world.servers().server(0).pause_for(5s); });
     succeeded = bool(fablock::truncate_all(columns, {}, 1s));
