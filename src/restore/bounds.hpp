@@ -7,14 +7,14 @@
 
 namespace fablock::detail {
 
-struct Witness {
+struct StoredWord {
   std::optional<Position> intact{};
   std::optional<Position> mended{};  // The same, or else what one flipped bit would have made this word from.
 };
 
 struct StoredBounds {
-  Witness origin{};
-  Witness head{};
+  StoredWord origin{};
+  StoredWord head{};
   std::optional<Position> tail{};
   Deliveries deliveries{};
   bool plain = false;    // Its count of unwritten bytes shows that some have been written.

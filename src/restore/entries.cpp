@@ -176,7 +176,7 @@ class Salvager {
   void keep(DomainEntry entry, const OwnLines& own, bool copied) {
     const Line& line = view_.line(state_line(layout_, entry.index));
     const auto decode = [&](const Line& state) { return decode_origin(layout_, entry, state); };
-    const Witness origin{decode(line), decode_mended(line, decode)};
+    const StoredWord origin{decode(line), decode_mended(line, decode)};
     entry.origin = origin.mended.value_or(0);
     found_.domains.push_back({std::move(entry), origin, own.record});
     if (copied) found_.domains.back().copied = own.entry.value().extent;

@@ -10,7 +10,7 @@ namespace fablock::detail {
 
 struct SalvagedDomain {
   DomainEntry entry;
-  Witness origin{};
+  StoredWord origin{};
   std::optional<Record> record{};  // Empty if it is past mending.
   std::optional<Extent> copied{};  // What its own stripe says.
   bool over_leftovers = false;     // Its stripe still has a deleted domain in its extent.

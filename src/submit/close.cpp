@@ -30,7 +30,7 @@ void Submitter::close() {
   join_tasks();
   for (Path* path : paths_) path->close(kClosed);
   join_tasks();
-  const Losses unseen = queue.close(kClosed);
+  const LossCount unseen = queue.close(kClosed);
   if (unseen.first && given_up_to != queue.backlog.last_serial())
     std::cerr << "fablock: a table was closed, and " << unseen.describe() << '\n';
 }

@@ -50,7 +50,7 @@ void Submitter::flush_at_exit() {
   const std::uint64_t left = await_last_rows();
   if (left != 0 && !told)
     std::cerr << "fablock: the process is exiting with " << left << " of its submissions still on the way\n";
-  const Losses unseen = queue.backlog.losses(Lock(context.mutex)).take_unseen();
+  const LossCount unseen = queue.backlog.losses(Lock(context.mutex)).take_unseen();
   if (unseen.first) std::cerr << "fablock: the process is exiting, and " << unseen.describe() << '\n';
 }
 

@@ -11,7 +11,7 @@ Error still_on_the_way(std::uint64_t left) {
   return {Errc::timeout, text(left, left == 1 ? " submission is" : " submissions are", " still on the way")};
 }
 
-void require_none(const Losses& losses) {
+void require_none(const LossCount& losses) {
   if (losses.first) fail(losses.first->code(), losses.describe());
 }
 
@@ -22,7 +22,7 @@ void flush_before_close(Submitter& submitter) {
   if (left != 0 && submitter.context.platform.now() < until)
     throw still_on_the_way(left);  // It was interrupted.
   Caller& closer = LossListener::current(submitter.context.platform);
-  const Losses losses = submitter.queue.backlog.losses(Lock(submitter.context.mutex)).take_last(closer);
+  const LossCount losses = submitter.queue.backlog.losses(Lock(submitter.context.mutex)).take_last(closer);
   if (left == 0) return require_none(losses);
   submitter.given_up_to = last;
   fail(Errc::timeout, still_on_the_way(left).what(), losses.first ? ", and " + losses.describe() : "");
@@ -34,7 +34,7 @@ Result<> with_submitter(const Table& table, Body&& body) {
   return peer.call([&] { body(Submitter::of(peer)); });
 }
 
-void tell_of(Submitter& submitter, const Losses& losses) {
+void tell_of(Submitter& submitter, const LossCount& losses) {
   if (losses.first && losses.first->code() == Errc::revoked) note_heard(submitter.context.platform);
   require_none(losses);
 }

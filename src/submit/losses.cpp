@@ -11,7 +11,7 @@ constexpr std::uint64_t kNobody = 0;
 
 }  // namespace
 
-std::string Losses::describe() const {
+std::string LossCount::describe() const {
   return text(count, count == 1 ? " submission was" : " submissions were",
               " not known to be committed: ", first->what(),
               repeated ? " (another flush has said so too, but it is repeated until its sender has flushed, "
@@ -58,7 +58,7 @@ void LossLog::meet(Caller& caller) {
   last_met_ = caller.serial;
 }
 
-Losses LossLog::take(Caller& caller) {
+LossCount LossLog::take(Caller& caller) {
   auto& cursors = caller.get<Cursors>();
   const std::lock_guard lock(cursors.mutex);
   const Cursor heard = std::exchange(cursor_in(cursors), next_);
@@ -67,18 +67,18 @@ Losses LossLog::take(Caller& caller) {
   return take_from(heard->number < open->number ? heard : open);
 }
 
-Losses LossLog::take_last(Caller& caller) {
+LossCount LossLog::take_last(Caller& caller) {
   auto& cursors = caller.get<Cursors>();
   const std::lock_guard lock(cursors.mutex);
   const Cursor& heard = cursor_in(cursors);
   const Cursor& open = first_not_dealt_with();
-  Losses losses = take_from(Cursor(heard->number > open->number ? heard : open));
+  LossCount losses = take_from(Cursor(heard->number > open->number ? heard : open));
   forget_heard();
   return losses;
 }
 
 // Whoever had yet to hear of an earlier one still has.
-Losses LossLog::take_since(const std::shared_ptr<const LossEntry>& mark, Caller& caller) {
+LossCount LossLog::take_since(const std::shared_ptr<const LossEntry>& mark, Caller& caller) {
   auto& cursors = caller.get<Cursors>();
   const std::lock_guard lock(cursors.mutex);
   if (Cursor& heard = cursor_in(cursors); mark->number <= heard->number) heard = next_;
@@ -92,7 +92,7 @@ Losses LossLog::take_since(const std::shared_ptr<const LossEntry>& mark, Caller&
   return {next_->number - mark->number, mark->error};
 }
 
-Losses LossLog::take_unseen() {
+LossCount LossLog::take_unseen() {
   unseen_from_ = next_->number;
   return std::exchange(unseen_, {});
 }
@@ -114,8 +114,8 @@ void LossLog::note_told(std::uint64_t sender) {
   if (const auto untold = untold_.extract(sender)) first_untold_.erase(untold.mapped().first);
 }
 
-Losses LossLog::take_from(const Cursor& cursor) {
-  Losses losses{next_->number - cursor->number, cursor->error, unheard_ == next_};
+LossCount LossLog::take_from(const Cursor& cursor) {
+  LossCount losses{next_->number - cursor->number, cursor->error, unheard_ == next_};
   unheard_ = next_;
   take_unseen();
   return losses;

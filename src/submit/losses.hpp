@@ -25,7 +25,7 @@ struct LossListener {
   Caller::Pointer named;
 };
 
-struct Losses {
+struct LossCount {
   std::uint64_t count = 0;
   std::optional<Error> first{};
   bool repeated = false;  // Some flush has reported them all before.
@@ -55,15 +55,15 @@ class LossLog {
   void meet(Caller& caller);
 
   // Hands over the losses of which that caller has yet to hear.
-  Losses take(Caller& caller);
+  LossCount take(Caller& caller);
   // The same for a close, but without those that have been dealt with.
-  Losses take_last(Caller& caller);
+  LossCount take_last(Caller& caller);
   // Where the next loss will be.
   std::shared_ptr<const LossEntry> mark() const { return next_; }
   // All from that mark on, whoever has heard of them.
-  Losses take_since(const std::shared_ptr<const LossEntry>& mark, Caller& caller);
+  LossCount take_since(const std::shared_ptr<const LossEntry>& mark, Caller& caller);
   // Those that no flush has reported, and whose receipts nobody has read.
-  Losses take_unseen();
+  LossCount take_unseen();
   // From now on a new caller is spared the losses of which any has heard.
   void forget_heard();
 
@@ -88,12 +88,12 @@ class LossLog {
   Cursor& cursor_in(Cursors& cursors) const;
   void note_untold(std::uint64_t sender, const Cursor& loss);
   void note_told(std::uint64_t sender);
-  Losses take_from(const Cursor& cursor);
+  LossCount take_from(const Cursor& cursor);
 
   std::shared_ptr<Entry> next_ = std::make_shared<Entry>();
   const Cursor key_ = std::make_shared<Entry>();  // No cursor stands at it, so it ends with this log.
   Cursor unheard_ = next_;
-  Losses unseen_;
+  LossCount unseen_;
   std::uint64_t last_met_ = 0;                    // The serial of a caller that has a cursor.
   std::uint64_t unseen_from_ = 0;                 // The number of the first loss that it may count.
   std::map<std::uint64_t, Untold> untold_;        // By sender.

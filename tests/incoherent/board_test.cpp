@@ -22,7 +22,7 @@ class IncoherentBoard : public TwoHosts {
     western.occupy(kWestSeat, life, process_of(life));
   }
   void expect_a_whole_occupant() const {
-    const Attachment seen = eastern.occupant(kWestSeat);
+    const Attacher seen = eastern.occupant(kWestSeat);
     EXPECT_TRUE(seen.life == 0 || seen.process == process_of(seen.life)) << seen.life;
   }
 

@@ -73,7 +73,7 @@ std::uint64_t presence_note(const Medium& medium, Life life, const ProcessName& 
   return hash(std::span(&process, 1), hash(std::span(words))) | 1;
 }
 
-bool is_repair_life(Life life, const Attachment& of) {
+bool is_repair_life(Life life, const Attacher& of) {
   return !of.detached && life % kLifeStep != 0 && of.life == (life / kLifeStep + 1) * kLifeStep;
 }
 
@@ -122,7 +122,7 @@ std::unique_ptr<Fabric> DirectPool::attach(Seat seat, Life life) {
   if (requested.is(Errc::corrupt) && has_a_sound_request(board_, here)) return nullptr;
   file_.admit(life, requested.value().life);
   if (board_.owner(seat) != here) return nullptr;
-  if (const Attachment peer = board_.occupant(seat);
+  if (const Attacher peer = board_.occupant(seat);
       is_repair_life(life, peer) && SeatedFabric::is_here(file_, seat, peer.life))
     return std::make_unique<SeatedFabric>(file_, board_, seat, life, nullptr);
   require_neighbours_in_reach();
@@ -185,7 +185,7 @@ void DirectPool::revoke(Seat seat, Revocation revocation) {
   if (own_seat && revocation.cause == Cause::reformatted) end_job_in(seat, revocation, kNever);
   // A joiner that has not seen the request would write its seat over the next pool's control plane.
   const bool no_joiner = revocation.life != kRetiredLife || fence_joiner(seat, own_seat);
-  const Attachment occupant = board_.occupant(seat);
+  const Attacher occupant = board_.occupant(seat);
   if (is_repair_life(revocation.life, occupant) && !board_.open_stores(seat).repairers().empty() &&
       !(own_seat &&
         unless_short([&] { return stalled_repairs_.stop(seat, occupant.process, revocation.life); }))) {
@@ -254,7 +254,7 @@ void DirectPool::require_neighbours_in_reach() const {
   const ProcessName self = this_process();
   bool reached_one = false;
   for (Seat seat = first; seat < end; ++seat) {
-    const Attachment occupant = board_.occupant(seat);
+    const Attacher occupant = board_.occupant(seat);
     const ProcessName& other = occupant.process;
     const bool vouched_for = reached_one && other.kernel == self.kernel && other.clock == self.clock;
     if (other == self || vouched_for || vacated(seat, occupant, kRetiredLife) || has_gone(seat, occupant))
@@ -269,7 +269,7 @@ void DirectPool::require_neighbours_in_reach() const {
 }
 
 // While the host's pulse goes on, there is nothing to wait for.
-bool DirectPool::goes_soon(Seat seat, const Attachment& occupant) const {
+bool DirectPool::goes_soon(Seat seat, const Attacher& occupant) const {
   if (!showed_presence_here(seat, occupant)) return false;
   const auto gone = [&] {
     return has_gone(seat, occupant) || vacated(seat, board_.occupant(seat), occupant.life);
@@ -286,7 +286,7 @@ void DirectPool::require_only_machine_of_host() {
   const std::uint64_t boot = this_process().boot;
   bool restarted = false;
   for (Seat seat = first; seat < end; ++seat) {
-    const Attachment occupant = board_.occupant(seat);
+    const Attacher occupant = board_.occupant(seat);
     restarted |= occupant.process.boot != boot && !vacated(seat, occupant, kRetiredLife);
   }
   if (restarted && try_for(kPulsePatience, [&, before = board_.pulse()] {
@@ -304,11 +304,11 @@ bool DirectPool::has_exited(ProcessFate fate) const {
 }
 
 // Unlike its number, an occupant's presence can be looked for from any namespace of its kernel.
-bool DirectPool::has_gone(Seat seat, const Attachment& occupant) const {
+bool DirectPool::has_gone(Seat seat, const Attacher& occupant) const {
   return showed_presence_here(seat, occupant) && Presence::is_absent(file_.medium(), seat);
 }
 
-bool DirectPool::showed_presence_here(Seat seat, const Attachment& occupant) const {
+bool DirectPool::showed_presence_here(Seat seat, const Attacher& occupant) const {
   return SeatLatch(file_, seat).note().presence ==
              presence_note(file_.medium(), occupant.life, occupant.process) &&
          occupant.process.boot == this_process().boot;
@@ -320,7 +320,7 @@ std::unique_ptr<Presence> DirectPool::take_seat(Seat seat, Life life) {
   ProcessName self = this_process();
   self.machine = this_machine().word();
   if (!latch.try_take(self) || board_.read(Stage::requested, seat).life == kRetiredLife) return nullptr;
-  const Attachment last = board_.occupant(seat);
+  const Attacher last = board_.occupant(seat);
   const Life revoked = revoked_through(seat);
   if (last.life > revoked) {
     // A joiner that died before it was seen would otherwise keep the seat for ever.
@@ -337,7 +337,7 @@ std::unique_ptr<Presence> DirectPool::take_seat(Seat seat, Life life) {
 }
 
 // Whether none of the seat's lives up to `through` is attached.
-bool DirectPool::vacated(Seat seat, const Attachment& occupant, Life through) const {
+bool DirectPool::vacated(Seat seat, const Attacher& occupant, Life through) const {
   return occupant.detached || occupant.life > through ||
          board_.read(Stage::completed, seat, Damage::is_skipped).life >= occupant.life;
 }
@@ -346,7 +346,7 @@ bool DirectPool::vacated(Seat seat, const Attachment& occupant, Life through) co
 // joiner stamps the file before it takes a seat, so the stamp is read after the seat. Format 1 stamped
 // nothing, and its files are taken for copies only while the process may live.
 bool DirectPool::taken_in_original(Seat seat) const {
-  const Attachment occupant = board_.occupant(seat);
+  const Attacher occupant = board_.occupant(seat);
   if (vacated(seat, occupant, kRetiredLife) && !SeatLatch(file_, seat).taken()) return false;
   return may_be_backup(file_.medium()) ||
          (is_copy(file_.medium()) && fate_of(occupant.process) != ProcessFate::exited);
@@ -359,7 +359,7 @@ bool DirectPool::fence_joiner(Seat seat, bool own_seat) const {
   return !latch.taken();
 }
 
-bool DirectPool::fence_process(Seat seat, const Attachment& occupant, Cause cause) const {
+bool DirectPool::fence_process(Seat seat, const Attacher& occupant, Cause cause) const {
   if (occupant.process == this_process()) {
     while (!SeatedFabric::quiet(file_, seat, occupant.life)) system_platform().yield();
     return true;
@@ -382,7 +382,7 @@ void DirectPool::end_former_lives() {
   const ProcessName self = this_process();
   const auto [first, end] = board_.seats_of(board_.require_here());
   for (Seat seat = first; seat < end; ++seat) {
-    const Attachment occupant = board_.occupant(seat);
+    const Attacher occupant = board_.occupant(seat);
     if (occupant.process != self || vacated(seat, occupant, kRetiredLife)) continue;
     if (SeatLatch(file_, seat).note().program == this_program()) continue;
     board_.open_stores(seat).write_back(file_);
@@ -407,7 +407,7 @@ void DirectPool::start_fencer() {
 // The host that asks cannot end what a `fablock run` has started here. False while the revocation must
 // wait: for proof that the job has ended or, on an operator's word, only for what has been killed.
 bool DirectPool::end_job_in(Seat seat, const Revocation& request, Time deadline) const {
-  const Attachment occupant = board_.occupant(seat);
+  const Attacher occupant = board_.occupant(seat);
   const ProcessName& keeper = occupant.process;
   if (request.cause == Cause::left || vacated(seat, occupant, request.life) || taken_in_original(seat))
     return true;
@@ -432,7 +432,7 @@ bool DirectPool::end_job_in(Seat seat, const Revocation& request, Time deadline)
 }
 
 Revocation DirectPool::escalated(Seat seat, const Revocation& request) {
-  const Attachment occupant = board_.occupant(seat);
+  const Attacher occupant = board_.occupant(seat);
   const bool stuck = is_repair_life(request.life, occupant) &&
                      !SeatedFabric::is_here(file_, seat, occupant.life) &&
                      stalled_repairs_.needs_a_kill(seat, request.life);

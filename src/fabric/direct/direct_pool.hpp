@@ -30,17 +30,17 @@ class DirectPool final : public FilePool {
  private:
   void upgrade();
   void require_neighbours_in_reach() const;
-  bool goes_soon(Seat seat, const Attachment& occupant) const;
+  bool goes_soon(Seat seat, const Attacher& occupant) const;
   void require_only_machine_of_host();
   bool has_exited(ProcessFate fate) const;
-  bool has_gone(Seat seat, const Attachment& occupant) const;
-  bool showed_presence_here(Seat seat, const Attachment& occupant) const;
+  bool has_gone(Seat seat, const Attacher& occupant) const;
+  bool showed_presence_here(Seat seat, const Attacher& occupant) const;
   // Null if it is taken.
   std::unique_ptr<Presence> take_seat(Seat seat, Life life);
-  bool vacated(Seat seat, const Attachment& occupant, Life through) const;
+  bool vacated(Seat seat, const Attacher& occupant, Life through) const;
   bool taken_in_original(Seat seat) const;
   bool fence_joiner(Seat seat, bool own_seat) const;
-  bool fence_process(Seat seat, const Attachment& occupant, Cause cause) const;
+  bool fence_process(Seat seat, const Attacher& occupant, Cause cause) const;
   void end_former_lives();
   void start_fencer();
   bool end_job_in(Seat seat, const Revocation& request, Time deadline) const;

@@ -218,7 +218,7 @@ bool HostBoard::closed_here(Seat seat, Life life) const {
 }
 
 // The life is read on both sides of the name, so that the two belong together.
-Attachment HostBoard::occupant(Seat seat) const {
+Attacher HostBoard::occupant(Seat seat) const {
   const AttachmentLine& line = occupants_[seat];
   for (;;) {
     const std::uint64_t word = refreshed(line).life;

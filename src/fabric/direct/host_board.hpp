@@ -20,7 +20,7 @@ inline constexpr Host kMaxHosts = 64;
 void check_hosts(const PoolSpec& spec, const std::vector<std::string>& hosts);
 
 // The process that last attached to a seat.
-struct Attachment {
+struct Attacher {
   Life life = 0;
   bool detached = false;
   ProcessName process;
@@ -69,7 +69,7 @@ class HostBoard {
   // The word that closed_here() goes by.
   const RevocationWord& request_here(Seat seat) const { return row(owner(seat), Stage::requested)[seat]; }
 
-  Attachment occupant(Seat seat) const;
+  Attacher occupant(Seat seat) const;
   // For the holder of the seat's latch.
   void occupy(Seat seat, Life life, const ProcessName& process) const;
   void detach(Seat seat, Life life) const;

@@ -122,7 +122,7 @@ void RowQueue::take_out(Lock& lock, const std::shared_ptr<Job>& job, const Error
   for (ColumnQueue* column : columns) move_on(lock, *column, now);
 }
 
-Losses RowQueue::close(const Error& error) {
+LossCount RowQueue::close(const Error& error) {
   decltype(columns_) columns;  // They go once the mutex has been let go.
   Lock lock(context_.mutex);
   for_each_column([&](ColumnQueue& column) {

@@ -64,7 +64,7 @@ class RowQueue final : public RowSource {
   // Ends a submission with that error, unless it is being committed or settled.
   void cancel(const std::shared_ptr<Job>& job, const Error& error);
   // Once the paths have closed: ends every job that is left. Gives the losses that nobody has heard of.
-  Losses close(const Error& error);
+  LossCount close(const Error& error);
 
   Backlog backlog;
 
