@@ -47,6 +47,8 @@ void write(const Member& member, Change& change, std::span<Deletion* const> dele
               change.edit_line(state_line(layout, entry.index)));
   }
   member.fabric.fence();
+  for (const Deletion* deletion : deletions)
+    persist_deletion(member.pool, member.fabric, layout, deletion->entry);
   change.write();
 }
 

@@ -1,6 +1,7 @@
 // Wiping bytes that nobody may see again, and giving their space back.
 #pragma once
 
+#include "catalogue/lines.hpp"
 #include "region/layout.hpp"
 
 namespace fablock::detail {
@@ -11,6 +12,12 @@ AddressRange next_written(Pool& pool, Fabric& fabric, AddressRange within);
 // Makes whole lines of one stripe's data zeros, through the fabric, so that a revocation stops it. A fence
 // finishes it.
 void erase(Pool& pool, Fabric& fabric, AddressRange range);
+
+// Waits until a file's disk has the parts of the lock table that describe that domain.
+void persist_table(Pool& pool, Fabric& fabric, const Layout& layout, DomainIndex index);
+// For a deleted and erased domain, before its pages are free. Otherwise a loss of power could give its bytes
+// to their next domain, or bring it back with that domain's.
+void persist_deletion(Pool& pool, Fabric& fabric, const Layout& layout, const DomainEntry& entry);
 
 // The pages that hold the first `bytes` of the extent.
 AddressRange first_pages(const Extent& extent, std::uint64_t bytes);

@@ -346,8 +346,8 @@ ScannedColumn RestoredColumn::scanned() const { return {ring_, bounds(), damaged
 
 void RestoredColumn::end_phase(Epoch epoch) {
   replace_record(ring_.fabric, ring_.layout, entry().index, epoch, cargo_);
-  // The log of cuts knows nothing of withdrawn rows.
-  line_.horizon = split_.empty() ? std::min(line_.horizon, epoch) : epoch;
+  // The log of cuts knows nothing of withdrawn or damaged rows.
+  line_.horizon = split_.empty() && damaged_.empty() ? std::min(line_.horizon, epoch) : epoch;
   line_.erasing = false;
   ring_.write_head_line(line_);
   for (const auto& [at, row] : split_) withdraw_trailer(ring_, at, row.header);

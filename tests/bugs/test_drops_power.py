@@ -1,6 +1,4 @@
 """A dataset's drop, and then a loss of power on a real disk."""
-import os
-
 import fablock
 import pytest
 
@@ -21,8 +19,7 @@ def dataset_after_power_loss(scene, on_disk, afterwards):
     volume.write_back()
     worker.run(afterwards)
     worker.process.pause()
-    with open(volume.folder / "other", "w") as other:
-        os.fsync(other.fileno())
+    volume.commit_journal()
     volume.drop_out()
     worker.process.end()
     volume.remount()

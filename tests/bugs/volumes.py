@@ -55,6 +55,17 @@ class Volume:
         """As the kernel does by itself, which tells no program of a failure."""
         subprocess.run(["sync", "--file-system", self.folder], capture_output=True)
 
+    def write_back_pages(self, path, start, end):
+        """Only those bytes of the file, and not the file system's journal."""
+        wait_write_and_wait = 7
+        with open(path, "rb") as file:
+            assert ctypes.CDLL(None).sync_file_range(
+                file.fileno(), ctypes.c_int64(start), ctypes.c_int64(end - start), wait_write_and_wait) == 0
+
+    def commit_journal(self):
+        with open(self.folder / "other", "w") as other:
+            os.fsync(other.fileno())
+
     def refuse_new_pages(self, path):
         """The volume has no room for any page of that file which has not been written yet."""
         run("fallocate", "--length", os.path.getsize(path), path)
