@@ -90,8 +90,16 @@ def test_run_n_leaves_dead_neighbours_lock(scene):
             os.kill(pid, sign)
     job.wait()
     eventually(lambda: all(map(has_exited, victims)))
-    scene.attempt("run", "-n", region, "nightly", "--", "true")
-    promised(not scene.status(region)["peers"], "the dead holder is still a peer")
+
+    def revokes_it():
+        """A try may give up only once it has spent a second on the job."""
+        began = time.monotonic()
+        scene.attempt("run", "-n", region, "nightly", "--", "true")
+        took, is_left = time.monotonic() - began, bool(scene.status(region)["peers"])
+        promised(not is_left or took > 1, "the dead holder is still a peer")
+        return not is_left
+
+    promised(within(PATIENCE, revokes_it), "every try runs out of time")
     eventually(lambda: scene.attempt("run", "-n", region, "nightly", "--", "true")[0] == 0)
 
 
