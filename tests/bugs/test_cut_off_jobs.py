@@ -12,7 +12,7 @@ from known import promised
 from mirrors import Mirrors
 from scene import FABLOCK, PATIENCE, eventually, within
 from servers import Relay, Server
-from test_wrapped_jobs import kill_every_fablock_of
+from test_wrapped_jobs import is_frozen, kill_every_fablock_of
 
 FREEZERS = "/sys/fs/cgroup/freezer"
 
@@ -60,9 +60,9 @@ def test_inner_keeper_thaws_frozen_job(scene):
     job, command = nested(scene, outer.url, inner.url, inner_lease=6)
     freeze(job, inner, "inner")
     freeze(job, outer, "outer")
-    eventually(lambda: state_of(command) == "T")
+    eventually(lambda: is_frozen(command))
     inner.mend()
-    thawed = within(4, lambda: state_of(command) != "T")
+    thawed = within(4, lambda: not is_frozen(command))
     outer.mend()
     job.finish(stdin=b"\n")
     promised(not thawed, "the command did not stay frozen")
@@ -126,7 +126,7 @@ def test_full_stderr_keeps_killed_jobs_lock(scene):
     command = int(job.hear())
     eventually(lambda: not select.select([], [writer], [], 0)[1] and state_of(command) == "S")
     relay.cut()
-    eventually(lambda: state_of(command) == "T")
+    eventually(lambda: is_frozen(command))
     relay.mend()
     job.end()
     promised(within(PATIENCE, lambda: state_of(command) in "XZ"), "the command is still there")

@@ -268,6 +268,11 @@ def test_with_many_locks_takes_quadratic_time(scene):
             return time.thread_time() - began
         domains = table.domains([f"d{n}" for n in range(65536)])
     """)
-    few, many = (min(peer.run(f"processor_time_of_a_block({count})") for _ in range(3))
-                 for count in (4096, 65536))
+
+    def processor_time(count):
+        """Taking the locks is seconds of work, so only the runner's watchdog limits the real time."""
+        assert peer.attempt(f"processor_time_of_a_block({count})", None) == "done", peer.value
+        return peer.value
+
+    few, many = (min(processor_time(count) for _ in range(3)) for count in (4096, 65536))
     promised(many < 16 * 3 * few, f"16 times as many locks took {many / few:.0f} times as long")

@@ -7,7 +7,7 @@ import signal
 
 import pytest
 
-from cgroups import needs_cgroups
+from cgroups import cgroup_of, needs_cgroups
 from known import known_bug, needs_program, promised, works
 from peers import STUCK
 from scene import FABLOCK, PATIENCE, eventually, within
@@ -22,6 +22,20 @@ def state_of(pid):
         return pathlib.Path(f"/proc/{pid}/stat").read_text().rpartition(") ")[2][0]
     except (FileNotFoundError, ProcessLookupError):
         return "X"
+
+
+def is_frozen(pid):
+    """One that is slow to act on its SIGSTOP is held as it is, by the keeper's tracer or its cgroup."""
+    with contextlib.suppress(FileNotFoundError, ProcessLookupError):
+        if is_pending(signal.SIGSTOP, pid) and (group := cgroup_of(pid)):
+            if "frozen 1" in (group / "cgroup.events").read_text():
+                return True
+    return state_of(pid) in "Tt"
+
+
+def is_pending(sign, pid):
+    status = pathlib.Path(f"/proc/{pid}/status").read_text()
+    return int(re.search(r"^ShdPnd:\s+(\w+)", status, re.MULTILINE)[1], 16) >> sign - 1 & 1
 
 
 def family(pid):
@@ -105,9 +119,9 @@ def numbers_from(job):
 
 def freeze_and_thaw(relay, commands):
     relay.cut()
-    eventually(lambda: all(state_of(command) == "T" for command in commands))
+    eventually(lambda: all(map(is_frozen, commands)))
     relay.mend()
-    eventually(lambda: all(state_of(command) != "T" for command in commands))
+    eventually(lambda: not any(map(is_frozen, commands)))
 
 
 @pytest.mark.skipif(not works("runuser", "-u", "nobody", "--", "true"), reason="needs runuser, as root")
@@ -136,7 +150,7 @@ def test_late_thaw_revokes_commands_peer(scene):
         return int(re.search(r"^voluntary_ctxt_switches:\s+(\d+)", status, re.MULTILINE)[1])
 
     relay.cut()
-    eventually(lambda: state_of(command) == "T")
+    eventually(lambda: is_frozen(command))
     before = looks()
     promised(within(PATIENCE / 2, lambda: looks() > before + 200), "it hardly looks")
     relay.mend()
@@ -150,17 +164,12 @@ def job_under_script(scene):
     return relay, job, *numbers_from(job)
 
 
-def has_news_of_a_child(pid):
-    status = pathlib.Path(f"/proc/{pid}/status").read_text()
-    return int(re.search(r"^ShdPnd:\s+(\w+)", status, re.MULTILINE)[1], 16) >> signal.SIGCHLD - 1 & 1
-
-
 @needs_program("script")
 def test_thaw_leaves_script_stopped(scene):
     """script(1) finds the SIGCHLD of its child's stop after the thaw, whatever the order of the stops."""
     relay, job, script, worker = job_under_script(scene)
     freeze_and_thaw(relay, [worker])
-    eventually(lambda: state_of(worker) == "S" and not has_news_of_a_child(script))
+    eventually(lambda: state_of(worker) == "S" and not is_pending(signal.SIGCHLD, script))
     os.kill(worker, signal.SIGKILL)
     promised(within(PATIENCE / 2, lambda: job.poll() is not None), "the job never ends")
 
@@ -171,7 +180,7 @@ def test_script_misses_exit_at_thaw(scene):
     """The SIGCHLD of its child's end is merged into that of the stop, which it has yet to read."""
     relay, job, _, worker = job_under_script(scene)
     relay.cut()
-    eventually(lambda: state_of(worker) == "T")
+    eventually(lambda: is_frozen(worker))
     os.kill(worker, signal.SIGKILL)
     relay.mend()
     promised(within(STUCK, lambda: job.poll() is not None), "the job never ends")
@@ -186,5 +195,5 @@ def test_outer_thaw_runs_inner_frozen_job(scene):
     inner.cut()
     while "the lock on inner is in doubt" not in job.hear():
         pass
-    eventually(lambda: state_of(parent) == "T")
-    promised(not within(2, lambda: state_of(parent) != "T"), "the command runs while its lock is in doubt")
+    eventually(lambda: is_frozen(parent))
+    promised(not within(2, lambda: not is_frozen(parent)), "the command runs while its lock is in doubt")
