@@ -15,3 +15,5 @@ Found by a model that recorded the core under faults.
 **Test.** `UnwrittenPages.PowerLossHalvesRowForTwoColumns` requires the names, and is an expected failure for the half row.
 
 **What is left.** Zeros from a page that was never written and zeros from an erasure look alike. Syncing the head line before an erasure would tell them apart after a loss of power, at the price of a sync for each drop by path. It would not in a file that `cp` read during a drop, whose head is older than its rows too. And that sync forces out the page of the lock's record ahead of the rows that it commits, which is the very state that halves a row.
+
+One more rule was weighed, and not built: an erasure goes forwards, so damage that starts in mid-page, just after an intact row, would count as lost. But a copy, or the disk's own read of a page, can be overtaken by the erasure within that page. The rule would then take out synced rows again, and it would miss every loss that starts with a page.

@@ -65,11 +65,14 @@ std::vector<Block> whole_appends(const Store& store, std::vector<Block> blocks) 
     if (!follows) {
       kept.resize(whole);
       // Only a drop may have taken the start of an append.
-      if (block.continues &&
-          (!kept.empty() || block.first_row > store.read_first_row_if_intact().value_or(block.first_row)))
-        continue;
+      if (block.continues) {
+        const std::optional<RowNumber> first_row = store.read_first_row_if_intact();
+        if (first_row ? block.first_row > *first_row : !kept.empty()) continue;
+      }
       if (!kept.empty() && (block.commit < kept.back().commit || block.first_row < kept.back().end_row()))
         continue;
+      // That drop took the earlier blocks too, though the disk may still have some.
+      if (block.continues) kept.resize(whole = 0);
     }
     if (!kept.emplace_back(std::move(block)).continued) whole = kept.size();
   }

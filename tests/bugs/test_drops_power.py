@@ -46,6 +46,20 @@ def test_half_dropped_append_loses_synced_rows(scene):
     promised(first < 200_000 and rows >= 240_000 - first, f"{rows} rows are left, from {first}")
 
 
+def test_small_block_makes_restore_take_synced_append(scene):
+    """The same behind a dropped block that shares the heads' page, and so is still on the disk."""
+    events = dataset_after_power_loss(scene, """
+        events.keep(bytes=2 << 20)
+        events.append((-2,)), events.append((-1,)), events.drop_before(1)
+        events.submit_many([(id,) for id in range(240_000)]).wait()
+    """, """
+        events.submit_many([(id,) for id in range(240_000, 340_000)]).wait()
+        assert 2 < events.bounds()[0] < 200_000
+    """)
+    first, rows = events.bounds()[0], len(events.snapshot())
+    promised(first < 200_000 and rows >= 240_002 - first, f"{rows} rows are left, from {first}")
+
+
 def test_retried_drop_erases_synced_rows(scene):
     volume = Volume(scene)
     region = scene.region(name="volume/region", peers=4, domains=4, size="48M")
