@@ -91,6 +91,7 @@ std::uint64_t lines_used(const Ring& ring, const Bounds& bounds) {
   if (distance <= ring.capacity() || !may_have_gaps(bounds.head, bounds.tail)) return distance;
   if (ring.capacity() == 0) return 0;
   if (distance % ring.capacity() != 0) return distance % ring.capacity();
+  if (distance % stride(ring) == ring.capacity()) return ring.capacity();  // The first row may be damaged.
   return identify(ring, bounds.head, bounds.tail, line_at(ring, bounds.head)) ? ring.capacity() : 0;
 }
 

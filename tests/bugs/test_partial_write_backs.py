@@ -1,4 +1,5 @@
 """A loss of power after the kernel has written back only some of a region's pages."""
+import contextlib
 import pathlib
 
 import fablock
@@ -69,6 +70,19 @@ def test_settle_confirms_lost_row_after_truncation(scene):
         promised(table.settle(token) == survived, "a row that nobody could read was confirmed")
     except fablock.Truncated:
         pass
+
+
+def test_full_restored_column_overwrites_confirmed_rows(scene):
+    outage = Outage(scene, "events = table.column('events', 16384)")
+    outage.worker.run("for _ in range(10): events.append(b'EARLY')")
+    outage.stored = pathlib.Path(outage.region).read_bytes()
+    events, confirmed = outage.strike(0, outage.page_of(b"EARLY")).column("events"), []
+    with contextlib.suppress(fablock.errors.ColumnFull):
+        for row in (b"row %d" % number for number in range(1000)):
+            events.append(row)
+            confirmed.append(row)
+    found = [row for row in map(bytes, events.read(skip_damage=True)) if row != b"EARLY"]
+    promised(found == confirmed and len(found) > 200, f"{len(found)} of {len(confirmed)} rows are there")
 
 
 @known_bug(steady=False)

@@ -1,8 +1,8 @@
 """A leader whose guard is unlocked by a watcher of its loss, or while that watcher is at work."""
 import pytest
 
-from known import promised, promised_outcome
-from peers import Peer
+from known import known_bug, promised, promised_outcome
+from peers import STUCK, Peer
 from servers import Relay, Server
 
 STEP_DOWN = """
@@ -114,3 +114,19 @@ def test_unlock_deadlocks_with_loss_callback(scene):
     link.mend()
     leader.say()
     promised(leader.hear() == "unlocked", "the unlock and the callback wait for each other")
+
+
+@known_bug(steady=False)
+def test_handlers_append_deadlocks_in_unlock(scene):
+    """It shows only if the signal comes inside the unlock."""
+    link = cuttable_link(scene)
+    leader = watched_leader(scene, link.url).holding("leader")
+    link.cut()
+    leader.begin("""
+        import signal
+        signal.signal(signal.SIGALRM, lambda *_: (os.write(1, b"handling\\n"), plans.append(b"stopping")))
+        signal.setitimer(signal.ITIMER_REAL, 0.3)
+        guard.unlock()
+    """).process.hear()
+    link.mend()
+    promised(leader.process.hear(STUCK) is not None, "the handler waits for its own thread's unlock")
