@@ -162,6 +162,12 @@ std::shared_ptr<Tenure> Peer::await_tenure(Time deadline, bool tells) {
     const std::uint32_t ticket = tenure_changed_.ticket();
     {
       std::unique_lock lock(mutex_);
+      // The keeper would find that out only at its next try.
+      if (failure_ && failure_->code() == Errc::bad_region && rejoin_ && identity_.life != 0 && !leaving_ &&
+          has_its_path_back(*pool_)) {
+        failure_.reset();
+        wake_keeper_.raise();
+      }
       if (std::exchange(untold_, std::nullopt) && tells) {
         constexpr std::string_view kLost = "this peer was revoked and has lost its locks";
         // A full disk only delays the next life.
@@ -254,8 +260,10 @@ void Peer::keep() {
 // Pauses before another try. False if no try can succeed.
 bool Peer::wait_out(const Error& error) {
   // Calls fail while a word server or the kernel refuses, but the right disk, a descriptor or room may come.
+  // So may the link or the name by which the file was opened.
   const Errc code = error.code();
-  const bool refused = (code == Errc::refused || code == Errc::system || code == Errc::no_space) && rejoin_;
+  const bool refused = rejoin_ && (code == Errc::refused || code == Errc::system || code == Errc::no_space ||
+                                   awaits_its_path(*present_pool_));
   if (!refused && !may_pass(code)) return false;
   tell_callers(refused ? std::optional(error) : std::nullopt);
   pause(refused ? with_jitter(platform_, kRetryAfterRefusal) : between_tries_.next(platform_, kLongestRetry));
@@ -268,6 +276,10 @@ void Peer::renew_pool() {
 
 void Peer::live_one_life() {
   renew_pool();
+  if (has_its_path_back(*present_pool_)) {
+    tell_callers(std::nullopt);
+    resume(*present_pool_);
+  }
   const Identity last = identity();
   const Seat first = last.life != 0 ? last.seat : static_cast<Seat>(platform_.random() % layout_.seats());
   const Occupant me{.process = platform_.process(), .host = host_, .lifeline = platform_.lifeline()};

@@ -5,7 +5,7 @@ import subprocess
 
 import pytest
 
-from known import known_bug, promised, promised_outcome
+from known import promised, promised_outcome
 from peers import Peer
 from scene import eventually
 from servers import Server
@@ -124,7 +124,6 @@ def test_overwritten_file_still_confirms(scene, source, options):
     eventually(lambda: "written over" in server.said())
 
 
-@known_bug
 def test_relinked_path_ends_every_table(scene):
     """The path leads nowhere for one call, and then to the same file again."""
     name = os.path.basename(scene.region())
@@ -135,3 +134,43 @@ def test_relinked_path_ends_every_table(scene):
     peer.attempt("events.append(b'meanwhile')")
     link.symlink_to(scene.folder)
     promised("done" in [peer.attempt("events.append(b'row', timeout=10)") for _ in range(2)], peer.value)
+
+
+def await_refusal(peer):
+    eventually(lambda: peer.attempt("events.append(b'meanwhile')") == "BadRegion")
+
+
+@pytest.mark.parametrize("backend", ["shim", "direct"])
+def test_a_table_rejoins_without_its_locks_once_its_file_is_moved_back(scene, backend):
+    (scene.folder / "live").mkdir()
+    peer = Peer(scene, region := scene.region("--fabric", backend, **SMALL), lease=600)
+    peer.run("events = table.column('events'); events.append(b'before'); guard = table.lock('job')")
+    os.rename(region, f"{region}.aside")
+    promised(peer.attempt("guard.check()") == "Revoked", peer.value)
+    peer.attempt("guard.unlock()")
+    await_refusal(peer)
+    os.rename(f"{region}.aside", region)
+    promised(peer.attempt("events.append(b'after')") == "done", peer.value)
+    assert peer.run("table.lock('job').dirty")
+    assert scene.fablock("cat", region, "events") == "beforeafter"
+
+
+def test_a_table_stays_ended_if_another_region_had_its_path_meanwhile(scene):
+    (scene.folder / "live").mkdir()
+    peer = Peer(scene, region := scene.region(**SMALL), lease=600)
+    peer.run("events = table.column('events')")
+    os.rename(region, f"{region}.aside")
+    await_refusal(peer)
+    scene.fablock("append", scene.region(**SMALL), "events", stdin="row")
+    os.rename(f"{region}.aside", region)
+    promised(peer.attempt("events.append(b'after')") == "BadRegion", peer.value)
+
+
+def test_a_table_outlasts_the_folder_that_its_path_climbed_out_of(scene):
+    name = os.path.basename(scene.region())
+    (start := scene.folder / "start").mkdir()
+    peer = Peer(scene)
+    peer.run(f"os.chdir({str(start)!r}); table = fablock.Table('../{name}', lease=600); os.chdir('/')")
+    peer.run("events = table.column('events')")
+    start.rmdir()
+    promised(peer.attempt("events.append(b'row')") == "done", peer.value)

@@ -71,6 +71,17 @@ std::string btrfs_name(int descriptor) {
   return name;
 }
 
+// The folders that ".." leaves may be removed without harm. Later links stay, since they may be redirected.
+std::filesystem::path without_steps_up(const std::filesystem::path& path) {
+  const std::size_t last = path.native().rfind("/../");
+  if (last == std::string::npos) return path;
+  const std::size_t rest = path.native().find_first_not_of('/', last + 3);
+  if (rest == std::string::npos) return path;
+  std::error_code unknown;
+  const std::filesystem::path folder = std::filesystem::canonical(path.native().substr(0, rest), unknown);
+  return unknown ? path : folder / path.native().substr(rest);
+}
+
 std::pair<dev_t, ino_t> root_folder() {
   struct stat root {};
   std::ignore = stat("/", &root);
@@ -99,7 +110,7 @@ DaxGeometry read_dax_geometry(const std::filesystem::path& folder) {
 Medium::Medium(std::string path, Intent intent, int flags)
     : path_(std::move(path)), intent_(intent), descriptor_(open_medium(path_, intent, flags)) {
   if (!descriptor_ && errno != EISDIR) fail_errno(path_);
-  absolute_path_ = std::filesystem::absolute(path_);
+  absolute_path_ = without_steps_up(std::filesystem::absolute(path_));
   root_ = root_folder();
   const struct stat found = descriptor_ ? status() : (struct stat){};
   node_ = {found.st_dev, found.st_ino};

@@ -24,6 +24,10 @@ Duration coarse_now() {
   return std::chrono::seconds(now.tv_sec) + Duration(now.tv_nsec);
 }
 
+[[noreturn]] void fail_replaced(const Medium& medium, Errc code) {
+  fail(code, medium.path(), " was deleted, moved or replaced while it was open");
+}
+
 }  // namespace
 
 PoolFile::PoolFile(Medium medium, const Label& label, Use use)
@@ -212,8 +216,7 @@ void PoolFile::count_write(Seat seat) const {
   const bool counted = visits_->count_write(seat);
   witness_.note_write();
   if (is_lost()) fate_ = Fate::lost;
-  if (Fate present = Fate::present; counted || !fate_.compare_exchange_strong(present, Fate::replaced))
-    return;
+  if (counted || !meet(Fate::replaced)) return;
   // Or the writes that are under way could bring the counts of what is there now up to the mark's.
   std::ignore = attempt([&] {
     if (medium_.still_named()) visits_->condemn();
@@ -227,13 +230,9 @@ void PoolFile::require_present(Errc code) const {
     return;
   }
   if (fate_ == Fate::present) {
-    if (const Fate found = look_for_file(); found != Fate::present) fate_ = found;
+    if (const Fate found = look_for_file(); found != Fate::present) meet(found);
   }
-  if (fate_ == Fate::replaced)
-    fail(code, medium_.path(), " was deleted, moved or replaced while it was open");
-  if (fate_ == Fate::restored) fail_restored(medium_, code);
-  if (fate_ == Fate::lost) mapping_.fail_lost(code);
-  if (fate_ == Fate::unsaved) fail_unsaved(medium_, code);
+  require_no_fate(code);
   next_look_ = now + kLookPeriod;
   if (joined_) keep_visits_rising(now);
 }
@@ -245,9 +244,39 @@ void PoolFile::prepare_to_confirm(bool beats) const {
     witness_.await();
   }
   if (InterimStep::take() || !visits_ || medium_.still_named()) return;
-  Fate present = Fate::present;
-  fate_.compare_exchange_strong(present, Fate::replaced);
-  require_present(Errc::revoked);
+  meet(fate_without_path());
+  require_no_fate(Errc::revoked);
+  fail_replaced(medium_, Errc::revoked);  // Another thread has resumed meanwhile.
+}
+
+void PoolFile::require_no_fate(Errc code) const {
+  const Fate fate = fate_;
+  if (fate == Fate::unnamed || fate == Fate::replaced) fail_replaced(medium_, code);
+  if (fate == Fate::restored) fail_restored(medium_, code);
+  if (fate == Fate::lost) mapping_.fail_lost(code);
+  if (fate == Fate::unsaved) fail_unsaved(medium_, code);
+}
+
+// False if the file has met one already that does not end.
+bool PoolFile::meet(Fate fate) const {
+  for (Fate seen = fate_; seen == Fate::present || seen == Fate::unnamed;) {
+    if (fate_.compare_exchange_weak(seen, fate)) return true;
+  }
+  return false;
+}
+
+PoolFile::Fate PoolFile::fate_without_path() const {
+  return medium_.status().st_nlink == 0 ? Fate::replaced : Fate::unnamed;
+}
+
+// Another region may have been used at that path meanwhile, which the marks show.
+void PoolFile::resume() const {
+  const Result<> latest = attempt([&] { visits_.value().require_latest(); });
+  if (latest.is(Errc::bad_region)) meet(Fate::replaced);
+  latest.value();
+  next_look_ = Duration();
+  Fate unnamed = Fate::unnamed;
+  fate_.compare_exchange_strong(unnamed, Fate::present);
 }
 
 bool PoolFile::continues(const PoolFile& lost) const {
@@ -260,7 +289,7 @@ void PoolFile::persist(const std::function<void()>& sync) const {
   run_blocking("fablock-sync", [&] {
     sync();
     if (!joined_ || write_backs_.value().has_lost_nothing()) return;
-    if (fate_ == Fate::present) fate_ = Fate::unsaved;
+    meet(Fate::unsaved);
     fail_unsaved(medium_);
   });
 }
@@ -306,7 +335,8 @@ Revocation PoolFile::decode(std::uint64_t word) const {
 PoolFile::Fate PoolFile::look_for_file() const {
   if (!visits_) return Fate::present;
   if (mapping_.lost()) return Fate::lost;
-  if (!medium_.still_named() || medium_.size() < label_.medium_bytes()) return Fate::replaced;
+  if (medium_.size() < label_.medium_bytes()) return Fate::replaced;
+  if (!medium_.still_named()) return fate_without_path();
   if (is_overtaken()) return mapping_.lost() ? Fate::lost : Fate::restored;
   // A server makes it longer, and takes that back if it then finds a peer.
   if (!joined_ && medium_.size() > label_.medium_bytes()) return Fate::replaced;

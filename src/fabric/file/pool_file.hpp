@@ -116,6 +116,10 @@ class PoolFile {
   // thread that `beats`. It fails with Errc::revoked if the path no longer leads to the file, which only a
   // system call can tell.
   void prepare_to_confirm(bool beats) const;
+  // Whether all that is known to be wrong is that the path led elsewhere, or nowhere, at some look.
+  bool awaits_its_path() const { return fate_ == Fate::unnamed && !is_lost(); }
+  // Ends that, once the life that met it is revoked. It fails for good where a new opening would be refused.
+  void resume() const;
   // Whether the mapping, or that of a mark, has been given up.
   bool is_lost() const { return mapping_.lost() || (visits_ && visits_->lost_a_mark()); }
   // Whether this is the same file and pool as that one, and no older than it was last seen to be.
@@ -132,12 +136,16 @@ class PoolFile {
   bool may_hide_refused_write() const;
 
  private:
-  enum class Fate : std::uint8_t { present, replaced, restored, unsaved, lost };
+  // Only `unnamed` can end: the path does not lead to the file, which still has some name.
+  enum class Fate : std::uint8_t { present, unnamed, replaced, restored, unsaved, lost };
 
   void raise_label(const std::function<void()>& add_checks);
   bool exclude_writers();
   bool is_overtaken() const { return writers_ && writers_->overtaken(); }
   Revocation decode(std::uint64_t word) const;
+  void require_no_fate(Errc code) const;
+  bool meet(Fate fate) const;
+  Fate fate_without_path() const;
   Fate look_for_file() const;
   void keep_visits_rising(Duration now) const;
   bool note_visits(Duration now) const;
