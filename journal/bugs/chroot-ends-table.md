@@ -14,4 +14,4 @@ Found by a model that tested promises 4 and 5.
 
 **Test.** `test_chroot_ends_table`, which also shows that a deletion is still noticed.
 
-**Cost.** One `stat` at each open. Such a program does not notice that the file has been renamed.
+**Cost.** One `stat` at each open. Such a program [does not notice that the file has been renamed](unreadable-path-confirms-after-move.md).

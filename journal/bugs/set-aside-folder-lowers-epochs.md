@@ -15,4 +15,4 @@ I first meant to name it after the path and the mount. That refuses an unrelated
 
 **Cost.** A second page in the state folder for each region and stripe.
 
-**What is left.** A file of format 2 has no id until it is migrated by path, or restored. A container whose host name changes starts this mark anew.
+**What is left.** A file of format 2 has no id until it is migrated by path, or restored. [A mirror whose host name changes](new-host-name-forgets-set-aside-folder.md) starts this mark anew.

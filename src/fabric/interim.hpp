@@ -24,4 +24,18 @@ class InterimStep {
   static inline thread_local constinit bool marked_ = false;
 };
 
+// For a thread that gives out no grant or receipt. While it lives, that thread's complete() does not wait for
+// the WriteWitness. Whoever answers next waits for those writes too.
+class AnswersNobody {
+ public:
+  AnswersNobody() { applies_ = true; }
+  AnswersNobody(const AnswersNobody&) = delete;
+  ~AnswersNobody() { applies_ = false; }
+
+  static bool applies() { return applies_; }
+
+ private:
+  static inline thread_local constinit bool applies_ = false;
+};
+
 }  // namespace fablock::detail

@@ -1,6 +1,7 @@
 #include "reclaim/sweeper.hpp"
 
 #include <algorithm>
+#include "fabric/interim.hpp"
 
 #include "fabric/access.hpp"
 #include "lock/tuning.hpp"
@@ -48,6 +49,7 @@ void Sweeper::stop() {
 }
 
 void Sweeper::run_sweep(Duties& duties) {
+  const AnswersNobody for_others;
   std::unique_ptr<Activity> relief;
   Sweep sweep(locks_, duties, stopping_, [&] { start_relief(relief, duties, 1); });
   const bool releases = &duties == &parts_.front();

@@ -5,7 +5,7 @@ import subprocess
 
 import pytest
 
-from known import promised, promised_outcome
+from known import known_bug, needs_namespaces, needs_root, promised, promised_outcome
 from peers import Peer
 from scene import eventually
 from servers import Server
@@ -174,3 +174,46 @@ def test_a_table_outlasts_the_folder_that_its_path_climbed_out_of(scene):
     peer.run("events = table.column('events')")
     start.rmdir()
     promised(peer.attempt("events.append(b'row')") == "done", peer.value)
+
+
+def in_a_container_with_the_file_mounted(scene, region):
+    (inner := scene.folder / "inner").touch()
+    mounting = "unshare", "--mount", "sh", "-c", f'mount --bind {region} {inner} && exec "$@"', "sh"
+    peer = Peer(scene, inner, inside=mounting, lease=600)
+    peer.run("events = table.column('events'); events.append(b'before')")
+    return peer
+
+
+def expect_no_receipt(peer):
+    outcome = peer.attempt("events.append(b'after')")
+    promised_outcome(outcome, "Revoked", "UnknownOutcome", "BadRegion", bug="done")
+
+
+@needs_namespaces
+@pytest.mark.parametrize("way", ["deleted", "replaced", pytest.param("moved", marks=known_bug())])
+def test_mounted_file_confirms_after_deletion(scene, way):
+    region, other = scene.region(), scene.region(name="other")
+    peer = in_a_container_with_the_file_mounted(scene, region)
+    if way == "deleted":
+        os.unlink(region)
+    else:
+        os.rename(*((other, region) if way == "replaced" else (region, other)))
+    expect_no_receipt(peer)
+
+
+@needs_root
+@pytest.mark.parametrize("moved", ["file", "folder"])
+@pytest.mark.parametrize("confined",
+                         ["os.setuid(61777)", pytest.param("os.chroot('empty')", marks=known_bug())])
+def test_unreadable_path_confirms_after_move(scene, confined, moved):
+    (live := scene.folder / "live").mkdir(0o700)
+    (scene.folder / "empty").mkdir()
+    peer = Peer(scene, region := scene.region(**SMALL), lease=600)
+    peer.run(f"events = table.column('events'); os.chdir({str(scene.folder)!r}); {confined}")
+    peer.run("events.append(b'before')")
+    if moved == "file":
+        os.rename(region, live / "old")
+    else:
+        live.rename(scene.folder / "old")
+        live.mkdir(0o700)
+    expect_no_receipt(peer)

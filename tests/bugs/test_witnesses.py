@@ -2,16 +2,17 @@
 import functools
 import os
 import pathlib
+import re
 import shutil
 import signal
 
 import pytest
 
 from files import copy, peek
-from known import known_bug, needs_root, promised
+from known import known_bug, needs_namespaces, needs_root, promised
 from machines import Machine, empty_the_memory, twins_of
 from peers import Peer
-from scene import eventually, within
+from scene import FABLOCK, eventually, within
 from servers import Server, url_of
 from volumes import fill, needs_volumes, small_disk
 
@@ -272,3 +273,38 @@ def test_killed_restores_note_repeats_epochs(scene, monkeypatch, sync):
     monday.rename(region)
     status, said = scene.attempt("restore", tuesday)
     promised(status != 0 and "--above" in said, "the note among the backups counts")
+
+
+@needs_namespaces
+def test_new_host_name_forgets_set_aside_folder(scene):
+    def in_a_new_container(*arguments):
+        renaming = "unshare", "--uts", "sh", "-c", 'hostname "box$$" && exec "$@"', "sh"
+        return scene.start(*renaming, FABLOCK, *arguments).finish(stdin=b"row")
+
+    (data := scene.folder / "data").mkdir()
+    region = scene.region(name="data/region", **SMALL)
+    assert in_a_new_container("append", region, "events") == (0, "")
+    scene.fablock("backup", region, backup := scene.folder / "backup")
+    old = data.rename(scene.folder / "old")
+    data.mkdir()
+    backup.rename(region)
+    assert in_a_new_container("restore", "--above", "1000", region)[0] == 0
+    assert in_a_new_container("append", region, "events") == (0, "")
+    data.rename(scene.folder / "new")
+    old.rename(data)
+    expect_refused(in_a_new_container("append", region, "events"))
+
+
+def test_sweep_waits_for_state_folder(scene):
+    """A thread sleeps whenever it waits for the one that writes the state folder."""
+    domains = 1000
+    region = scene.region(peers=4, domains=1024, size="64M")
+    holder, survivor = Peer(scene, region, lease=600, rejoin=False), Peer(scene, region, lease=600)
+    holder.run(f"guards = table.lock_all(map(str, range({domains})))")
+    scene.fablock("revoke", region, holder.seat)
+    eventually(lambda: all(revocation["reclaimed"] for revocation in scene.status(region)["revocations"]))
+    tasks = pathlib.Path(f"/proc/{survivor.process.pid}/task").iterdir()
+    statuses = [(task / "status").read_text() for task in tasks]
+    sleeps = sum(int(re.search(r"\nvoluntary_ctxt_switches:\s*(\d+)", status)[1])
+                 for status in statuses if "fablock-sweep" in status)
+    promised(sleeps < domains / 2, sleeps)

@@ -17,6 +17,12 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr std::uint32_t kMirrors = 3;
+constexpr const char* kAnyHost = "/";  // No host has that name.
+
+// Servers may share a home and a path, but not a host's name and a mirror's number too.
+std::string on_this_host(std::optional<std::uint32_t> mirror) {
+  return text(system_platform().host_name(), mirror ? text('/', *mirror) : "");
+}
 
 std::uint64_t place_of(const Medium& medium, const fs::path& mark) {
   const std::array identities{medium.identity(), identity_of(mark.parent_path())};
@@ -226,23 +232,28 @@ std::vector<Descriptor> Marks::open_of_file() const {
   return files;
 }
 
-// Servers may share a home and a path, but not a host's name and a mirror's number too.
-std::optional<DistantMark> Marks::of_path(std::optional<std::uint32_t> mirror) const {
+std::optional<DistantMark> Marks::of_path(std::string_view user) const {
   const std::uint64_t table_id = stamped_table_id(medium_);
   if (table_id == 0) return std::nullopt;
-  const std::string server = text(system_platform().host_name(), mirror ? text('/', *mirror) : "");
-  return DistantMark(state_folder_, path_, hash(std::span(server), table_id), DistantMark::Of::path);
+  return DistantMark(state_folder_, path_, hash(std::span(user), table_id), DistantMark::Of::path);
+}
+
+// A container has a new host name each time, so that counts only where it must keep mirrors or machines
+// apart.
+std::optional<DistantMark> Marks::own_of_path() const {
+  return of_path(!mirror_ && is_of_this_machine_alone(state_folder_) ? kAnyHost : on_this_host(mirror_));
 }
 
 // A mirror's rank says nothing of another mirror's file.
 std::vector<DistantMark> Marks::of_path_to_hear() const {
   std::vector<DistantMark> marks;
-  const auto add = [&](std::optional<std::uint32_t> mirror) {
-    if (std::optional<DistantMark> mark = of_path(mirror)) marks.push_back(*std::move(mark));
+  const auto add = [&](std::string_view user) {
+    if (std::optional<DistantMark> mark = of_path(user)) marks.push_back(*std::move(mark));
   };
-  add(std::nullopt);
+  if (is_of_this_machine_alone(state_folder_)) add(kAnyHost);
+  add(on_this_host(std::nullopt));
   for (std::uint32_t mirror = 0; of_server_ && mirror < kMirrors; ++mirror) {
-    if (mirror_.value_or(mirror) == mirror) add(mirror);
+    if (mirror_.value_or(mirror) == mirror) add(on_this_host(mirror));
   }
   return marks;
 }
@@ -254,7 +265,7 @@ OpenMarks Marks::write_distant(const Mark& mark) const {
   // What has been written over a condemned file may be another table, or an older copy.
   if (mark.rank.count == CopyRank::kCondemned) return open;
   if (of_server_) {
-    if (const std::optional<DistantMark> own = of_path(mirror_)) open.add(*own, mark);
+    if (const std::optional<DistantMark> own = own_of_path()) open.add(*own, mark);
   } else if (mark.rank.restore == 0 || mark.floors.epoch != 0) {  // Or no earlier file has this table.
     // By path a copy needs a restore, so there is nothing to count.
     mark_path({mark.pool_id, {mark.rank.restore}, mark.floors});
@@ -263,7 +274,7 @@ OpenMarks Marks::write_distant(const Mark& mark) const {
 }
 
 void Marks::mark_path(const Mark& mark) const {
-  if (const std::optional<DistantMark> own = of_path(mirror_)) own->write(mark);
+  if (const std::optional<DistantMark> own = own_of_path()) own->write(mark);
 }
 
 OpenMarks Marks::write(const Mark& mark, Sync sync, Reach reach) const {

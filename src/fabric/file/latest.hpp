@@ -148,7 +148,8 @@ class Marks {
  private:
   [[noreturn]] void fail_unusable(const Error& why) const;
   // Empty if the table's id is not known.
-  std::optional<DistantMark> of_path(std::optional<std::uint32_t> mirror) const;
+  std::optional<DistantMark> of_path(std::string_view user) const;
+  std::optional<DistantMark> own_of_path() const;
   std::vector<DistantMark> of_path_to_hear() const;
   bool has_lasting_twin() const;
   DistantMark of_place() const { return {state_folder_, path_, place_, DistantMark::Of::place}; }

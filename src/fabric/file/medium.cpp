@@ -9,6 +9,8 @@
 
 #include <algorithm>
 #include <bit>
+#include <climits>
+#include <cstdio>
 #include <cstring>
 #include <fstream>
 #include <iomanip>
@@ -40,10 +42,17 @@ Descriptor open_medium(const std::string& path, Intent intent, int flags) {
   return Descriptor(open(path.c_str(), O_CLOEXEC | O_NOCTTY | O_NONBLOCK | flags, kNewFileMode));
 }
 
-bool is_on(int descriptor, std::initializer_list<std::uint32_t> file_systems) {
+using FileSystems = std::initializer_list<std::uint32_t>;
+constexpr FileSystems kOnLocalDisks{EXT4_SUPER_MAGIC, XFS_SUPER_MAGIC, BTRFS_SUPER_MAGIC,
+                                    OVERLAYFS_SUPER_MAGIC};
+
+bool is_among(const struct statfs& system, FileSystems file_systems) {
+  return std::ranges::count(file_systems, static_cast<std::uint32_t>(system.f_type)) != 0;
+}
+
+bool is_on(int descriptor, FileSystems file_systems) {
   struct statfs system {};
-  return fstatfs(descriptor, &system) == 0 &&
-         std::ranges::count(file_systems, static_cast<std::uint32_t>(system.f_type)) != 0;
+  return fstatfs(descriptor, &system) == 0 && is_among(system, file_systems);
 }
 
 std::uint64_t identity_at(int folder, const char* name, const std::string& path) {
@@ -82,6 +91,15 @@ std::filesystem::path without_steps_up(const std::filesystem::path& path) {
   return unknown ? path : folder / path.native().substr(rest);
 }
 
+// A hash of the path that an open file has by now, or 0 if /proc cannot say. It allocates nothing.
+std::uint64_t kernels_name(int descriptor) {
+  std::array<char, 32> link{};
+  std::ignore = std::snprintf(link.data(), link.size(), "/proc/self/fd/%d", descriptor);
+  std::array<char, PATH_MAX> name;
+  const ssize_t length = readlink(link.data(), name.data(), name.size());
+  return length > 0 ? hash(std::span(name).first(length)) | 1 : 0;
+}
+
 std::pair<dev_t, ino_t> root_folder() {
   struct stat root {};
   std::ignore = stat("/", &root);
@@ -112,6 +130,7 @@ Medium::Medium(std::string path, Intent intent, int flags)
   if (!descriptor_ && errno != EISDIR) fail_errno(path_);
   absolute_path_ = without_steps_up(std::filesystem::absolute(path_));
   root_ = root_folder();
+  kernels_name_ = kernels_name(descriptor());
   const struct stat found = descriptor_ ? status() : (struct stat){};
   node_ = {found.st_dev, found.st_ino};
   if (S_ISREG(found.st_mode)) return;
@@ -130,8 +149,12 @@ struct stat Medium::status() const {
 
 bool Medium::in_memory() const { return is_on(descriptor(), {TMPFS_MAGIC}); }
 
-bool Medium::on_local_disk() const {
-  return is_on(descriptor(), {EXT4_SUPER_MAGIC, XFS_SUPER_MAGIC, BTRFS_SUPER_MAGIC, OVERLAYFS_SUPER_MAGIC});
+bool Medium::on_local_disk() const { return is_on(descriptor(), kOnLocalDisks); }
+
+bool is_of_this_machine_alone(const std::filesystem::path& folder) {
+  struct statfs system {};
+  return statfs(folder.c_str(), &system) == 0 &&
+         (is_among(system, kOnLocalDisks) || is_among(system, {TMPFS_MAGIC}));
 }
 
 bool Medium::on_an_overlay() const { return is_on(descriptor(), {OVERLAYFS_SUPER_MAGIC}); }
@@ -185,14 +208,21 @@ std::uint64_t Medium::warnings() const {
   return file >> count ? std::uint64_t{count} + 1 : 0;
 }
 
-// A program that has given up its rights, or changed its root, can only tell whether the file has any name.
+// A file that is mounted by itself is found there even after its deletion. A program that may not search the
+// path can still ask what the kernel calls the file. One that has changed its root can only tell whether the
+// file has any name.
 bool Medium::still_named() const {
   struct stat named {};
   const bool found = stat(absolute_path_.c_str(), &named) == 0;
   // Every receipt comes this way, so the usual answer takes one system call.
-  if (found && (std::pair(named.st_dev, named.st_ino) == node_ || same_file(named, status()))) return true;
-  const bool path_tells = (found || errno == ENOENT || errno == ENOTDIR) && root_folder() == root_;
-  return !path_tells && status().st_nlink != 0;
+  if (found && (std::pair(named.st_dev, named.st_ino) == node_ || same_file(named, status())))
+    return named.st_nlink != 0;
+  const bool path_tells = found || errno == ENOENT || errno == ENOTDIR;
+  if (status().st_nlink == 0) return false;
+  if (root_folder() != root_) return true;
+  if (path_tells) return false;
+  const std::uint64_t name = kernels_name(descriptor());
+  return name == kernels_name_ || name == 0 || kernels_name_ == 0;
 }
 
 Descriptor Medium::reopen() const {

@@ -85,9 +85,10 @@ class Medium {
 
  private:
   std::string path_;
-  std::string absolute_path_;     // The program may change its folder.
-  std::pair<dev_t, ino_t> node_;  // What it led to when it was opened.
-  std::pair<dev_t, ino_t> root_;  // The folder in which that path starts.
+  std::string absolute_path_;       // The program may change its folder.
+  std::pair<dev_t, ino_t> node_;    // What it led to when it was opened.
+  std::pair<dev_t, ino_t> root_;    // The folder in which that path starts.
+  std::uint64_t kernels_name_ = 0;  // Of the file, when it was opened.
   Intent intent_;
   Descriptor descriptor_;
   DaxGeometry dax_{.size = 0, .alignment = 1};
@@ -96,6 +97,9 @@ class Medium {
 // As Medium::identity(), of any file or folder.
 std::uint64_t identity_of(const std::string& path);
 std::uint64_t identity_of(int descriptor);
+
+// Whether it is known to be in memory, or on a disk that no other kernel uses.
+bool is_of_this_machine_alone(const std::filesystem::path& folder);
 
 // Puts the file's name on the disk.
 void sync_folder_of(const std::string& path);

@@ -238,7 +238,7 @@ void PoolFile::require_present(Errc code) const {
 }
 
 void PoolFile::prepare_to_confirm(bool beats) const {
-  if (beats) {
+  if (beats || AnswersNobody::applies()) {
     witness_.ask();
   } else {
     witness_.await();

@@ -113,8 +113,8 @@ class PoolFile {
   // refused a write. It looks a few times a second.
   void require_present(Errc code) const;
   // A life calls it before it confirms anything. It waits for the WriteWitness, unless the caller is the
-  // thread that `beats`. It fails with Errc::revoked if the path no longer leads to the file, which only a
-  // system call can tell.
+  // thread that `beats` or AnswersNobody. It fails with Errc::revoked if the path no longer leads to the
+  // file, which only a system call can tell.
   void prepare_to_confirm(bool beats) const;
   // Whether all that is known to be wrong is that the path led elsewhere, or nowhere, at some look.
   bool awaits_its_path() const { return fate_ == Fate::unnamed && !is_lost(); }

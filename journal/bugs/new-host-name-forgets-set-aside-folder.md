@@ -1,0 +1,17 @@
+# new-host-name-forgets-set-aside-folder
+
+State: fixed.
+
+**Who found it.** A model that tested the operator's tools.
+
+**How it showed.** Containers had one lasting state folder, and a new host name each. A folder that had been set aside and put back was used with no notice, and so was the disk that a server had been moved from. Epochs and positions repeated.
+
+**Cause.** [The path's mark](set-aside-folder-lowers-epochs.md) was filed under the host's name, to keep apart the machines and mirrors that share a home.
+
+**Fix.** A state folder in memory or on ext4, XFS, btrfs or overlayfs belongs to one machine, so there the marks of peers and lone servers leave the name out. Marks that have it are still heard.
+
+**Test.** `test_new_host_name_forgets_set_aside_folder`.
+
+**Cost.** One more mark to read at each join. Two containers that share a state folder, and have copies of one table at one path, now accuse each other under any host names.
+
+**What is left.** Mirrors, and state folders on other file systems, still go by the host's name. There it is all that tells a second machine from a new container.
