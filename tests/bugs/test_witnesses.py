@@ -308,3 +308,26 @@ def test_sweep_waits_for_state_folder(scene):
     sleeps = sum(int(re.search(r"\nvoluntary_ctxt_switches:\s*(\d+)", status)[1])
                  for status in statuses if "fablock-sweep" in status)
     promised(sleeps < domains / 2, sleeps)
+
+
+@needs_volumes
+def test_status_vouches_for_mark_with_no_inode(scene, monkeypatch):
+    monkeypatch.setenv("XDG_STATE_HOME", str(small_disk(scene, "1M,nr_inodes=2")))
+    append(scene, region := scene.region(**SMALL))
+    promised(scene.status(region)["disks"][0]["second_mark"] == "not_kept", "it vouches for no mark")
+
+
+@needs_root
+@known_bug
+def test_peer_with_no_descriptor_has_no_witness(scene):
+    """It cannot open its mark because it has given up its rights."""
+    disk = Machine(scene)
+    peer = Peer(scene, region := scene.region(name="machine/region", **SMALL), lease=600)
+    peer.run(f"events = table.column('events'); events.append(b'kept'); os.setuid({FIRST})")
+    peer.process.pause()
+    disk.snapshot()
+    peer.process.resume()
+    peer.run("events.append(b'lost')")
+    peer.process.end()
+    disk.go_back()
+    expect_refused(use(scene, region, served=False))

@@ -106,7 +106,8 @@ SecondMark second_mark_of(const Medium& medium) {
   const fs::path marks = nearest_existing(fs::absolute(folder) / "marks");
   if (euidaccess((marks / "").c_str(), W_OK | X_OK) != 0) return SecondMark::not_kept;
   struct statvfs room {};
-  if (statvfs(marks.c_str(), &room) == 0 && room.f_blocks != 0 && room.f_bavail == 0)
+  std::ignore = statvfs(marks.c_str(), &room);
+  if ((room.f_blocks != 0 && room.f_bavail == 0) || (room.f_files != 0 && room.f_favail == 0))
     return SecondMark::not_kept;
   return device_at(marks) == medium.status().st_dev ? SecondMark::same_disk : SecondMark::apart;
 }
