@@ -5,10 +5,11 @@ A model read the modules of `tests/bugs` and their harness, and repeated them fo
 
 | What ran | Runs |
 |---|---|
-| Modules, with no stalls | 494 |
+| Modules, with no stalls | 627 |
 | Modules, while a tracer stopped one process of each test, or all of them, for 0.7 or 1.1 s after every 1.2 s | 320 |
 | A selection of 19 cases: the witnesses, damaged revocations, `test_long_queues_fail_backup`, a signal in a source's opening, rotated logs, a dead job's rows and a crowded append | 40, with no failure |
 | `test_neighbours` | 7 |
+| `test_partial_write_backs` and `test_drops_power` | 12 more |
 
 Most modules ran only three to five times, which can easily miss a test that fails once in 50. So a plugin also recorded how much of its limit each wait that succeeded had used.
 
@@ -28,7 +29,7 @@ Most modules ran only three to five times, which can easily miss a test that fai
 
 ## What is left
 
-- `test_long_queues_fail_backup` still needs its backup within 10 s. It took 3.9 s in the one timed run without stalls.
+- `test_long_queues_fail_backup` still needs its backup within 10 s, and **failed once**, in a last repeat of eight copies at once that was cut off before its 60 runs. It had passed about 45 runs before. Its backup took 3.9 s with no stalls and 7.6 s in both timed runs with them, so each lost round seems to cost about 3.7 s, and a second lost round fails it. That was not traced. With no deadline the old bug would pass, so the test is unchanged.
 - `test_crowded_append_passed_more_than_n_times` fails if its waiter loses about 50 ms just before it announces itself. The old bug was a late announcement, so a test that waited for that would be less strict.
 - `test_restarted_container_misses_disks_rollback` has 30 s in which to find its 30 prompt appends. No timed run used 5 s.
 - About 30 tests of fixed bugs still allow 5 or 10 s for something. Only `test_joiners_restart_job_search` was seen to use half of that, during the queue for `/dev/shm`.
