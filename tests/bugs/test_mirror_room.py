@@ -41,8 +41,8 @@ def test_uneven_disks_hang_mirrors(scene):
     """Truncation makes room again, even if the leader's disk is larger than the two that have filled."""
     mirrors = on_disks_of(scene, "40M", "40M", "80M")
     fill_up(scene, mirrors)
-    scene.attempt("truncate", mirrors.url, "events")
-    promised(within(PATIENCE, lambda: takes_a_row(scene, mirrors)), "the stripe takes no row")
+    scene.attempt("truncate", "-w", STUCK, mirrors.url, "events", seconds=STUCK + 1)
+    promised(within(STUCK, lambda: takes_a_row(scene, mirrors)), "the stripe takes no row")
 
 
 @needs_namespaces
@@ -75,7 +75,7 @@ def test_full_logs_deadlock_after_restart(scene):
     for file in mirrors.files:
         run("mount", "-o", "remount,size=1G", file.parent)
     mirrors.start()
-    promised(within(PATIENCE, lambda: takes_a_row(scene, mirrors)), "the stripe takes no row")
+    promised(within(2 * STUCK, lambda: takes_a_row(scene, mirrors)), "the stripe takes no row")
 
 
 def test_returning_follower_fills_memory(scene):

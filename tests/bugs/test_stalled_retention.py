@@ -45,7 +45,7 @@ def test_paused_holder_outlasts_its_hold(scene):
     holder = Peer(scene, region)
     holder.run("snapshot = table.dataset('events').snapshot(hold=1)")
     holder.process.pause()
-    promised(within(PATIENCE, lambda: can_drop(events)), "the hold has outlasted its time")
+    promised(within(STUCK, lambda: can_drop(events)), "the hold has outlasted its time")
 
 
 def test_cancelled_snapshot_keeps_its_hold(scene):
@@ -103,7 +103,7 @@ def test_cut_off_timekeeper_keeps_old_rows(scene):
     writer = Peer(scene, url_of(*servers))
     way.cut()
     writer.run("events = table.column('events'); events.append(b'row')")
-    promised(within(PATIENCE, lambda: not writer.run("len(events.read())")), "the row has not expired")
+    promised(within(2 * STUCK, lambda: not writer.run("len(events.read())")), "the row has not expired")
 
 
 @needs_namespaces

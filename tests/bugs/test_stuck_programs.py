@@ -197,8 +197,8 @@ def test_damaged_revocation_keeps_dead_holders_lock(scene, words):
         flip(region, revocation + 8 * word, 4)
     holder.process.end()
     other = Peer(scene, region, lease=60)
-    outcome = other.attempt("table.lock('job').unlock()")
-    assert outcome in ("done", "hung", "Corrupt"), other.value
+    outcome = other.attempt(f"table.lock('job', {STUCK}).unlock()")
+    assert outcome in ("done", "Timeout", "Corrupt"), other.value
     promised(outcome == "done", other.value)
 
 
@@ -220,11 +220,11 @@ def test_damaged_revocation_keeps_dead_holders_lock_on_direct(scene, rows):
     other = Peer(scene, region, lease=60)
 
     def is_granted():
-        outcome = other.attempt("table.lock('job').unlock()")
+        outcome = other.attempt(f"table.lock('job', {STUCK}).unlock()")
         promised(outcome in ("done", "Corrupt"), other.value)  # The latter lasts until the word is mended.
         return outcome == "done"
 
-    promised(within(PATIENCE, is_granted), other.value)
+    promised(within(STUCK, is_granted), other.value)
 
 
 @pytest.mark.parametrize("row", [2, pytest.param(3, marks=known_bug(steady=False))],
@@ -270,9 +270,12 @@ def test_with_many_locks_takes_quadratic_time(scene):
     """)
 
     def processor_time(count):
-        """Taking the locks is seconds of work, so only the runner's watchdog limits the real time."""
+        """Taking the locks is seconds of work, so its limit is in processor time too."""
+        began = peer.run("time.thread_time()")
         assert peer.attempt(f"processor_time_of_a_block({count})", None) == "done", peer.value
-        return peer.value
+        of_the_block = peer.value
+        assert peer.run("time.thread_time()") - began < PATIENCE
+        return of_the_block
 
     few, many = (min(processor_time(count) for _ in range(3)) for count in (4096, 65536))
     promised(many < 16 * 3 * few, f"16 times as many locks took {many / few:.0f} times as long")

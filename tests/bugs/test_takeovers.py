@@ -87,7 +87,7 @@ def test_direct_paused_repairer_holds_domain(scene):
         left = scene.status(region)["totals"]["held"]
         if 0 < left < len(names):
             asker = Peer(scene, region)
-            promised(asker.attempt(f"guards = table.lock_all({names})") == "done", asker.value)
+            promised(asker.attempt(f"guards = table.lock_all({names}, {STUCK})") == "done", asker.value)
             asker.process.end()
         else:
             delay *= 1.5 if left else 0.7

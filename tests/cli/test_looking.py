@@ -256,19 +256,24 @@ def test_the_manuals_alert_on_waits_passes_over_a_standby(region):
 
 
 def test_counts_outlast_the_peers_that_made_them(regions, served):
-    region = regions(served, peers=2)
+    def names_the_holder():
+        """A server that stands still at the deadline is named instead, and then the next wait is judged."""
+        said = fablock("run", "--verbose", "-w", 1, region, "job", "--", "true", status=1).stderr.decode()
+        timeouts.append(said)
+        silent = said == f"fablock: the word server at {region.name.removeprefix('tcp://')} does not answer\n"
+        assert silent or f"pid {holder.pid} on " in said
+        return not silent
+
+    region, timeouts = regions(served, peers=2), []
     for _ in range(3):
         fablock("append", region, "events", stdin=b"row")
     for _ in range(3):
         holder = region.hold("job")
-        said = fablock("run", "--verbose", "-w", 1, region, "job", "--", "true", status=1).stderr.decode()
-        # A server that stands still at the deadline is named instead. See leader/timeout_message_test.cpp.
-        silent = f"fablock: the word server at {region.name.removeprefix('tcp://')} does not answer\n"
-        assert f"pid {holder.pid} on " in said or (served and said == silent)
+        eventually(names_the_holder)
         fablock("revoke", "--pid", holder.pid, region)
         assert holder.wait() == EX_TEMPFAIL
     samples = metrics_of(region)
-    assert samples["fablock_timeouts_total"] == 3
+    assert samples["fablock_timeouts_total"] == len(timeouts)
     assert {series: count for series, count in samples.items() if "revocations" in series and count} == {
         'fablock_revocations_total{cause="operator"}': 3}
     buckets = [count for series, count in samples.items() if "commit_seconds_bucket" in series]

@@ -24,12 +24,17 @@ def eventually(holds):
         time.sleep(0.02)
 
 
-def blame(region, holder):
-    """The pattern of a timeout's message. A server that stands still at the deadline is named instead.
-    tests/leader/timeout_message_test.cpp shows that one which answers is not."""
-    if not region.startswith("tcp://"):
-        return holder
-    return f"{holder}|^the word server at {re.escape(region.removeprefix('tcp://'))} does not answer$"
+def expect_blame(region, holder, wait):
+    """The wait times out and names the holder. Only a server that stands still at the deadline is named
+    instead, and then the next wait is judged. tests/leader/timeout_message_test.cpp has the exact rule."""
+    def names_the_holder():
+        with pytest.raises(fablock.Timeout) as timeout:
+            wait()
+        silent = str(timeout.value) == f"the word server at {region.removeprefix('tcp://')} does not answer"
+        assert silent or holder in str(timeout.value)
+        return not silent
+
+    eventually(names_the_holder)
 
 
 @pytest.fixture

@@ -10,7 +10,7 @@ from concurrent.futures import ThreadPoolExecutor
 import fablock
 import fablock.aio
 import pytest
-from conftest import PATIENCE, blame, is_dirty
+from conftest import PATIENCE, expect_blame, is_dirty
 
 
 def rows_of(column):
@@ -91,8 +91,7 @@ def test_a_stop_cancels_the_waits_inside_its_block_and_no_others(region, table, 
                 column.append(b"a")
             with pytest.raises(fablock.Pending):
                 column.submit(b"b").wait()
-        with pytest.raises(fablock.Timeout, match=blame(region, f"seat {other.identity.seat}, epoch")):
-            table.lock("x", timeout=0.2)
+        expect_blame(region, f"seat {other.identity.seat}, epoch", lambda: table.lock("x", timeout=0.2))
     table.flush()
     assert stop.requested and rows_of(column) == [b"b"] and not is_dirty(table, "x")
 

@@ -1,10 +1,11 @@
 """Transactions, and reads with no lock."""
 
+import functools
 import threading
 
 import fablock
 import pytest
-from conftest import blame
+from conftest import expect_blame
 from fablock import errors
 
 
@@ -53,8 +54,7 @@ def test_a_reader_with_no_seat_waits_for_a_writer_or_times_out(region, domain):
     guard = domain.lock()
     guard.write(100, b"later")
     for what in [(100, 5)], follow:
-        with pytest.raises(fablock.Timeout, match=blame(region, "seat")):
-            reader.peek(what, timeout=0.01)
+        expect_blame(region, "seat", functools.partial(reader.peek, what, timeout=0.01))
     unlock = threading.Timer(0.05, guard.unlock)
     unlock.start()
     assert reader.peek(follow, timeout=None) == b"later"
