@@ -19,9 +19,9 @@ Most modules ran only three to five times, which can easily miss a test that fai
 | `test_thaw_leaves_su_stopped` | Once, under the stalls | A process that is slow to act on its SIGSTOP is held by its cgroup, and never shows as stopped | The test | Every wait for a freeze accepts that too |
 | `test_direct_cloned_child_writes_late` | Once, under the stalls | By reading, the child saw its revocation first and left, so it was not killed | The test | The child is stopped first |
 | `test_run_n_leaves_dead_neighbours_lock` | Once, under the stalls | A try gives the job's end one second | The test | A try that took less must revoke. After a longer one, the next is judged |
-| `test_direct_paused_repairer_holds_domain` | Once under the stalls, and it had used 4.8 of 5 s | It read an answer of 190 KB byte by byte, and a stall cut that short | The test | It asks for no value, and waits with the usual patience |
-| `test_with_many_locks_takes_quadratic_time` | 3 times | Taking 65,536 locks needs 4 to 7 s of a processor, which took over 60 s | The test | It judges processor time, and has no limit of its own on real time |
-| `test_stripes_overfill_shared_disk`, `test_cut_off_timekeeper_keeps_old_rows` and five more | They had used up to 74% of a wait, or by reading | They still had the 5 or 10 s of an open bug's test | The tests | They wait with the usual patience. Each bug lasted for good, or for a lease of 120 s |
+| `test_direct_paused_repairer_holds_domain` | Once under the stalls, and it had used 4.8 of 5 s | It read an answer of 190 KB byte by byte, and a stall cut that short | The test | It asks for no value. Its limit was raised too, and [was put back](changed-tests-against-luck.md) |
+| `test_with_many_locks_takes_quadratic_time` | 3 times | Taking 65,536 locks needs 4 to 7 s of a processor, which took over 60 s | The test | It judges processor time, and limits that in place of real time |
+| `test_stripes_overfill_shared_disk`, `test_cut_off_timekeeper_keeps_old_rows` and five more | They had used up to 74% of a wait, or by reading | They still had the 5 or 10 s of an open bug's test | The tests | They wait with the usual patience. Each bug lasted for good, or for a lease of 120 s. All the limits but those of the first [were put back](changed-tests-against-luck.md) |
 | `test_pipeline_example_skips_rotated_log` | By reading | It could see the worker look at a log that was still empty, and rotate that too soon | The test | A log has its line before it has its name |
 | `test_timed_out_threaded_flush_eats_loss` | By reading | A thread that had not begun within 0.1 s was cancelled, and then awaited | The test | It waits for the thread |
 | Loose expected failures whose peer may die | By reading | An order to a dead peer raised `BrokenPipeError`, which is not the expected error | The harness | The outcome tells of the death |

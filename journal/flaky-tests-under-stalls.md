@@ -16,7 +16,7 @@ Runs were ended after 90 or 150 s, with 28 to 90 at once. The 22 tests that ran 
 
 ## Causes
 
-The manual's `fablock cluster demo` failed by [a bug of that command](bugs/revoked-demo-peer-fails-cluster.md). No other failure was the product's fault. A client takes a server for silent after about 100 ms. It then sends its run again, a try gives up, and a call that is past its deadline names the server.
+The manual's `fablock cluster demo` failed by [a bug of that command](bugs/revoked-demo-peer-fails-cluster.md). No other failure was traced to the product. A client takes a server for silent after about 100 ms. It then sends its run again, a try gives up, and a call that is past its deadline names the server.
 Checks that need a prompt server are now in the simulator, in `tests/server/steady_link_test.cpp`.
 
 | Test | Seen | Cause | Change |

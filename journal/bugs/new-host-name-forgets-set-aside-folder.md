@@ -1,6 +1,6 @@
 # new-host-name-forgets-set-aside-folder
 
-State: fixed.
+State: partly fixed.
 
 **Who found it.** A model that tested the operator's tools.
 
