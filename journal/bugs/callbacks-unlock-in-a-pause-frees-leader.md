@@ -12,6 +12,6 @@ State: fixed.
 
 **Test.** `test_callbacks_unlock_in_a_pause_frees_leader`.
 
-**Cost.** Rows that are still queued at such an unlock end with `revoked`, where they used to land. A program that hands its guard to another thread after an outage that it rode out meets one refusal too.
+**Cost.** Rows that are still queued at such an unlock end with `revoked`, where they used to land. A program that hands its guard to another thread after an outage that it rode out meets one refusal too. So does a task that locked through `to_thread`, as a model that tested this fix showed: its unlock succeeds, and its queued rows are refused. That is in the upgrade steps, since the library cannot tell such a task from a watcher.
 
 **Not chosen.** Asking whether the notice still stands would miss a callback that is slower than the server's return. Refusing only the threads would let a row that the leader had begun during the pause land behind the next leader's.

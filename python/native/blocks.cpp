@@ -125,7 +125,12 @@ void Block::keep(const Guard& guard) {
   const detail::GuardId* const open = detail::Access::open_guard(guard);
   if (open == nullptr) return;
   locks_->guards.push_back(*open);
-  for (const auto& ended : std::exchange(present_caller()->get<EndedBareLocks>(), {})) ended->guards.clear();
+  std::erase_if(present_caller()->get<EndedBareLocks>(), [&](const auto& ended) {
+    std::erase_if(ended->guards, [&](const detail::GuardId& old) {
+      return old.life->process == open->life->process || !old.life->has_lost(old.number);
+    });
+    return ended->guards.empty();
+  });
   const auto is_won_again = [&](const detail::GuardId& old) {
     return std::ranges::any_of(locks_->guards, [&](const detail::GuardId& own) {
       return own.life->process == old.life->process && own.domain == old.domain;

@@ -37,7 +37,8 @@ class Block {
   void enter();
   void leave();
   // For a bare lock, where no statement says which tasks work for it. As with threads, they are all freed by
-  // the first lock that the present task gets after leave(). That task is one of them if another calls it.
+  // the first lock of that region that the present task gets after leave(). That task is one of them if
+  // another calls leave().
   void bind_only_until_next_lock();
 
   // For a guard that the block will unlock.

@@ -16,7 +16,10 @@ struct Worker {
 
   const std::uint64_t thread;  // Platform::thread_number().
   const std::uint64_t serial = ++made;
-  std::atomic<bool> has_own_work{false};  // See table/strays.hpp.
+  // How many lost guards had been dropped when it showed that it has work of its own. See table/strays.hpp.
+  static constexpr std::uint64_t kNoOwnWork = ~std::uint64_t{0};
+  std::atomic<std::uint64_t> own_work_after{kNoOwnWork};
+  bool has_own_work() const { return own_work_after != kNoOwnWork; }
 };
 
 // Several threads may act for one caller at once.

@@ -1,6 +1,6 @@
 #include "platform/notice.hpp"
 
-#include <thread>
+#include <algorithm>
 
 #include "platform/fail.hpp"
 
@@ -20,7 +20,12 @@ void Notice::listen(Callback callback) {
     lock.unlock();
     return callback(*cause);
   }
-  if (!audience_) audience_ = std::make_shared<Audience>();
+  if (!audience_) {
+    const auto audience = std::make_shared<Audience>();
+    audiences_.remove_if([](const auto& old) { return old.expired(); });
+    audiences_.push_back(audience);
+    audience_ = audience;
+  }
   // The callback may unlock the guard, which destroys the listener that it runs in.
   listeners_.emplace_back(
       audience_->call.get_token(),
@@ -36,12 +41,24 @@ int Notice::descriptor() {
   return beacon_->descriptor();
 }
 
-void Notice::withdraw() {
+void Notice::withdraw(const std::function<void()>& meanwhile) {
   decltype(listeners_) leaving;
-  const std::lock_guard lock(mutex_);
-  leaving.swap(listeners_);
-  audience_.reset();
-  beacon_.reset();
+  decltype(audiences_) told;
+  {
+    const std::lock_guard lock(mutex_);
+    leaving.swap(listeners_);
+    told.swap(audiences_);
+    audience_.reset();
+    beacon_.reset();
+  }
+  const auto is_told_elsewhere = [](const std::weak_ptr<Audience>& known) {
+    const std::shared_ptr<Audience> audience = known.lock();
+    return audience && audience->teller.load() != std::this_thread::get_id();
+  };
+  while (meanwhile && std::ranges::any_of(told, is_told_elsewhere)) {
+    meanwhile();
+    std::this_thread::sleep_for(std::chrono::milliseconds(1));
+  }
 }
 
 void Notice::give(const Error& cause) {
@@ -55,7 +72,10 @@ void Notice::give(const Error& cause) {
   if (!audience) return;
   audience->cause = cause;
   // A callback may block, or close the table, so no thread of the peer's will do, unless there is no other.
-  const auto tell = [audience] { audience->call.request_stop(); };
+  const auto tell = [audience] {
+    audience->teller = std::this_thread::get_id();
+    audience->call.request_stop();
+  };
   if (!attempt([&] { std::thread(tell).detach(); })) tell();
 }
 

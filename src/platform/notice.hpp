@@ -6,6 +6,7 @@
 #include <memory>
 #include <mutex>
 #include <stop_token>
+#include <thread>
 #include <vector>
 
 #include "fablock/error.hpp"
@@ -24,7 +25,8 @@ class Notice {
   // These are for the guard's thread. After withdraw() no callback runs, but one that has called it.
   void listen(Callback callback);
   int descriptor();
-  void withdraw();
+  // It calls `meanwhile` again and again while a callback runs on another thread.
+  void withdraw(const std::function<void()>& meanwhile = {});
   // Even if it was retracted.
   bool was_given() const { return was_given_; }
 
@@ -39,11 +41,13 @@ class Notice {
   struct Audience {
     std::stop_source call;
     std::optional<Error> cause;
+    std::atomic<std::thread::id> teller;
   };
 
   std::atomic<bool> was_given_{false};
   std::mutex mutex_;  // Guards the rest.
   std::shared_ptr<Audience> audience_;
+  std::list<std::weak_ptr<Audience>> audiences_;  // An earlier one lasts until it has been told.
   std::optional<Error> cause_;
   bool for_good_ = false;
   std::optional<Beacon> beacon_;

@@ -68,7 +68,7 @@ bool EarlierGuardsScope::any(Platform& platform) { return innermost_scope(platfo
 
 void note_work_with_no_guard(const Peer& peer) {
   Worker& worker = *Caller::current(peer.platform())->worker;
-  if (!worker.has_own_work && ProcessGuards::with_any_open(peer.platform()).empty())
+  if (!worker.has_own_work() && ProcessGuards::with_any_open(peer.platform()).empty())
     peer.process_guards()->strays.note_own_work(worker);
 }
 

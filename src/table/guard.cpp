@@ -80,7 +80,7 @@ Result<> detail::Access::end(Guard& guard, Release&& release) {
   const OpenGuardPointer open = std::move(guard.open_);
   if (open && is_watchers_unlock(*guard.holding_, *open)) {
     open->watched = true;
-    guard.open_ = open->id.life->make_stub();
+    guard.open_ = open->id.life->make_stub(open->id.number);
   }
   // A watcher that answers a notice takes the lock from under a locker that may still be at work.
   bool deposes = false;

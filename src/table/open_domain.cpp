@@ -291,9 +291,9 @@ Notice& Holding::loss_notice() {
 
 bool Holding::end_loss_notice() {
   if (!loss_notice_) return false;
-  if (tie_) tie_->cancel(*tenure_->member);  // A callback may be waiting for that work.
   const std::shared_ptr<Notice> notice = std::exchange(loss_notice_, nullptr);
-  notice->withdraw();
+  // A callback may be waiting for tied work.
+  tie_ ? notice->withdraw([this] { tie_->cancel(*tenure_->member); }) : notice->withdraw();
   return notice->was_given();
 }
 

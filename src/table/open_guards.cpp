@@ -80,10 +80,11 @@ OpenGuardPointer LifeGuards::open(const DomainEntry& entry, const Caller::Pointe
   return OpenGuardPointer(&guard);
 }
 
-OpenGuardPointer LifeGuards::make_stub() noexcept {
+OpenGuardPointer LifeGuards::make_stub(GuardNumber number) noexcept {
   OpenGuardPointer made(new (std::nothrow) OpenGuard);
   if (made) {
     made->id.life = shared_from_this();
+    made->id.number = number;
     made->stub = true;
   }
   return made;
@@ -92,7 +93,7 @@ OpenGuardPointer LifeGuards::make_stub() noexcept {
 void LifeGuards::close(OpenGuard& guard) {
   if (maker_.forked()) return;
   if (guard.stub) {
-    note_heard(platform_);
+    note_heard(platform_, &guard.id);
     delete &guard;
     return;
   }

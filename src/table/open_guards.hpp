@@ -61,7 +61,7 @@ class LifeGuards : public std::enable_shared_from_this<LifeGuards> {
   OpenGuardPointer open(const DomainEntry& entry, const Caller::Pointer& caller);
   // What stays in a Guard that another caller than its locker unlocks. It binds nothing, and whoever closes
   // it has heard of the end (unheard.hpp). Null if memory is short.
-  OpenGuardPointer make_stub() noexcept;
+  OpenGuardPointer make_stub(GuardNumber number) noexcept;
   // A guard that has not been unlocked is lost. A forked child does nothing.
   void close(OpenGuard& guard);
   // For one that stays open though its domain is about to be released. It is lost from now on.

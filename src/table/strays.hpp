@@ -24,13 +24,13 @@ struct OpenGuard;
 class Strays {
  public:
   // Of any region.
-  static bool may_exist() { return ever; }
+  static bool may_exist() { return drops != 0; }
 
   // Just before a lost guard stops being open. If `more_follow`, other lost guards go on fencing the process.
   void note_drop(Platform& platform, const OpenGuard& guard, bool more_follow) noexcept;
-  // A stray cannot free itself by this.
+  // A stray cannot free itself by this, on any region.
   void note_own_work(Worker& worker) {
-    if (!worker.has_own_work && !lost_domain(worker)) worker.has_own_work = true;
+    if (!worker.has_own_work() && !lost_domain(worker)) worker.own_work_after = drops.load();
   }
   void note_grant(Worker& worker, const std::string& domain) {
     if (any_) free_after_grant(worker, domain);
@@ -46,11 +46,12 @@ class Strays {
     std::set<std::string> domains;
     std::map<std::uint64_t, std::weak_ptr<Worker>> lockers;  // By serial, unless they had ended.
     std::function<bool(std::uint64_t)> had_thread;           // At the last drop.
+    std::uint64_t drop = 0;                                  // That one's number.
   };
 
   void free_after_grant(const Worker& worker, const std::string& domain);
 
-  static inline constinit std::atomic<bool> ever{false};
+  static inline constinit std::atomic<std::uint64_t> drops{0};  // On all regions.
 
   std::atomic<bool> any_{false};
   std::mutex mutex_;

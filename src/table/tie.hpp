@@ -59,7 +59,7 @@ class Tie {
   // Nothing of that grant is in doubt any more, and so neither is anything of the column's earlier ones.
   void decided(DomainIndex column, Epoch epoch);
 
-  // Begins what close() does, and waits for nothing.
+  // One round of close(), which waits for nothing.
   void cancel(Member& member);
   // Before the guard's release (T2). False if a server stays silent meanwhile, or is_only_slow(): then the
   // release must wait for is_decided().

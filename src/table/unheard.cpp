@@ -11,6 +11,7 @@ struct Unheard {
   struct Loss {
     std::shared_ptr<const ProcessGuards> region;
     std::uint64_t life;  // LifeGuards::serial.
+    GuardNumber number;
     std::string domain;
   };
 
@@ -25,16 +26,18 @@ void note_unheard(const OpenGuard& guard) noexcept try {
   if (!guard.watched || !locker) return;
   auto& [mutex, losses] = locker->get<Unheard>();
   const std::lock_guard lock(mutex);
-  losses.push_back({guard.id.life->process, guard.id.life->serial, guard.id.domain});
+  losses.push_back({guard.id.life->process, guard.id.life->serial, guard.id.number, guard.id.domain});
 } catch (const std::bad_alloc&) {
   // The guard must close all the same.
 }
 
-void note_heard(Platform& platform) noexcept try {
+void note_heard(Platform& platform, const GuardId* only) noexcept try {
   if (!Strays::may_exist()) return;
   auto& [mutex, losses] = Caller::current(platform)->get<Unheard>();
   const std::lock_guard lock(mutex);
-  losses.clear();
+  losses.remove_if([&](const Unheard::Loss& loss) {
+    return only == nullptr || (loss.life == only->life->serial && loss.number == only->number);
+  });
 } catch (const std::bad_alloc&) {
   // A caller that has no record has nothing in it.
 }

@@ -13,8 +13,8 @@ namespace fablock::detail {
 // Just before a lost guard stops being open.
 void note_unheard(const OpenGuard& guard) noexcept;
 
-// The present caller has had a change refused, or has let go of what was left of such a guard.
-void note_heard(Platform& platform) noexcept;
+// The present caller has had a change refused, or has let go of what was left of the guard `only`.
+void note_heard(Platform& platform, const GuardId* only = nullptr) noexcept;
 
 // The domain of such a guard of that peer's region, for a lock call that has won `won`. It is given only
 // once.

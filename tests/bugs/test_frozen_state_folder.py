@@ -6,7 +6,7 @@ import signal
 from known import known_bug, promised, promised_outcome
 from machines import Machine
 from peers import STUCK, Peer
-from scene import PATIENCE, within
+from scene import FABLOCK, PATIENCE, within
 from servers import Server
 from test_wrapped_jobs import numbers_from, state_of
 from volumes import Volume, needs_volumes, run
@@ -71,6 +71,17 @@ def test_frozen_state_folder_keeps_dead_holders_lock(scene, monkeypatch):
         os.kill(keeper, signal.SIGKILL)
         outcome = waiter.attempt("guard = table.lock('job')", STUCK)
     promised_outcome(outcome, bug="hung")
+
+
+@known_bug(steady=False)
+@needs_volumes
+def test_frozen_state_folder_dirties_healthy_run(scene, monkeypatch):
+    """It shows only if the command has begun to write there."""
+    url = Server(scene, scene.region(), "--memory").start().url
+    with frozen(state_volume(scene, monkeypatch)):
+        status, said = scene.attempt("run", url, "job", "--", FABLOCK, "append", url, "events",
+                                     stdin="a row", seconds=STUCK)
+    promised(status == 0, said)
 
 
 @needs_volumes

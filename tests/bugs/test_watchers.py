@@ -65,6 +65,7 @@ def test_watchers_unlock_frees_leader_through_second_table(scene):
 def test_watchers_unlock_frees_leader_task(scene):
     region = scene.region()
     leader = watched_leader(scene, region)
+    leader.run(f"log = fablock.Table({scene.region(name='log')!r})")
     assert outcome_if_revoked(scene, region, leader, """
         async def lead():
             loop, guard = asyncio.get_running_loop(), table.lock("leader")
@@ -73,6 +74,9 @@ def test_watchers_unlock_frees_leader_task(scene):
             await asyncio.to_thread(dropped.wait)
             with contextlib.suppress(fablock.Revoked):
                 await aio.append(plans, b"late")
+            log.lock("item").unlock()
+            with contextlib.suppress(fablock.Revoked):
+                await aio.append(plans, b"late, after a lock of another region")
             async with aio.lock(table.domain("leader")):
                 await aio.append(plans, b"new")
         asyncio.run(lead())
@@ -114,6 +118,39 @@ def test_unlock_deadlocks_with_loss_callback(scene):
     link.mend()
     leader.say()
     promised(leader.hear() == "unlocked", "the unlock and the callback wait for each other")
+
+
+def test_unlock_leaves_tied_rows_for_flushing_callback(scene):
+    link = cuttable_link(scene)
+    Peer(scene, link.url, lease=600).holding("notes")
+    leader = scene.start(scene.program("noting_callback"), link.url, "tied")
+    leader.expect("leading")
+    link.cut()
+    leader.expect("heard")
+    link.mend()
+    leader.say()
+    promised(leader.hear() == "unlocked", "the callback waits for rows that the unlock has not cancelled")
+
+
+@pytest.mark.parametrize("work", ["log.column('log').append(b'note')", "log.lock('item').unlock()"])
+def test_another_region_frees_deposed_leader(scene, work):
+    _, leader = deposed_leader(scene)
+    leader.run(f"log = fablock.Table({scene.region(name='log')!r}); {work}")
+    promised_outcome(leader.attempt("plans.append(b'late')"), "Revoked", bug="done")
+
+
+def test_inner_block_hears_for_deposed_leader(scene):
+    region = scene.region()
+    leader = watched_leader(scene, region).holding("leader")
+    assert outcome_if_revoked(scene, region, leader, """
+        item, both = table.lock("item"), threading.Barrier(3)
+        for each in guard, item:
+            each.on_loss(lambda _, each=each: (step_down(each), both.wait()))
+        be_revoked()
+        both.wait()
+        item.__exit__(Exception, None, None)
+    """) == "done"
+    promised_outcome(leader.attempt("table.lock('next-item').unlock()"), "Revoked", bug="done")
 
 
 @known_bug(steady=False)
