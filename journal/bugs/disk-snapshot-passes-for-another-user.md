@@ -14,7 +14,7 @@ A restart empties the memory. So a file that its group or others may write has a
 
 **Test.** `test_disk_snapshot_passes_for_another_user`, with and without a restart. `test_the_twin_of_a_user_who_may_only_read_accuses_nobody` and `test_a_lasting_twin_accuses_only_if_its_owner_may_write` hold the other side.
 
-**Cost.** A listing of `/dev/shm` at each join and close, and twice a second on the marks' thread. A shared file adds one of `/var/tmp`, and a second write for each that the state folder gets. If `/var/tmp` stalls, its users feel that as they do a stalled state folder. A private file on a disk pays one `fstat` for each of those writes. None of it was timed.
+**Cost.** A listing of `/dev/shm` at each join and close, and twice a second on the marks' thread. A shared file adds one of `/var/tmp` [at joins and closes](shared-file-lists-var-tmp-for-ever.md), and a second write for each that the state folder gets. If `/var/tmp` stalls, its users feel that as they do a stalled state folder. A private file on a disk pays one `fstat` for each of those writes. None of it was timed.
 
 **What is left.** If `/var/tmp` goes back too, is cleaned, or is not shared, only the first user's state folder remembers after a restart, and the second user may not read that. All that the second can read is then as in a history where the first user never came back after the snapshot, and that one must go on.
 

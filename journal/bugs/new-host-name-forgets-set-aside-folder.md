@@ -12,6 +12,6 @@ State: partly fixed.
 
 **Test.** `test_new_host_name_forgets_set_aside_folder`.
 
-**Cost.** One more mark to read at each join. Two containers that share a state folder, and have copies of one table at one path, now accuse each other under any host names.
+**Cost.** One more mark to read at each join. Two containers that share a state folder, and have copies of one table at one path, now [accuse each other](containers-restore-shuts-out-original.md) under any host names.
 
-**What is left.** Mirrors, and state folders on other file systems, still go by the host's name. There it is all that tells a second machine from a new container.
+**What is left.** Mirrors, and state folders on other file systems, still go by the host's name. There it is all that tells a second machine from a new container. The test's case with a state folder on ramfs is an expected failure. No test shows it for mirrors.

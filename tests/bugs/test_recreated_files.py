@@ -7,7 +7,7 @@ import pytest
 
 from known import known_bug, needs_namespaces, needs_root, promised, promised_outcome
 from peers import Peer
-from scene import eventually
+from scene import PATIENCE, eventually, within
 from servers import Server
 
 SMALL = dict(name="live/region", peers=4, domains=8, size="16M")
@@ -217,3 +217,23 @@ def test_unreadable_path_confirms_after_move(scene, confined, moved):
         live.rename(scene.folder / "old")
         live.mkdir(0o700)
     expect_no_receipt(peer)
+
+
+@pytest.mark.parametrize("opening", [1, 2, 3, 4])
+def test_second_move_ends_rejoin_for_good(scene, opening):
+    """A rejoin opens the first mark to check it, and then to count its visit."""
+    def refuses():
+        return peer.try_turn("job") in ("BadRegion", "NotFound")
+
+    (live := scene.folder / "live").mkdir()
+    aside = scene.folder / "aside"
+    moving = "env", f"LD_PRELOAD={scene.program('watched_marks')}", f"MOVE_FROM={live}", f"MOVE_TO={aside}"
+    peer = Peer(scene, scene.region(**SMALL), inside=moving, lease=600)
+    live.rename(aside)
+    eventually(refuses)
+    peer.run(f"import ctypes; ctypes.CDLL(None).move_at_opening({opening})")
+    aside.rename(live)
+    eventually(aside.exists)
+    eventually(refuses)
+    aside.rename(live)
+    promised(within(PATIENCE, lambda: peer.can_lock("job")), peer.value)

@@ -14,7 +14,7 @@ from machines import Machine, empty_the_memory, twins_of
 from peers import Peer
 from scene import FABLOCK, eventually, within
 from servers import Server, url_of
-from volumes import fill, needs_volumes, small_disk
+from volumes import fill, needs_volumes, run, small_disk
 
 SMALL = dict(peers=4, domains=8, size="16M")
 FIRST, SECOND, GROUP = 61211, 61212, 61213
@@ -276,11 +276,16 @@ def test_killed_restores_note_repeats_epochs(scene, monkeypatch, sync):
 
 
 @needs_namespaces
-def test_new_host_name_forgets_set_aside_folder(scene):
+@pytest.mark.parametrize("state_folder", ["local", pytest.param("ramfs", marks=known_bug())])
+def test_new_host_name_forgets_set_aside_folder(scene, monkeypatch, state_folder):
     def in_a_new_container(*arguments):
         renaming = "unshare", "--uts", "sh", "-c", 'hostname "box$$" && exec "$@"', "sh"
         return scene.start(*renaming, FABLOCK, *arguments).finish(stdin=b"row")
 
+    if state_folder == "ramfs":  # Like NFS, it is not known to be one machine's alone.
+        run("mount", "-t", "ramfs", "state", state := small_disk(scene, "1M"))
+        scene.callback(run, "umount", "--lazy", state)
+        monkeypatch.setenv("XDG_STATE_HOME", str(state))
     (data := scene.folder / "data").mkdir()
     region = scene.region(name="data/region", **SMALL)
     assert in_a_new_container("append", region, "events") == (0, "")
@@ -331,3 +336,37 @@ def test_peer_with_no_descriptor_has_no_witness(scene):
     peer.process.end()
     disk.go_back()
     expect_refused(use(scene, region, served=False))
+
+
+def test_shared_file_lists_var_tmp_for_ever(scene):
+    os.chmod(region := scene.region(**SMALL), 0o660)
+    peer = Peer(scene, region, inside=("env", f"LD_PRELOAD={scene.program('watched_marks')}"), lease=600)
+    listings = "__import__('ctypes').CDLL(None).listings_so_far()"
+    assert (at_the_join := peer.run(listings)) > 0
+    [twin] = twins_of(region, within="/var/tmp")
+    marks = set()
+    eventually(lambda: marks.add(peek(twin, 0, 64)) or len(marks) > 3)  # Each visit changes it.
+    promised(peer.run(listings) == at_the_join, (at_the_join, peer.value))
+
+
+@needs_namespaces
+@known_bug
+def test_containers_restore_shuts_out_original(scene, monkeypatch):
+    def run_in(host, *arguments):
+        script = f'hostname {host} && mount --bind {scene.folder / host} {data} && exec "$@"'
+        inside = "unshare", "--uts", "--mount", "sh", "-c", script, "sh"
+        return scene.start(*inside, FABLOCK, *arguments).finish(stdin=b"row")
+
+    monkeypatch.setenv("XDG_STATE_HOME", str(small_disk(scene, "1M")))
+    for name in "data", "first", "second":
+        (scene.folder / name).mkdir()
+    data, backup = scene.folder / "data", scene.folder / "backup"
+    assert run_in("first", "init", region := data / "region", "--domains", "4", "--size", "16M")[0] == 0
+    assert run_in("first", "append", region, "events") == (0, "")
+    assert run_in("first", "backup", region, backup)[0] == 0
+    backup.rename(scene.folder / "second/region")
+    assert run_in("second", "restore", "--above", "1000000", region)[0] == 0
+    assert run_in("second", "append", region, "events") == (0, "")
+    status, said = run_in("first", "append", region, "events")
+    assert status == 0 or "older copy" in said, said
+    promised(status == 0, said)

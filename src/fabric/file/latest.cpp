@@ -196,7 +196,7 @@ Testimony Marks::read(Reach reach) const {
   if (!beside && !said.damaged) fail_unusable(beside.error());
   if (beside) said.beside = *beside;
   if (said.beside) hear(*said.beside, path_);
-  if (reach == Reach::all) {
+  if (reach != Reach::near) {
     hear(of_place().read().value_or(Mark{}), of_place().path());
     const DistantMark second = of_file();
     hear(said.counting.emplace_back(second.read().value_or(Mark{}), second).first, second.path());
@@ -213,9 +213,14 @@ Testimony Marks::read(Reach reach) const {
   const FileAccess access = medium_.access();
   said.has_twin_of_place = hear_twin(of_place().in_memory(access));
   hear_twin(of_file().in_memory(access));
-  if (reach == Reach::all) std::ranges::for_each(of_file().in_others_memory(access), hear_twin);
-  if (reach == Reach::all && has_lasting_twin())
+  if (reach == Reach::near) return said;
+  std::ranges::for_each(of_file().in_others_memory(access), hear_twin);
+  if (!has_lasting_twin()) return said;
+  if (reach == Reach::all) {
     std::ranges::for_each(of_file().all_lasting(access), hear_twin);
+  } else {
+    hear_twin(of_file().lasting(access));
+  }
   return said;
 }
 
@@ -279,7 +284,7 @@ void Marks::mark_path(const Mark& mark) const {
 
 OpenMarks Marks::write(const Mark& mark, Sync sync, Reach reach) const {
   // First, since they are those that can be written when the file's disk has gone.
-  OpenMarks open = reach == Reach::all ? write_distant(mark) : OpenMarks{};
+  OpenMarks open = reach != Reach::near ? write_distant(mark) : OpenMarks{};
   const FileAccess access = medium_.access();
   if (!medium_.in_memory()) {
     for (const DistantMark& second : {of_place(), of_file()}) open.add(second.in_memory(access), mark);

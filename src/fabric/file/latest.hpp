@@ -115,7 +115,9 @@ struct OpenMarks {
 
 class Marks {
  public:
-  enum class Reach : std::uint8_t { near, all };  // The near ones need no disk but the file's.
+  // The near ones need no disk but the file's. A peer that has joined needs all but other users' lasting
+  // twins, which only a listing of /var/tmp finds.
+  enum class Reach : std::uint8_t { near, joined, all };
   enum class Sync : std::uint8_t { no, yes };
 
   // Those of peers, or of one stripe's server: counts that grow apart need marks of their own. The medium

@@ -166,6 +166,7 @@ void PoolFile::admit(Life life, Life revoked) {
   // a descriptor to open them with.
   if (joined_) {
     const Result<> visited = attempt([&] { visits_->add(Visits::Vouched::yes, Marks::Reach::near); });
+    if (!visited && !medium_.still_named()) meet(fate_without_path());
     if (!visited.is(Errc::system)) visited.value();
     return;
   }
@@ -269,10 +270,11 @@ PoolFile::Fate PoolFile::fate_without_path() const {
   return medium_.status().st_nlink == 0 ? Fate::replaced : Fate::unnamed;
 }
 
-// Another region may have been used at that path meanwhile, which the marks show.
+// Another region may have been used at that path meanwhile, which the marks show. But they say nothing if the
+// path has gone again.
 void PoolFile::resume() const {
   const Result<> latest = attempt([&] { visits_.value().require_latest(); });
-  if (latest.is(Errc::bad_region)) meet(Fate::replaced);
+  if (latest.is(Errc::bad_region) && medium_.still_named()) meet(Fate::replaced);
   latest.value();
   next_look_ = Duration();
   Fate unnamed = Fate::unnamed;

@@ -156,7 +156,7 @@ void Visits::add(Vouched vouched, Marks::Reach reach) const {
 }
 
 void Visits::tell_state_folder() const {
-  marks_.write_distant(mark_after(testimony_for_latest(Vouched::yes, Marks::Reach::all)));
+  marks_.write_distant(mark_after(testimony_for_latest(Vouched::yes, Marks::Reach::joined)));
 }
 
 void Visits::tell_state_folder_of_writes() const {
