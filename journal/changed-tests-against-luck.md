@@ -11,18 +11,24 @@ It asked whether each new form still fails where the old one did, and whether it
 | `test_counts_outlast_the_peers_that_made_them`, `test_a_stop_cancels_the_waits_inside_its_block_and_no_others`, `test_a_reader_with_no_seat_waits_for_a_writer_or_times_out` | Through a server they took "does not answer" in place of the holder's name. The C++ test had moved to the simulator, so they would all have passed if every timeout over a real socket had blamed the server | After exactly that message the next wait is judged, and one must name the holder. They passed 3 runs of 3. The simulator still demands it of the first wait |
 | `test_with_many_locks_takes_quadratic_time` | Taking the locks had no limit but the runner's 900 s | It has 60 s of processor time, and passed its one run |
 
+Another model then made three changes that the reader had asked for:
+
+| Tests | What had been lost | Now |
+|---|---|---|
+| `SteadyPeers` | It had only two stripes, where `CommitTrips` had also tried the locks after a commit on one | All its tests run with one stripe and with two |
+| Five C++ tests that tried a free domain through a real server | A try that always gave up on a real socket would have passed | `TableContract.AHeldDomainIsBusy…` repeats its try until one succeeds. The other four still wait for the lock, and `SteadyPeers` demands a first try's success in the simulator |
+| `Relay.CarriesManyClients…` | Any error passed in a round that took 3 s | Only the client that does not read may fail, after those 3 s, and only with a closed or reset connection. A pause of 5 s was put in to try that, and 6 runs of 6 passed |
+
 ## Still laxer than before
 
 | Tests | What passes now | Why it was left |
 |---|---|---|
 | `test_stripes_overfill_shared_disk` | Room that comes back after up to 60 s, where it had 5 s | It had used 3.7 s of those, so the old limit fails by a short stall. The bug lasted for good. Its truncations must now succeed, which is stricter |
 | `test_run_n_leaves_dead_neighbours_lock` | A first try that takes over a second and revokes nobody | The product gives itself that second. The old bug failed every try, so it still fails the test |
-| Five C++ tests that tried a free domain through a real server | A try that always gives up on a real socket | A try rightly gives up on a late server, and `SteadyPeers` makes the demand in the simulator. It has only two stripes, where `CommitTrips` also tried the locks after a commit on one |
 | `ARelaxedBatchSees…` on mirrors, and the two counts of bytes of `WordClient` | A fault that only real sockets or real mirrors have | The simulator has the same checks and bounds |
-| `Relay.CarriesManyClients…` | Any error in a round that took 3 s, and not only the drop of the client that does not read | One whole round must still succeed |
 | `RelayProcess.CostsNoRowAndNoLife…` | A relay that takes its callers only at a later try | That only sets the scene |
 | `Partition.CostsAPeerItsLife…`, with the answers cut | A check that wrongly succeeds after the revocation, if the first write had given up | The test cannot tell it from an answer that the cut held back. The next write must be refused |
-| `test_mirrored_stripes_go_into_one_file_which_mirrors_can_serve_again`, `test_a_note_that_another_machine_has_outdated_is_not_trusted` | New mirrors that take over 3 s to have a leader | The manual gives no time for that. But a user's command under `fablock cluster` can fail as the test did, since it starts before there is a leader |
+| `test_mirrored_stripes_go_into_one_file_which_mirrors_can_serve_again`, `test_a_note_that_another_machine_has_outdated_is_not_trusted` | New mirrors that take over 3 s to have a leader | The manual gives no time for that. But a user's command under `fablock cluster` [can fail as the test did](bugs/cluster-starts-command-before-leader.md) |
 
 ## As strict as before
 
@@ -47,5 +53,5 @@ These sentences said more than the code does, and were corrected:
 These are open, and had no expected failure and no row among the known issues when this was read:
 
 - The rest of [that last bug](bugs/new-host-name-forgets-set-aside-folder.md). The manual now asks for a lasting host name, which is a narrower promise.
-- [A crowd of frozen jobs can starve its own server](flaky-tests-under-sanitizers.md#a-crowd-of-frozen-jobs-can-starve-its-own-server).
+- [A crowd of frozen jobs can starve its own server](bugs/frozen-keepers-starve-their-server.md). It now has both.
 - A tester once saw an epoch go down after a restore in a container that had only the file, since that raised no note on the host.

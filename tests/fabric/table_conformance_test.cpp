@@ -1,6 +1,7 @@
 // The public interface, over every back end.
 #include "membership/lives.hpp"
 #include "tests/fabric/rig.hpp"
+#include "tests/support/child.hpp"
 #include "tests/support/temporary.hpp"
 
 namespace fablock::test {
@@ -107,9 +108,9 @@ TEST_P(TableContract, AHeldDomainIsBusyOrTimesOutAndOthersAreNot) {
   for (const Table& table : {ann, bob}) {
     EXPECT_THAT(table.domain("a")->try_lock(), FailsWith(Errc::busy));
     EXPECT_THAT(table.domain("a")->lock(5ms), FailsWith(Errc::timeout));
-    // A try gives up on a real server that is late. SteadyPeers tests it through simulated ones.
-    const Domain free = table.domain("b").value();
-    EXPECT_TRUE(GetParam().starts_with("served") ? free.lock(kPatience) : free.try_lock());
+    // A try gives up on a real server that is late. SteadyPeers demands that the first succeeds.
+    const auto takes_it = [free = table.domain("b").value()] { return static_cast<bool>(free.try_lock()); };
+    EXPECT_TRUE(GetParam().starts_with("served") ? eventually(takes_it, kPatience) : takes_it());
   }
   held.unlock().value();
   EXPECT_FALSE(lock(bob, "a").dirty());

@@ -103,18 +103,20 @@ TEST_F(Relay, CarriesManyClientsOnOneConnectionThoughOneStopsReading) {
     const auto began = std::chrono::steady_clock::now();
     Result<> carried;
     in_task([&] {
-      carried = detail::attempt([&] {
-        Caller stalled(echo_);
-        stalled.exchange();
-        for (int turn = 0; turn < 8; ++turn) {
-          stalled.send(200'000);
-          Caller(echo_).exchange();
-        }
-        stalled.expect_echoes();
-      });
+      Caller stalled(echo_);
+      stalled.exchange();
+      for (int turn = 0; turn < 8; ++turn) {
+        stalled.send(200'000);
+        Caller(echo_).exchange();
+      }
+      carried = detail::attempt([&] { stalled.expect_echoes(); });
     });
     // A server drops a client that reads nothing for that long.
     if (!carried) {
+      EXPECT_THAT(failure_of([&] { carried.value(); }),
+                  testing::AnyOf(fails_with(Errc::unavailable, "the connection was closed"),
+                                 fails_with(Errc::unavailable, "Connection reset by peer"),
+                                 fails_with(Errc::unavailable, "Broken pipe")));
       EXPECT_GE(std::chrono::steady_clock::now() - began, server::kLinkTimeout) << carried.error().what();
     }
     return carried && echo_.connections() == before + 1;

@@ -79,15 +79,16 @@ TEST_F(SteadyLink, ARevocationThatIsStillUnderWayOutlastsTheClosingOfItsPool) {
   EXPECT_EQ(pool->revoked_through(1), kLifeStep);
 }
 
-// Of a lone server, and of mirrors.
-class SteadyPeers : public testing::TestWithParam<std::uint32_t> {
+// By the servers of each stripe, and the stripes.
+class SteadyPeers : public testing::TestWithParam<std::tuple<std::uint32_t, std::uint32_t>> {
  protected:
   static sim::Process& formatted(sim::World& world) {
-    world.format({.peers = 4, .domains = 64, .size = 64 << 20, .dead_after = 10min, .stripes = 2});
+    const std::uint32_t stripes = std::get<1>(GetParam());
+    world.format({.peers = 4, .domains = 64, .size = 64 << 20, .dead_after = 10min, .stripes = stripes});
     return world.start_process();
   }
 
-  sim::World world{{.servers = {{.mirrors = GetParam(), .memory = true}}}};
+  sim::World world{{.servers = {{.mirrors = std::get<0>(GetParam()), .memory = true}}}};
   sim::Process& holder = formatted(world);
   const Table theirs = holder.open().value();
   const Table mine = world.start_process().open().value();
@@ -119,7 +120,8 @@ TEST_P(SteadyPeers, ATryTakesEachColumnThatACommitHasUnlocked) {
   for (const Domain& each : domains) EXPECT_FALSE(mine.find(each.name())->try_lock().value().dirty());
 }
 
-INSTANTIATE_TEST_SUITE_P(Servers, SteadyPeers, testing::Values(1, 3));
+INSTANTIATE_TEST_SUITE_P(Servers, SteadyPeers,
+                         testing::Combine(testing::Values(1, 3), testing::Values(1, 2)));
 
 }  // namespace
 }  // namespace fablock::test
