@@ -278,6 +278,13 @@ class Pool {
   // The same for one range, so that it does not wait for what others keep writing elsewhere.
   virtual void persist_part(AddressRange /*range*/) {}
 
+  // Whether its lives end only because its path has stopped leading to its file, which may pass.
+  virtual bool awaits_its_path() const { return false; }
+  // The same, and the path does lead there again.
+  virtual bool has_its_path_back() const { return false; }
+  // Lets such a pool be joined again. It fails if another region has used the path meanwhile.
+  virtual void resume() {}
+
   // The first stretch of a range of one stripe's data that may hold anything but zeros. It may stop short of
   // more. If there is none, it is empty and at the range's end. Only a sparse file can tell.
   virtual AddressRange next_written(AddressRange within) { return within; }

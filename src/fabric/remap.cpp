@@ -19,15 +19,4 @@ std::shared_ptr<Pool> remap_if_lost(const Pool& pool, const OpenOptions& options
   return fresh;
 }
 
-bool awaits_its_path(const Pool& pool) {
-  const auto* const mapped = dynamic_cast<const FilePool*>(&pool);
-  return mapped != nullptr && mapped->file().awaits_its_path();
-}
-
-bool has_its_path_back(const Pool& pool) {
-  return awaits_its_path(pool) && dynamic_cast<const FilePool&>(pool).file().medium().still_named();
-}
-
-void resume(const Pool& pool) { dynamic_cast<const FilePool&>(pool).file().resume(); }
-
 }  // namespace fablock::detail

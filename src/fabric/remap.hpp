@@ -9,11 +9,4 @@ namespace fablock::detail {
 // as a first opening would, and with Errc::bad_region if the file has been replaced or has gone back.
 std::shared_ptr<Pool> remap_if_lost(const Pool& pool, const OpenOptions& options);
 
-// Whether its lives end only because its path has stopped leading to its file, which may pass.
-bool awaits_its_path(const Pool& pool);
-// The same, and the path does lead there again.
-bool has_its_path_back(const Pool& pool);
-// As PoolFile::resume(), for such a pool.
-void resume(const Pool& pool);
-
 }  // namespace fablock::detail

@@ -164,7 +164,7 @@ std::shared_ptr<Tenure> Peer::await_tenure(Time deadline, bool tells) {
       std::unique_lock lock(mutex_);
       // The keeper would find that out only at its next try.
       if (failure_ && failure_->code() == Errc::bad_region && rejoin_ && identity_.life != 0 && !leaving_ &&
-          has_its_path_back(*pool_)) {
+          pool_->has_its_path_back()) {
         failure_.reset();
         wake_keeper_.raise();
       }
@@ -263,7 +263,7 @@ bool Peer::wait_out(const Error& error) {
   // So may the link or the name by which the file was opened.
   const Errc code = error.code();
   const bool refused = rejoin_ && (code == Errc::refused || code == Errc::system || code == Errc::no_space ||
-                                   awaits_its_path(*present_pool_));
+                                   present_pool_->awaits_its_path());
   if (!refused && !may_pass(code)) return false;
   tell_callers(refused ? std::optional(error) : std::nullopt);
   pause(refused ? with_jitter(platform_, kRetryAfterRefusal) : between_tries_.next(platform_, kLongestRetry));
@@ -276,9 +276,9 @@ void Peer::renew_pool() {
 
 void Peer::live_one_life() {
   renew_pool();
-  if (has_its_path_back(*present_pool_)) {
+  if (present_pool_->has_its_path_back()) {
     tell_callers(std::nullopt);
-    resume(*present_pool_);
+    present_pool_->resume();
   }
   const Identity last = identity();
   const Seat first = last.life != 0 ? last.seat : static_cast<Seat>(platform_.random() % layout_.seats());

@@ -19,6 +19,9 @@ class FilePool : public Pool {
   void persist_part(AddressRange range) final {
     file_.persist([&] { file_.mapping().sync(kRegionOffset + range.begin, range.end - range.begin); });
   }
+  bool awaits_its_path() const final { return file_.awaits_its_path(); }
+  bool has_its_path_back() const final { return awaits_its_path() && file_.medium().still_named(); }
+  void resume() final { file_.resume(); }
 
   // The newest life that can have attached to the seat, if the back end keeps that.
   virtual Life last_attached(Seat seat) { return revoked_through(seat); }
