@@ -310,10 +310,27 @@ TEST(ARestore, AfterKilledOneIsRefused) {
 
   // Two that chose one number must not both go on.
   const ConnectionId first = rig.network().dial(), second = rig.network().dial();
-  for (const ConnectionId one : {first, second})
+  for (const ConnectionId one : {first, second}) {
+    ++client.stream;  // Each program draws its own.
     ASSERT_THAT(rig.ask(one, word::message(Verb::attach, client)), IsOk());
+  }
   EXPECT_THAT(rig.ask(first, word::message(Verb::begin_restore, std::uint64_t{9})), IsOk());
   EXPECT_EQ(rig.ask(second, word::message(Verb::begin_restore, std::uint64_t{9})).status, Status::refused);
+}
+
+TEST(ARestore, ThatReconnectsIsRefusedByItsOwnBeginning) {
+  Rig rig;
+  rig.restart();
+  word::Attach client = identity(Role::control);
+  client.restoring = 1;
+  client.stream = 77;
+  const auto begin = word::message(Verb::begin_restore, std::uint64_t{8});
+  const ConnectionId slow = rig.network().dial(), early = rig.network().dial();
+  for (const ConnectionId one : {slow, early})
+    ASSERT_THAT(rig.ask(one, word::message(Verb::attach, client)), IsOk());
+  ASSERT_THAT(rig.ask(slow, begin), IsOk());
+  EXPECT_THAT(rig.ask(early, begin), IsOk());
+  EXPECT_THAT(rig.ask(early, word::message(Verb::end_restore)), IsOk());
 }
 
 }  // namespace

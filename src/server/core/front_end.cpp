@@ -385,7 +385,10 @@ void FrontEnd::answer_ready(ConnectionId connection) {
   if (client == nullptr) return;
   while (client->judged > 0 && is_ready(*client) && network_.unsent_bytes(connection) < kMaxBufferedBytes) {
     if (stripe_ != nullptr && !gather_reads(*client)) break;
-    const Result<> made = attempt([&] { make_reply(*client); });
+    const Result<> made = attempt([&] {
+      identify_restorer_anew(*client);
+      make_reply(*client);
+    });
     // The reply may rest on damage. The Consensus is about to depose this server.
     if (stripe_ != nullptr && !stripe_->reads_were_sound()) return;
     if (!made) return refuse(*client, made.error());
@@ -397,6 +400,13 @@ void FrontEnd::answer_ready(ConnectionId connection) {
     --client->judged;
   }
   pace(*client);
+}
+
+// While it waited for its welcome, a restore may have begun, and most likely its own.
+void FrontEnd::identify_restorer_anew(Client& client) const {
+  const Request& first = client.pending.front().request;
+  if (first.verb == Verb::attach && first.attach.restoring != 0 && client.pending.size() == 1)
+    identify(client.attach.emplace(first.attach), *stripe_for(client));
 }
 
 bool FrontEnd::is_ready(const Client& client) {

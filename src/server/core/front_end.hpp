@@ -114,6 +114,7 @@ class FrontEnd : private Network::Handler, private Consensus::Listener {
   void refuse_for_space(const Error& error);
 
   void answer_ready(ConnectionId connection);
+  void identify_restorer_anew(Client& client) const;
   bool is_ready(const Client& client);
   void make_reply(const Client& client);
   // The files of mirrors come and go, so all that were founded together count as one copy.

@@ -4,8 +4,12 @@ namespace fablock::detail::server {
 
 Proposer::Verdict Proposer::judge(word::Attach& client, const Request& request) {
   const auto* begin = request.control ? std::get_if<BeginRestoreCommand>(&*request.control) : nullptr;
-  // Since it attached, the beginning of one that was killed may have come through.
-  if (begin != nullptr && begin->restore > access_.restore) client.region.restore = access_.restore;
+  // Since it attached, the beginning of one that was killed may have come through, or its own, which it had
+  // sent on another connection.
+  const bool is_restorer = client.stream != 0 && client.stream == restorers_stream_;
+  if (begin != nullptr &&
+      (begin->restore > access_.restore || (begin->restore == access_.restore && is_restorer)))
+    client.region.restore = access_.restore;
   const Result<bool> fresh = attempt([&] {
     if (const std::optional<Error> objection = access_.objection(client)) throw Error(*objection);
     return request.control ? is_new(*request.control) : is_new(client, request);
@@ -15,6 +19,7 @@ Proposer::Verdict Proposer::judge(word::Attach& client, const Request& request) 
   if (!*fresh) return {false, proposed_};
 
   if (request.control) {
+    if (begin != nullptr) restorers_stream_ = client.stream;
     access_.apply(*request.control);
     put_command(payload_, *request.control);
   } else {

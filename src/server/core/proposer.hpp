@@ -78,6 +78,7 @@ class Proposer {
   const StripeView& stripe_;
   Pipeline& pipeline_;
   AccessControl access_;
+  std::uint64_t restorers_stream_ = 0;  // Of the client that began the latest restore of this term.
   std::unordered_map<std::uint64_t, InFlight> streams_;  // The newest run of each that is not applied yet.
   Bytes payload_;
   std::size_t stewards_bytes_ = 0;  // In it.
