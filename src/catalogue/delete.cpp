@@ -22,6 +22,17 @@ void plan_deletion(Plan& plan, Deletion& deletion) {
   plan.root.position_floor = std::max(plan.root.position_floor, deletion.tail);
 }
 
+void persist(const Member& member, std::span<Deletion* const> deletions) {
+  if (deletions.empty()) return;
+  std::vector<Extent> erased;
+  for (const Deletion* deletion : deletions) {
+    if (deletion->used_bytes != 0 || deletion->tail != 0) erased.push_back(deletion->entry.extent);
+  }
+  const auto [first, last] =
+      std::ranges::minmax(deletions, {}, [](const Deletion* one) { return one->entry.index; });
+  persist_deletions(member.pool, member.fabric, member.layout, first->entry.index, last->entry.index, erased);
+}
+
 // The plan may have changed the entry's link too, which must wait for the state of the domain that it passes
 // over.
 void write(const Member& member, Change& change, std::span<Deletion* const> deletions) {
@@ -47,8 +58,7 @@ void write(const Member& member, Change& change, std::span<Deletion* const> dele
               change.edit_line(state_line(layout, entry.index)));
   }
   member.fabric.fence();
-  for (const Deletion* deletion : deletions)
-    persist_deletion(member.pool, member.fabric, layout, deletion->entry);
+  persist(member, deletions);
   change.write();
 }
 

@@ -30,22 +30,12 @@ void erase(Pool& pool, Fabric& fabric, AddressRange range) {
   }
 }
 
-// The whole file would take as long as other domains' owners keep writing. The whole table is needed, or the
-// entry of a deleted domain could come back over a new extent.
-void persist_table(Pool& pool, Fabric& fabric, const Layout& layout, DomainIndex index) {
-  const auto persist = [&](std::uint32_t stripe) {
-    pool.persist_part(
-        {stripe * layout.stripe_bytes(), stripe * layout.stripe_bytes() + layout.table_bytes()});
-  };
-  fabric.complete();
-  if (layout.stripe_of(index) != 0) persist(layout.stripe_of(index));
-  persist(0);
-}
-
-void persist_deletion(Pool& pool, Fabric& fabric, const Layout& layout, const DomainEntry& entry) {
+void persist_deletions(Pool& pool, Fabric& fabric, const Layout& layout, DomainIndex first, DomainIndex last,
+                       std::span<const Extent> erased) {
   if (pool.costs().network) return;  // A server keeps its writes in order.
-  persist_table(pool, fabric, layout, entry.index);
-  pool.persist_part(first_pages(entry.extent, entry.extent.size));
+  fabric.complete();
+  pool.persist_part({layout.entry(first), layout.entry(last + 1)});
+  for (const Extent& extent : erased) pool.persist_part(first_pages(extent, extent.size));
 }
 
 AddressRange first_pages(const Extent& extent, std::uint64_t bytes) {

@@ -1,7 +1,6 @@
 // Wiping bytes that nobody may see again, and giving their space back.
 #pragma once
 
-#include "catalogue/lines.hpp"
 #include "region/layout.hpp"
 
 namespace fablock::detail {
@@ -13,11 +12,11 @@ AddressRange next_written(Pool& pool, Fabric& fabric, AddressRange within);
 // finishes it.
 void erase(Pool& pool, Fabric& fabric, AddressRange range);
 
-// Waits until a file's disk has the parts of the lock table that describe that domain.
-void persist_table(Pool& pool, Fabric& fabric, const Layout& layout, DomainIndex index);
-// For a deleted and erased domain, before its pages are free. Otherwise a loss of power could give its bytes
-// to their next domain, or bring it back with that domain's.
-void persist_deletion(Pool& pool, Fabric& fabric, const Layout& layout, const DomainEntry& entry);
+// Waits until a file's disk has those domains' entries and the erased extents, before their pages are free.
+// Otherwise a loss of power could give a deleted domain's bytes to the next, or bring it back with the
+// next's.
+void persist_deletions(Pool& pool, Fabric& fabric, const Layout& layout, DomainIndex first, DomainIndex last,
+                       std::span<const Extent> erased);
 
 // The pages that hold the first `bytes` of the extent.
 AddressRange first_pages(const Extent& extent, std::uint64_t bytes);

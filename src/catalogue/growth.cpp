@@ -43,6 +43,18 @@ void write_delivery_line(const Member& member, DomainIndex index, Edit&& edit) {
   write_line(member.fabric, address, line);
 }
 
+// The whole file would take as long as other domains' owners keep writing. The whole table is needed, or the
+// entry of a deleted domain could come back over the new extent.
+void persist_table(Pool& pool, Fabric& fabric, const Layout& layout, DomainIndex index) {
+  const auto persist = [&](std::uint32_t stripe) {
+    pool.persist_part(
+        {stripe * layout.stripe_bytes(), stripe * layout.stripe_bytes() + layout.table_bytes()});
+  };
+  fabric.complete();
+  if (layout.stripe_of(index) != 0) persist(layout.stripe_of(index));
+  persist(0);
+}
+
 }  // namespace
 
 void grow_domain(Member& member, const Hold& catalogue, const DomainEntry& entry, const Growth& growth) {

@@ -67,7 +67,7 @@ void finish_erasing(Pool& pool, Change& change, DomainIndex index) {
   if (const auto entry =
           decode_name(layout, index, state.generation, change.line(name_line(layout, index)))) {
     erase(pool, change.fabric(), first_pages(entry->extent, entry->extent.size));
-    persist_deletion(pool, change.fabric(), layout, *entry);
+    persist_deletions(pool, change.fabric(), layout, index, index, {&entry->extent, 1});
   }
   const Extent redo = redo_area(change.fabric(), layout, index);
   erase(pool, change.fabric(), {redo.address, redo.address + redo.size});
