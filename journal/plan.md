@@ -1,6 +1,6 @@
 # The plan
 
-This round only fixes bugs, in four stages. **All four are done, apart from what is listed below. What comes next is [those leftovers](#left-over-in-order), in order.** CI refused the first two stages for [one run of the audit](flaky-tests.md#the-audit-after-stage-2), and the first three for [a real bug that one test met by luck](bugs/closed-handle-sends-named-tuple-to-wrong-column.md). So all four were handed in together, as f7608145, and landed. The round's last session was a second pass of stage 4. [The plan of format 4](plan-of-format-4.md) has the round before.
+This round only fixes bugs, in four stages. **All four are done, apart from what is listed below. What comes next is [those leftovers](#left-over-in-order), in order.** CI refused the first two stages for [one run of the audit](flaky-tests.md#the-audit-after-stage-2), and the first three for [a real bug that one test met by luck](bugs/closed-handle-sends-named-tuple-to-wrong-column.md). So all four were handed in together, as f7608145, and landed. A second pass of stage 4 followed, which CI refused for [a race that one test met by luck](bugs/outgoing-connection-keeps-server-from-its-port.md). Its commits were kept, and the round's last session was a third pass. [The plan of format 4](plan-of-format-4.md) has the round before.
 
 After the second refusal the files of stages 1 to 3 came back without their commits. They are now the three commits that follow 82d99659. So a commit that the journal names for those stages is not in this history.
 
@@ -33,6 +33,8 @@ The round began by [setting aside the work that CI had refused](not-landed/READM
 | What stage 3 changed in the tests and the manual, by an independent reader | [changed-tests-in-stage-3.md](changed-tests-in-stage-3.md) |
 | What stage 4 changed in the tests, by an independent reader | [changed-tests-in-stage-4.md](changed-tests-in-stage-4.md) |
 | What its second pass changed in the tests, by an independent reader | [changed-tests-at-the-end.md](changed-tests-at-the-end.md) |
+| What its third pass changed in the tests, by an independent reader | [changed-tests-against-luck.md](changed-tests-against-luck.md) |
+| The tests that failed by luck in the third pass | [Under the sanitizers](flaky-tests-under-sanitizers.md), [those of bugs](flaky-tests-of-bugs.md), and [in C++](flaky-tests-under-stalls.md) |
 | The tests that failed by luck in stage 4 | [In Python](flaky-tests-in-python.md), and [in C++ and the audit](flaky-tests-in-cpp.md) |
 | What held and what was missed at the end | [last-check-of-format-5.md](last-check-of-format-5.md) |
 | What no reclaim can avoid | [bounds-of-a-reclaim.md](bounds-of-a-reclaim.md) |
@@ -43,12 +45,12 @@ The round began by [setting aside the work that CI had refused](not-landed/READM
 
 The README's known issues are the whole list. These come first:
 
-1. **Losses and wrong answers with a fix left to try.** Their files name a fix that nobody has built for [another user after a restart](bugs/disk-snapshot-passes-for-another-user.md), the halved rows and transactions of a restore, [a page that went back under a steward](bugs/page-that-went-back-repeats-epochs.md), [a dead steward's row](bugs/power-loss-brings-back-dead-writers-row.md), [a server's file that went back under a job](bugs/restore-of-servers-file-spares-command.md) and [another user's paused run](bugs/recreated-file-runs-two-commands.md). Attempts failed at [the hot domain's floor](bugs/hot-domain-repeats-epochs-after-rollback.md), [the killed reaper's row](bugs/killed-reapers-row-lands-under-library-owner.md) and [the order behind an `append_all`](bugs/later-row-passes-append-all.md). [The index](bugs/README.md#the-round-after-format-4) marks the partial fixes.
-2. **The rate of `lock` and `append` by path,** which [the second pass's fixes](#what-the-second-pass-cost) took below the brief's.
+1. **Losses and wrong answers with a fix left to try.** Their files name a fix that nobody has built for [a transaction that a loss of power halves](bugs/power-loss-halves-transaction-unnamed.md), [a peer with no descriptor](bugs/peer-with-no-descriptor-has-no-witness.md) and [another user's paused run](bugs/recreated-file-runs-two-commands.md). Something is left of [another user after a restart](bugs/disk-snapshot-passes-for-another-user.md), [a file that is mounted by itself](bugs/mounted-file-confirms-after-deletion.md), [a new host name](bugs/new-host-name-forgets-set-aside-folder.md), [a page that went back](bugs/page-that-went-back-repeats-epochs.md), [a dead writer's row](bugs/power-loss-brings-back-dead-writers-row.md) and [a server's file that went back under a job](bugs/restore-of-servers-file-spares-command.md). No sure fix was found for the halved rows of a restore. Attempts failed at [the hot domain's floor](bugs/hot-domain-repeats-epochs-after-rollback.md), [the killed reaper's row](bugs/killed-reapers-row-lands-under-library-owner.md), [the order behind an `append_all`](bugs/later-row-passes-append-all.md) and [an offset behind dropped rows](bugs/power-loss-rewinds-offset-past-dropped-rows.md). [The index](bugs/README.md#the-round-after-format-4) marks the partial fixes.
+2. **The rate of `lock` beside busy programs,** which [the round's fixes](#what-the-third-pass-cost) took to 60% of the release's.
 3. **Overload through mirrors.** [Appends keep the steward from a hot column](bugs/appends-keep-steward-from-hot-column.md), and reclaims are then late. [On starved cores](bugs/overload-fills-senders-memory.md) leaders still fall, and [a mirror is at its gigabyte](bugs/mirror-outgrows-its-gigabyte.md).
 4. **Late cases that still fail:** [dead-holder-waits-for-stripe](bugs/dead-holder-waits-for-stripe.md) and [unrelated-guard-keeps-rows-from-steward](bugs/unrelated-guard-keeps-rows-from-steward.md) each have a design that is not built.
 5. **The checks.** [Their entry](gaps-in-the-checks.md) lists the gaps. The swarm gives [two](bugs/swarm-tries-before-an-owed-release-is-retried.md) false [alarms](bugs/swarms-steward-leaves-before-its-first-pass.md) on rare seeds.
-6. **Bugs that fixes brought,** and that were kept because the old bug was worse: [guards-append-spreads-outage-to-healthy-stripe](bugs/guards-append-spreads-outage-to-healthy-stripe.md), [paused-writer-keeps-column-for-leaders-lease](bugs/paused-writer-keeps-column-for-leaders-lease.md), [relinked-path-ends-every-table](bugs/relinked-path-ends-every-table.md), and the rest of [packing-stalls-event-loop](bugs/packing-stalls-event-loop.md), of [drop-syncs-whole-dataset-under-lock](bugs/drop-syncs-whole-dataset-under-lock.md) and of [crashed-job-in-namespace-blocks-next-run](bugs/crashed-job-in-namespace-blocks-next-run.md).
+6. **Bugs that fixes brought,** and that were kept because the old bug was worse: [guards-append-spreads-outage-to-healthy-stripe](bugs/guards-append-spreads-outage-to-healthy-stripe.md), [paused-writer-keeps-column-for-leaders-lease](bugs/paused-writer-keeps-column-for-leaders-lease.md), [containers-restore-shuts-out-original](bugs/containers-restore-shuts-out-original.md), the removals' share of [neighbours-fsync-on-slow-disk-revokes-holders](bugs/neighbours-fsync-on-slow-disk-revokes-holders.md), and the rest of [packing-stalls-event-loop](bugs/packing-stalls-event-loop.md), of [drop-syncs-whole-dataset-under-lock](bugs/drop-syncs-whole-dataset-under-lock.md) and of [crashed-job-in-namespace-blocks-next-run](bugs/crashed-job-in-namespace-blocks-next-run.md).
 7. **The caveats** that [the manual's entry](the-manual-after-format-4.md) marks as unlisted.
 
 ## Leads that nobody has run
@@ -70,6 +72,14 @@ The README's known issues are the whole list. These come first:
 - A running server whose file is cut to 4 MiB notices nothing. Its later rows survived a restore.
 - An asyncio holder still waits for itself if its exit stack is in an async generator that is iterated, or behind a custom `__await__`.
 - A pandas index named `"1"` is accepted beside a column named `1` with other values.
+- A restore inside a container that has only the file, and then one on the host, once lowered the epochs. That would be a loss.
+- On overloaded mirrors, one `append` with a timeout of 20 ms took 4.8 s.
+- An older recorder crashed in its swarmed `offers` and `doubts` scenes, and nobody traced that.
+- A state folder that takes just under 1 ms a write is waited for at every call, which leaves about 1,000 appends a second.
+- Python's `with` raises `RuntimeError` if it ends while a callback's unlock is under way.
+- A Polars `Object` column is stored as pointers.
+- By reading, a folder that goes and comes back within one look at the marks still ends its table.
+- `test_long_queues_fail_backup` failed once in about 45 runs, with eight copies on four cores.
 
 ## Testers
 
@@ -109,8 +119,13 @@ Each was a model that had written none of the code. The first three tested 82d99
 | 4, again | The fixes of stewards | 30 | | | 1 | 1 | | | 2.8 M outcomes under 344 faults, and 106 rounds of dead leaders |
 | 4, again | The fixes of disks and `run` | 32 | | 2 | | | 1 | 1 | 1.2 M appends under faults, 100 upgrades and 2,000 emulated losses of power |
 | 4, again | The fixes of Python and fences | 31 | | 4 | | 1 | | 2 | 1 M rows under signals, and 59 upgrades from format 4 |
+| 4, a third time | The core, with a record, on every back end | 55 | 2 | 3 | | | | | 1.08 M writes under 6,314 faults, and 700 more losses of power. Its checkers rejected 51 of 51 forgeries |
+| 4, a third time | Every interface | 50 | 1 | 2 | 1 | 2 | | 1 | 3,400 kills and pauses, 420 cut truncations and 1,850 losses of power |
+| 4, a third time | The operator's tools | 52 | 4 | 1 | | 2 | 1 | 2 | 1,200 steps of an operator over 950,000 rows. It also listed 16 false or incomplete sentences |
+| 4, a third time | The fixes of fences, `run`, ports and a restore | 23 | | 2 | | 2 | | 1 | 210 restores after the loss of two disks, and 112 restarts of mirrors |
+| 4, a third time | The fixes of disks, restores and stewards | 28 | | | | 2 | 4 | | 3.4 M rows under 2,360 kills, and 800 losses of power |
 
-The finds are not running out: every tester of stage 4 made at least one, in both passes. No tester ran the fixes of the last three testers' finds. Most finds of the later testers were made by the fixes themselves. A rule for fences that guesses whom a thread works for had the most: ten finds in 13 minutes.
+The finds are not running out: every tester of stage 4 made at least one, in all three passes. No tester ran the fixes of the last two testers' finds, or that of [the restore that refused itself](bugs/reconnecting-restore-is-refused-by-itself.md). Most finds of the later testers were made by the fixes themselves. A rule for fences that guesses whom a thread works for had the most: ten finds in 13 minutes.
 No tester has run stage 1's fixes of dates, cold pages, readers' limits, `cluster` and `direct`. In stage 2 none ran the fixes of damaged tags, stalled backups, SIGBUS or shortages of memory, or the fixes of the later testers' own finds. In stage 3 none ran the fixes of the servers or of older records, or again those of the later testers' finds.
 
 The shared recorders ran at the start of stage 2, and not after its fixes. `pipeline` held on four layouts with seed 90417, and lost a client to a stray SIGHUP on the fifth. `ten-minutes` with seed 90418 held in 62 scenes of 67. One failure became a find, and three fit rules that the changelog has changed. In `lone-power` a server once said that its list of revocations was lost, which 1,500 more losses of power did not repeat.
@@ -199,6 +214,12 @@ Commits 82d99659 and 8f2693f8, which lacks the last few fixes. [The manual](../d
 `lock` and `append` in memory no longer held 400,000 a second in any run, the quiet one included. They made 365, 329 and 317 thousand, and 335, 292 and 281. Beside busy programs `lock` made 207, 172 and 177 thousand, with 150,000 to 327,000 timeouts, against 398, 312 and 255 with none.
 The suspect is [the look at the path](bugs/appends-confirmed-into-deleted-file.md) in each `complete()`, several of which are inside the lock. It keeps confirmed rows out of a file that was moved aside, so it stays. I took one of its two system calls away. Builds with and without it could not be told apart on the crowded machine, where even f7608145 made under 200,000.
 
+## What the third pass cost
+
+Commits 82d99659 and 16d6840a, which lacks the last few fixes. [The manual](../docs/performance.md#what-the-fixes-of-050-cost) has the ranges. No run had a violation, and none waited over 5 s for its host.
+
+The second pass's loss had been [traced to the look at the path](bugs/appends-confirmed-into-deleted-file.md). With one look for each answer, `lock` and `append` hold 400,000 a second again. Beside busy programs `lock` made 228, 234 and 242 thousand, with up to 40,000 timeouts, against 395, 398 and 351 with none. A grant still looks inside the lock.
+
 ## How the work went
 
 Processor time for builds was the limit. A whole build takes 110 core-minutes, so six lanes that each changed a common header waited ten minutes for one. A full run of the tests beside them finished two tests in ten minutes, and was stopped.
@@ -211,3 +232,5 @@ In stage 3 the fixes were landed late, so their testers' finds came after the au
 In stage 4's second pass, five of the later testers' 13 finds were made by that hour's fixes, and the full suite caught a sixth such bug.
 
 In stage 4 two helpers did nothing but repeat the tests on real processes, since one test's luck had twice refused everything. Several of those failures were bugs of the product.
+
+In the third pass three helpers looked only for tests that can fail by luck. Several of the failures that anybody met were the product's. Two of those, both in restores, had been seen before and left untraced. Each showed in minutes once its own scene was run over and over. Trace every failure.

@@ -803,12 +803,18 @@ The first is only partly fixed.
 ### Open
 
 - [appends-keep-steward-from-hot-column](appends-keep-steward-from-hot-column.md)
+- [cluster-starts-command-before-leader](cluster-starts-command-before-leader.md)
 - [connection-fenced-for-good-by-flow-control](connection-fenced-for-good-by-flow-control.md)
+- [containers-restore-shuts-out-original](containers-restore-shuts-out-original.md)
 - [crowd-of-waiters-stalls-column](crowd-of-waiters-stalls-column.md)
 - [dead-guard-fences-restored-copy](dead-guard-fences-restored-copy.md)
 - [dead-holder-waits-for-stripe](dead-holder-waits-for-stripe.md)
 - [flipped-plain-byte-passes-check](flipped-plain-byte-passes-check.md)
+- [frozen-keepers-starve-their-server](frozen-keepers-starve-their-server.md)
+- [frozen-state-folder-dirties-healthy-run](frozen-state-folder-dirties-healthy-run.md)
+- [frozen-state-folder-keeps-dead-holders-lock](frozen-state-folder-keeps-dead-holders-lock.md)
 - [guards-append-spreads-outage-to-healthy-stripe](guards-append-spreads-outage-to-healthy-stripe.md)
+- [handlers-append-deadlocks-in-unlock](handlers-append-deadlocks-in-unlock.md)
 - [holder-waits-for-itself-through-second-table](holder-waits-for-itself-through-second-table.md)
 - [hot-domain-repeats-epochs-after-rollback](hot-domain-repeats-epochs-after-rollback.md)
 - [hundreds-of-peers-reclaim-late](hundreds-of-peers-reclaim-late.md)
@@ -818,14 +824,17 @@ The first is only partly fixed.
 - [killed-tries-never-free-silent-holder](killed-tries-never-free-silent-holder.md)
 - [later-row-passes-append-all](later-row-passes-append-all.md)
 - [machine-snapshot-loses-rows-silently](machine-snapshot-loses-rows-silently.md)
+- [neighbours-fsync-on-slow-disk-revokes-holders](neighbours-fsync-on-slow-disk-revokes-holders.md)
 - [offset-stored-ahead-of-a-drop-stays-too-high](offset-stored-ahead-of-a-drop-stays-too-high.md)
 - [paused-writer-keeps-column-for-leaders-lease](paused-writer-keeps-column-for-leaders-lease.md)
 - [peek-calls-revoked-holders-domain-clean-after-a-rival](peek-calls-revoked-holders-domain-clean-after-a-rival.md)
+- [peer-with-no-descriptor-has-no-witness](peer-with-no-descriptor-has-no-witness.md)
+- [power-loss-halves-transaction-unnamed](power-loss-halves-transaction-unnamed.md)
+- [power-loss-rewinds-offset-past-dropped-rows](power-loss-rewinds-offset-past-dropped-rows.md)
 - [refused-dataset-leaves-its-name](refused-dataset-leaves-its-name.md)
 - [refused-unused-file-is-changed](refused-unused-file-is-changed.md)
-- [relinked-path-ends-every-table](relinked-path-ends-every-table.md)
+- [restore-leaves-hole-in-unnamed-source](restore-leaves-hole-in-unnamed-source.md)
 - [returning-unlock-refuses-rows](returning-unlock-refuses-rows.md)
-- [steward-drops-part-of-newest-submission](steward-drops-part-of-newest-submission.md)
 - [swarm-tries-before-an-owed-release-is-retried](swarm-tries-before-an-owed-release-is-retried.md)
 - [swarms-steward-leaves-before-its-first-pass](swarms-steward-leaves-before-its-first-pass.md)
 - [torn-slot-of-unnoticed-death-blocks-reclaim](torn-slot-of-unnoticed-death-blocks-reclaim.md)
@@ -862,6 +871,8 @@ The first is only partly fixed.
 - [lone-survivor-frees-200000-late](lone-survivor-frees-200000-late.md)
 - [lone-survivor-reclaims-late](lone-survivor-reclaims-late.md)
 - [mirror-outgrows-its-gigabyte](mirror-outgrows-its-gigabyte.md)
+- [mounted-file-confirms-after-deletion](mounted-file-confirms-after-deletion.md)
+- [new-host-name-forgets-set-aside-folder](new-host-name-forgets-set-aside-folder.md)
 - [old-death-and-ruined-origin-block-backups](old-death-and-ruined-origin-block-backups.md)
 - [other-host-takes-over-from-stopped-keeper](other-host-takes-over-from-stopped-keeper.md)
 - [overload-fills-senders-memory](overload-fills-senders-memory.md)
@@ -891,6 +902,7 @@ The first is only partly fixed.
 - [stalling-leader-of-busy-stripe-keeps-lead](stalling-leader-of-busy-stripe-keeps-lead.md)
 - [submit-all-deadlocks-lock-all](submit-all-deadlocks-lock-all.md)
 - [thousands-held-reclaim-late-on-gigabit](thousands-held-reclaim-late-on-gigabit.md)
+- [unreadable-path-confirms-after-move](unreadable-path-confirms-after-move.md)
 - [unseen-disk-error-loses-confirmed-row](unseen-disk-error-loses-confirmed-row.md)
 - [with-many-locks-takes-quadratic-time](with-many-locks-takes-quadratic-time.md)
 - [zeroed-flag-of-running-peer-stops-office](zeroed-flag-of-running-peer-stops-office.md)
@@ -918,6 +930,7 @@ The first is only partly fixed.
 - [aio-row-behind-schema-look-is-read-late](aio-row-behind-schema-look-is-read-late.md)
 - [aio-schema-look-uses-up-stream](aio-schema-look-uses-up-stream.md)
 - [alert-on-mirrors-misses-refusing-stripe](alert-on-mirrors-misses-refusing-stripe.md)
+- [another-region-frees-deposed-leader](another-region-frees-deposed-leader.md)
 - [append-after-death-keeps-lock-for-minutes](append-after-death-keeps-lock-for-minutes.md)
 - [append-all-passes-waiting-append](append-all-passes-waiting-append.md)
 - [append-behind-submit-ends-unknown](append-behind-submit-ends-unknown.md)
@@ -946,6 +959,7 @@ The first is only partly fixed.
 - [c-source-skips-refused-row](c-source-skips-refused-row.md)
 - [c-truncation-outlives-its-leader](c-truncation-outlives-its-leader.md)
 - [callbacks-drop-frees-leaders-own-thread](callbacks-drop-frees-leaders-own-thread.md)
+- [callbacks-unlock-in-a-pause-frees-leader](callbacks-unlock-in-a-pause-frees-leader.md)
 - [cancelled-snapshot-keeps-its-hold](cancelled-snapshot-keeps-its-hold.md)
 - [cat-fails-beside-one-truncation](cat-fails-beside-one-truncation.md)
 - [change-across-stripes-keeps-locks-in-outage](change-across-stripes-keeps-locks-in-outage.md)
@@ -974,6 +988,7 @@ The first is only partly fixed.
 - [ctrl-c-just-after-a-look-acts-late](ctrl-c-just-after-a-look-acts-late.md)
 - [cut-off-leader-hangs](cut-off-leader-hangs.md)
 - [cut-off-timekeeper-keeps-old-rows](cut-off-timekeeper-keeps-old-rows.md)
+- [cut-truncation-is-never-erased](cut-truncation-is-never-erased.md)
 - [damage-reported-as-unavailable](damage-reported-as-unavailable.md)
 - [damaged-cursor-hangs-sender](damaged-cursor-hangs-sender.md)
 - [damaged-name-blocks-every-backup](damaged-name-blocks-every-backup.md)
@@ -1000,6 +1015,7 @@ The first is only partly fixed.
 - [ending-thread-hides-leaders-helper](ending-thread-hides-leaders-helper.md)
 - [equal-pandas-index-is-refused](equal-pandas-index-is-refused.md)
 - [errors-name-false-causes](errors-name-false-causes.md)
+- [every-visit-locks-dev-shm](every-visit-locks-dev-shm.md)
 - [expiry-after-restore-fails-caught-up-reader](expiry-after-restore-fails-caught-up-reader.md)
 - [failed-allocation-leaves-dead-submitter](failed-allocation-leaves-dead-submitter.md)
 - [failed-allocation-wedges-catalogue](failed-allocation-wedges-catalogue.md)
@@ -1021,6 +1037,7 @@ The first is only partly fixed.
 - [followers-checkpoint-ends-lone-writers-life](followers-checkpoint-ends-lone-writers-life.md)
 - [followers-descriptor-hides-rows](followers-descriptor-hides-rows.md)
 - [full-disks-refusal-drops-kept-rows](full-disks-refusal-drops-kept-rows.md)
+- [full-restored-column-overwrites-confirmed-rows](full-restored-column-overwrites-confirmed-rows.md)
 - [garbled-first-sector-keeps-mirror-down](garbled-first-sector-keeps-mirror-down.md)
 - [growth-past-flipped-name-loses-row](growth-past-flipped-name-loses-row.md)
 - [guarded-appenders-keep-steward-out](guarded-appenders-keep-steward-out.md)
@@ -1037,6 +1054,7 @@ The first is only partly fixed.
 - [held-snapshot-slows-writers-to-a-crawl](held-snapshot-slows-writers-to-a-crawl.md)
 - [held-snapshots-end-stops-event-loop](held-snapshots-end-stops-event-loop.md)
 - [independent-heartbeat-frees-leaders-thread](independent-heartbeat-frees-leaders-thread.md)
+- [inner-block-hears-for-deposed-leader](inner-block-hears-for-deposed-leader.md)
 - [joint-rows-and-truncations-hang-distant-reader](joint-rows-and-truncations-hang-distant-reader.md)
 - [keep-holds-lock-through-outage](keep-holds-lock-through-outage.md)
 - [keep-stalls-expiry-in-large-region](keep-stalls-expiry-in-large-region.md)
@@ -1044,6 +1062,7 @@ The first is only partly fixed.
 - [kept-batch-overruns-its-deadline](kept-batch-overruns-its-deadline.md)
 - [kept-column-never-clears-the-alert-on-fill](kept-column-never-clears-the-alert-on-fill.md)
 - [killed-growth-bars-steward](killed-growth-bars-steward.md)
+- [killed-keeper-with-frozen-state-folder-overlaps](killed-keeper-with-frozen-state-folder-overlaps.md)
 - [killed-migrator-loses-uncounted-revocations](killed-migrator-loses-uncounted-revocations.md)
 - [killed-reaper-and-keeper-leave-job-running](killed-reaper-and-keeper-leave-job-running.md)
 - [killed-restore-calls-uncommitted-rows-lost](killed-restore-calls-uncommitted-rows-lost.md)
@@ -1069,6 +1088,7 @@ The first is only partly fixed.
 - [long-queues-fail-backup](long-queues-fail-backup.md)
 - [loops-released-holds-pile-up](loops-released-holds-pile-up.md)
 - [lost-cursor-reads-whole-column-and-fills-memory](lost-cursor-reads-whole-column-and-fills-memory.md)
+- [lost-election-hangs-restore](lost-election-hangs-restore.md)
 - [lost-guard-never-calls-on-loss](lost-guard-never-calls-on-loss.md)
 - [lost-guards-row-settles-as-committed](lost-guards-row-settles-as-committed.md)
 - [lost-replies-stall-stripe](lost-replies-stall-stripe.md)
@@ -1093,6 +1113,7 @@ The first is only partly fixed.
 - [older-task-refused-for-lock-that-others-close](older-task-refused-for-lock-that-others-close.md)
 - [one-lock-leaves-column-in-a-queue](one-lock-leaves-column-in-a-queue.md)
 - [other-host-takes-over-beside-orphans](other-host-takes-over-beside-orphans.md)
+- [outgoing-connection-keeps-server-from-its-port](outgoing-connection-keeps-server-from-its-port.md)
 - [overlay-hides-refused-write](overlay-hides-refused-write.md)
 - [oversized-categorical-is-expanded-first](oversized-categorical-is-expanded-first.md)
 - [overtaken-follower-misses-last-rows](overtaken-follower-misses-last-rows.md)
@@ -1111,6 +1132,7 @@ The first is only partly fixed.
 - [pipeline-example-skips-rotated-log](pipeline-example-skips-rotated-log.md)
 - [polling-standby-delays-reclaim-by-seconds](polling-standby-delays-reclaim-by-seconds.md)
 - [pool-threads-flush-confirms-lost-row](pool-threads-flush-confirms-lost-row.md)
+- [power-loss-gives-new-domain-deleted-bytes](power-loss-gives-new-domain-deleted-bytes.md)
 - [power-loss-rewinds-first-dropped-offset](power-loss-rewinds-first-dropped-offset.md)
 - [power-loss-rewinds-offset-in-half-dropped-block](power-loss-rewinds-offset-in-half-dropped-block.md)
 - [power-loss-rewinds-offset-of-dropped-rows](power-loss-rewinds-offset-of-dropped-rows.md)
@@ -1124,6 +1146,7 @@ The first is only partly fixed.
 - [readers-lock-keeps-first-server-out](readers-lock-keeps-first-server-out.md)
 - [readers-lock-keeps-restarted-container-out](readers-lock-keeps-restarted-container-out.md)
 - [reclaim-late-behind-second-death](reclaim-late-behind-second-death.md)
+- [reconnecting-restore-is-refused-by-itself](reconnecting-restore-is-refused-by-itself.md)
 - [refill-after-lost-ledger-keeps-deleted-rows](refill-after-lost-ledger-keeps-deleted-rows.md)
 - [refused-batch-drops-kept-rows](refused-batch-drops-kept-rows.md)
 - [refused-live-restore-revokes-peers](refused-live-restore-revokes-peers.md)
@@ -1139,8 +1162,10 @@ The first is only partly fixed.
 - [release-probes-silent-stripe](release-probes-silent-stripe.md)
 - [released-hold-leaves-dataset-over-limit](released-hold-leaves-dataset-over-limit.md)
 - [released-hold-refuses-own-drop](released-hold-refuses-own-drop.md)
+- [relinked-path-ends-every-table](relinked-path-ends-every-table.md)
 - [remark-keeps-an-old-cause](remark-keeps-an-old-cause.md)
 - [removal-outlives-failed-unlock](removal-outlives-failed-unlock.md)
+- [remove-all-syncs-table-for-each-name](remove-all-syncs-table-for-each-name.md)
 - [removed-name-stops-follower](removed-name-stops-follower.md)
 - [renamed-old-copy-passes-for-the-latest](renamed-old-copy-passes-for-the-latest.md)
 - [replaced-holder-vouches-for-empty-mirror](replaced-holder-vouches-for-empty-mirror.md)
@@ -1167,15 +1192,18 @@ The first is only partly fixed.
 - [retried-transaction-commits-nothing](retried-transaction-commits-nothing.md)
 - [retry-with-under-commits-nothing](retry-with-under-commits-nothing.md)
 - [reused-addresses-end-running-peers](reused-addresses-end-running-peers.md)
+- [revoked-demo-peer-fails-cluster](revoked-demo-peer-fails-cluster.md)
 - [revoked-keep-says-corrupt](revoked-keep-says-corrupt.md)
 - [rollback-and-many-restarts-pass-client](rollback-and-many-restarts-pass-client.md)
 - [rollback-at-new-address-passes-client](rollback-at-new-address-passes-client.md)
 - [row-of-job-with-clean-environment-lands-late](row-of-job-with-clean-environment-lands-late.md)
 - [row-outlives-failed-unlock](row-outlives-failed-unlock.md)
 - [ruined-origin-and-killed-creator-block-backup](ruined-origin-and-killed-creator-block-backup.md)
+- [run-n-hangs-on-frozen-state-folder](run-n-hangs-on-frozen-state-folder.md)
 - [sandboxed-client-behind-relay-never-reconnects](sandboxed-client-behind-relay-never-reconnects.md)
 - [scattered-reader-deposes-every-leader](scattered-reader-deposes-every-leader.md)
 - [second-cluster-from-template-refuses-client](second-cluster-from-template-refuses-client.md)
+- [second-move-ends-rejoin-for-good](second-move-ends-rejoin-for-good.md)
 - [second-range-level-stored-as-nulls](second-range-level-stored-as-nulls.md)
 - [second-table-opened-in-outage-is-not-fenced](second-table-opened-in-outage-is-not-fenced.md)
 - [second-tables-guard-deadlocks-process](second-tables-guard-deadlocks-process.md)
@@ -1187,15 +1215,19 @@ The first is only partly fixed.
 - [served-region-never-gets-steward](served-region-never-gets-steward.md)
 - [server-confirms-into-deleted-file](server-confirms-into-deleted-file.md)
 - [session-work-outlives-killed-run](session-work-outlives-killed-run.md)
+- [set-aside-folder-lowers-epochs](set-aside-folder-lowers-epochs.md)
 - [settle-calls-restored-stewards-row-corrupt](settle-calls-restored-stewards-row-corrupt.md)
 - [settle-confirms-append-that-restore-took-out](settle-confirms-append-that-restore-took-out.md)
+- [settle-confirms-lost-row-after-truncation](settle-confirms-lost-row-after-truncation.md)
 - [settle-confirms-row-of-abandoned-batch](settle-confirms-row-of-abandoned-batch.md)
 - [settle-confirms-row-that-restore-left-damaged](settle-confirms-row-that-restore-left-damaged.md)
+- [shared-file-lists-var-tmp-for-ever](shared-file-lists-var-tmp-for-ever.md)
 - [sigcont-runs-frozen-job-beside-next-owner](sigcont-runs-frozen-job-beside-next-owner.md)
 - [signal-fails-source-opening](signal-fails-source-opening.md)
 - [silent-callers-strand-relayed-rows](silent-callers-strand-relayed-rows.md)
 - [slow-repairer-fenced-in-outage](slow-repairer-fenced-in-outage.md)
 - [slow-timekeepers-date-skips-rows](slow-timekeepers-date-skips-rows.md)
+- [small-block-makes-restore-take-synced-append](small-block-makes-restore-take-synced-append.md)
 - [small-stack-crashes-over-tls](small-stack-crashes-over-tls.md)
 - [source-skips-row-that-timed-out](source-skips-row-that-timed-out.md)
 - [sourced-column-stays-over-limit](sourced-column-stays-over-limit.md)
@@ -1205,10 +1237,12 @@ The first is only partly fixed.
 - [stalling-leader-keeps-lead-for-ever](stalling-leader-keeps-lead-for-ever.md)
 - [status-takes-stranger-for-dead-mirror](status-takes-stranger-for-dead-mirror.md)
 - [status-takes-stray-mirror-for-region](status-takes-stray-mirror-for-region.md)
+- [status-vouches-for-mark-with-no-inode](status-vouches-for-mark-with-no-inode.md)
 - [status-vouches-for-unwritten-second-mark](status-vouches-for-unwritten-second-mark.md)
 - [status-waits-twice-for-dead-mirrors](status-waits-twice-for-dead-mirrors.md)
 - [steady-rows-starve-distant-follower](steady-rows-starve-distant-follower.md)
 - [steward-cannot-map-large-region](steward-cannot-map-large-region.md)
+- [steward-drops-part-of-newest-submission](steward-drops-part-of-newest-submission.md)
 - [steward-drops-rows-within-limit](steward-drops-rows-within-limit.md)
 - [steward-memory-grows-after-stall](steward-memory-grows-after-stall.md)
 - [stop-cancels-holders-last-write](stop-cancels-holders-last-write.md)
@@ -1221,6 +1255,7 @@ The first is only partly fixed.
 - [submit-all-deadlocks-with-other-peers-guard](submit-all-deadlocks-with-other-peers-guard.md)
 - [submit-all-still-deadlocks-if-first-column-is-busy](submit-all-still-deadlocks-if-first-column-is-busy.md)
 - [sudo-work-runs-beside-next-owner](sudo-work-runs-beside-next-owner.md)
+- [sweep-waits-for-state-folder](sweep-waits-for-state-folder.md)
 - [thread-appends-after-its-leader-is-deposed](thread-appends-after-its-leader-is-deposed.md)
 - [thread-shortage-strands-submitted-row](thread-shortage-strands-submitted-row.md)
 - [three-moves-strand-idle-reader](three-moves-strand-idle-reader.md)
@@ -1236,16 +1271,20 @@ The first is only partly fixed.
 - [two-moves-strand-running-peers](two-moves-strand-running-peers.md)
 - [two-pauses-drop-submitted-row](two-pauses-drop-submitted-row.md)
 - [unfilled-old-machine-ousts-moved-mirror](unfilled-old-machine-ousts-moved-mirror.md)
+- [unlock-deadlocks-with-loss-callback](unlock-deadlocks-with-loss-callback.md)
 - [unlock-forgets-append-that-times-out-meanwhile](unlock-forgets-append-that-times-out-meanwhile.md)
 - [unlock-keeps-lock-beside-silent-stripe](unlock-keeps-lock-beside-silent-stripe.md)
+- [unlock-leaves-tied-rows-for-flushing-callback](unlock-leaves-tied-rows-for-flushing-callback.md)
 - [unlock-waits-for-second-tables-finished-calls](unlock-waits-for-second-tables-finished-calls.md)
 - [unlocked-backup-ignores-its-wait](unlocked-backup-ignores-its-wait.md)
+- [unoptimised-command-crashes-after-append](unoptimised-command-crashes-after-append.md)
 - [unreachable-mirror-takes-and-keeps-the-lead](unreachable-mirror-takes-and-keeps-the-lead.md)
 - [unsettled-stripe-keeps-changes-domain-locked](unsettled-stripe-keeps-changes-domain-locked.md)
 - [unused-added-column-swells-later-ones](unused-added-column-swells-later-ones.md)
 - [unused-stripe-serves-among-used-ones](unused-stripe-serves-among-used-ones.md)
 - [upgrade-takes-room-of-free-domains](upgrade-takes-room-of-free-domains.md)
 - [upgraded-dataset-reads-garbage-in-added-column](upgraded-dataset-reads-garbage-in-added-column.md)
+- [watchers-unlock-frees-leader-task](watchers-unlock-frees-leader-task.md)
 - [write-fails-behind-unlock-behind-growth](write-fails-behind-unlock-behind-growth.md)
 - [write-hangs-beside-second-guard](write-hangs-beside-second-guard.md)
 - [zeroed-limits-go-unnoticed](zeroed-limits-go-unnoticed.md)
