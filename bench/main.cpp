@@ -15,6 +15,7 @@ namespace {
 enum ExitStatus : std::uint8_t { kPassed, kViolation, kCouldNotRun };
 
 constexpr const char* kFolderOnDisk = "/var/tmp";
+constexpr double kSecondsKeptInAMix = 10;  // A follower that is further behind misses rows.
 
 struct Command {
   Settings settings;
@@ -83,6 +84,12 @@ void declare_load(CLI::App& app, Settings& settings) {
   add("--retain-seconds", settings.retain_seconds, "With --retain, drop rows of this age too")
       ->check(between(0, 1e9))
       ->needs("--retain");
+  app.add_option("--kept-seconds", settings.kept_seconds,
+                 "Seconds of its rows that a column has room for, if it must make room [1, or 10 with --mix]")
+      ->check(between(1e-3, 86'400));
+  app.add_flag("--mix", settings.mix,
+               "Add locks, truncations, other kinds of row, new columns, limits and eight followers")
+      ->excludes("--sources", "--followers");
   add("--trace", settings.trace, "Replay this CSV file instead of generating a load");
   add("--dead-after-ms", settings.dead_after_ms, "Silence that revokes a peer")->check(between(1, 3'600'000));
   add("--timeout-ms", settings.timeout_ms, "Deadline of each call")->check(between(1, 3'600'000));
@@ -198,11 +205,23 @@ void complete_region(const CLI::App& app, Settings& settings) {
   }
 }
 
+void complete_mix(const CLI::App& app, Settings& settings) {
+  if (app.count("--api") == 0) settings.api = Api::submit;
+  if (app.count("--kept-seconds") == 0) settings.kept_seconds = kSecondsKeptInAMix;
+  settings.retain = true;
+  if (settings.simulated() || settings.api != Api::submit || settings.lock != "fablock" || settings.consume ||
+      !settings.trace.empty()) {
+    throw CLI::ValidationError(
+        "--mix needs --fabric shm or tcp, and --api submit with no other --lock, --consume or --trace");
+  }
+}
+
 void complete(const CLI::App& app, Command& command) {
   Settings& settings = command.settings;
   if (app.count("--seconds") == 0 && !settings.simulated()) settings.seconds = 5;
   if (app.count("--peers") == 0 && !settings.trace.empty()) settings.peers = 0;
-  if (app.count("--api") == 0 && settings.workers > 1) settings.api = Api::append;
+  if (settings.mix) complete_mix(app, settings);
+  if (app.count("--api") == 0 && !settings.mix && settings.workers > 1) settings.api = Api::append;
   if ((settings.busy != 0 || settings.steal_percent != 0) && settings.simulated()) {
     throw CLI::ValidationError("--busy and --steal need real processes: give --fabric shm or tcp");
   }
@@ -216,9 +235,8 @@ void complete(const CLI::App& app, Command& command) {
   const bool served = settings.fabric.starts_with("tcp://");
   const bool by_path = settings.fabric.starts_with('/');
   if (by_path && !command.prepare) throw CLI::ValidationError("--fabric takes a path only with --prepare");
-  if (settings.retain &&
-      (settings.api != Api::submit || settings.consume || !settings.trace.empty() || !command.part.empty()))
-    throw CLI::ValidationError("--retain needs --api submit, and no --consume, --trace or --part");
+  if (settings.retain && (settings.api != Api::submit || settings.consume || !settings.trace.empty()))
+    throw CLI::ValidationError("--retain needs --api submit, and no --consume or --trace");
   if (!command.merge.empty() && settings.api == Api::submit) {
     throw CLI::ValidationError("--api submit needs no --merge: part 0 prints the whole run's results");
   }

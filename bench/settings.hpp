@@ -53,6 +53,10 @@ struct Settings {
   // that never stops. See journal/retention.md.
   bool retain = false;
   double retain_seconds = 0;  // With that, a limit of age too.
+  double kept_seconds = 1;    // A column that makes room holds its rows of so long.
+  // Adds the calls of load/mix.hpp, and has followers audit the rows. It needs `retain`.
+  bool mix = false;
+  std::uint32_t new_columns = 0;  // Plan adds those of a mix to `domains`, and counts them here.
 
   std::uint32_t followers = 0;
   std::uint32_t busy = 0;    // Other programs, each of which wants a whole core.
@@ -92,7 +96,8 @@ struct Settings {
   bool makes_region() const { return fabric == "shm" || starts_servers(); }
   bool networked() const { return fabric.starts_with("tcp") || round_trip != Duration{}; }
   // Peers 2k and 2k+1 share a host, and so a part.
-  bool runs_here(std::uint32_t peer) const { return parts == 0 || peer / 2 % parts == part; }
+  std::uint32_t part_of(std::uint32_t peer) const { return parts == 0 ? 0 : peer / 2 % parts; }
+  bool runs_here(std::uint32_t peer) const { return part_of(peer) == part; }
   // Whether rows are checked by their writers' accounts, and not each by the event of its call.
   bool accounted() const { return api == Api::submit || (parts != 0 && history.empty()); }
   // Without a lock the columns hold rubbish, so there is nothing to check.

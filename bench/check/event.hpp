@@ -47,6 +47,7 @@ struct Event {
   bool misread = false;
   bool first_second = false;  // The request was due in the load's first second,
   bool warm_up = false;       // or before its timed part.
+  bool of_mix = false;        // Its mixer times it.
   bool host_lost = false;     // Of a fault: no peer of that host was left running.
   Errc error{};
   std::uint16_t peer = 0;

@@ -10,6 +10,14 @@ bool stands_alone(const Placement& row) { return !row.is_short() && RowId::of(ro
 Reconciler::Reconciler(std::vector<const Accounts*> parts, std::uint32_t domains)
     : parts_(std::move(parts)), audits_(domains) {}
 
+Reconciler::Reconciler(std::uint32_t parts, std::uint32_t domains)
+    : parts_(parts), has_accounts_(false), audits_(domains) {}
+
+void Reconciler::receive(std::vector<const Accounts*> parts) {
+  parts_ = std::move(parts);
+  has_accounts_ = true;
+}
+
 template <class... Parts>
 void Reconciler::accuse(Promise promise, const Placement& row, const Parts&... story) {
   const RowId id = RowId::of(row.id);
@@ -25,7 +33,11 @@ void Reconciler::accuse(Promise promise, const Placement& row, const Parts&... s
 
 void Reconciler::add(std::uint32_t domain, const Rows& rows) {
   Audit& audit = audits_[domain];
-  std::erase_if(audit.waiting, [&](const Placement& row) { return enter(audit, row); });
+  if (has_accounts_) {
+    std::erase_if(audit.waiting, [&](const Placement& row) { return enter(audit, row); });
+  } else if (audit.waiting.size() > 2 * audit.waiting_after_sweep) {
+    enter_old_rows(audit);
+  }
   std::vector<std::byte> scratch;
   for (std::size_t index = 0; index < rows.rows.size(); ++index) {
     const Bytes bytes = rows[index];
@@ -66,26 +78,39 @@ void Reconciler::identify(Audit& audit, const Placement& row, Bytes bytes, std::
            row.position);
   }
   newest = std::max<std::uint32_t>(newest, id.number);
-  if (accounts == nullptr) {
-    ++audit.of_lost_parts;
-  } else if (!enter(audit, row)) {
-    audit.waiting.push_back(row);
-  }
+  if (!has_accounts_ || !enter(audit, row)) audit.waiting.push_back(row);
 }
 
 bool Reconciler::enter(Audit& audit, const Placement& row) const {
   const RowId id = RowId::of(row.id);
+  if (parts_[id.part] == nullptr) return ++audit.of_lost_parts, true;
   const Accounts& accounts = *parts_[id.part];
+  if (id.stream >= accounts.streams()) return true;  // It came before the accounts, and close() names it.
   const bool reached = id.number <= accounts.account(id.stream, row.domain).last;
   if (std::ranges::count(accounts.exceptions(id.stream), id.number, &Accounts::Exception::number) != 0) {
     audit.excepted.insert(row.id);
     return true;
   }
-  if (!reached) return false;
+  if (reached) enter_acknowledged(audit, row);
+  return reached;
+}
+
+void Reconciler::enter_acknowledged(Audit& audit, const Placement& row) {
+  const RowId id = RowId::of(row.id);
   Found& mine = found(audit, id.part, id.stream);
   mine.account.add(row);
   ++mine.rows;
-  return true;
+}
+
+// So that memory does not grow with the length of the run. The digests still expose a row that was refused.
+void Reconciler::enter_old_rows(Audit& audit) {
+  std::erase_if(audit.waiting, [&](const Placement& row) {
+    const RowId id = RowId::of(row.id);
+    const bool is_old = id.number + kMostRowsInDoubt < found(audit, id.part, id.stream).newest;
+    if (is_old) enter_acknowledged(audit, row);
+    return is_old;
+  });
+  audit.waiting_after_sweep = audit.waiting.size();
 }
 
 Reconciler::Found& Reconciler::found(Audit& audit, std::uint32_t part, std::uint32_t stream) {
@@ -110,9 +135,7 @@ Verdict Reconciler::finish(std::span<const std::uint32_t> domains) {
 void Reconciler::close(std::uint32_t domain) {
   Audit& audit = audits_[domain];
   if (audit.closed) return;
-  for (const Placement& row : audit.waiting) {
-    if (!enter(audit, row)) judge_unacknowledged(row);
-  }
+  close_waiting_rows(domain);
   for (const Accounts* accounts : parts_) {
     for (std::uint32_t stream = 0; accounts != nullptr && stream < accounts->streams(); ++stream) {
       close_stream(domain, *accounts, stream);
@@ -128,6 +151,17 @@ void Reconciler::close(std::uint32_t domain) {
   verdict_.rows_dropped_unread += audit.dropped;
   audit = {};
   audit.closed = true;
+}
+
+void Reconciler::close_waiting_rows(std::uint32_t domain) {
+  Audit& audit = audits_[domain];
+  for (const Placement& row : audit.waiting) {
+    if (!enter(audit, row)) judge_unacknowledged(row);
+  }
+  for (std::size_t part = 0; part < audit.found.size(); ++part) {
+    if (parts_[part] != nullptr && audit.found[part].size() > parts_[part]->streams())
+      accuse(Promise::appends, {.domain = domain}, "a row is nobody's");
+  }
 }
 
 // Only a writer that died can have left such a row.

@@ -11,8 +11,15 @@ namespace fablock::bench {
 
 class Reconciler {
  public:
+  // With no accounts yet, a row is taken for acknowledged once its writer has got so much further. A writer
+  // that dies with more unanswered, or that had one in doubt so far back, is accused wrongly.
+  static constexpr std::uint32_t kMostRowsInDoubt = 1 << 17;
+
   // There are accounts for each part of the run, null for one that is lost.
   Reconciler(std::vector<const Accounts*> parts, std::uint32_t domains);
+  // The accounts come only once their writers have stopped, and must be received before a column is closed.
+  Reconciler(std::uint32_t parts, std::uint32_t domains);
+  void receive(std::vector<const Accounts*> parts);
 
   // A column's rows come in their order. Different columns may be added at once.
   void add(std::uint32_t domain, const Rows& rows);
@@ -35,6 +42,7 @@ class Reconciler {
     std::vector<std::vector<Found>> found;  // By part and stream.
     Account short_rows;
     std::vector<Placement> waiting;  // Their accounts had not got so far.
+    std::size_t waiting_after_sweep = 0;
     std::set<CallId> excepted;
     Placement previous;
     std::uint64_t rows = 0;
@@ -48,8 +56,11 @@ class Reconciler {
   void identify(Audit& audit, const Placement& row, Bytes bytes, std::vector<std::byte>& scratch);
   // False if the row has not been acknowledged.
   bool enter(Audit& audit, const Placement& row) const;
+  static void enter_acknowledged(Audit& audit, const Placement& row);
+  static void enter_old_rows(Audit& audit);
   static Found& found(Audit& audit, std::uint32_t part, std::uint32_t stream);
 
+  void close_waiting_rows(std::uint32_t domain);
   void close_stream(std::uint32_t domain, const Accounts& accounts, std::uint32_t stream);
   void close_short_rows(std::uint32_t domain);
   void judge_unacknowledged(const Placement& row);
@@ -58,6 +69,7 @@ class Reconciler {
   void accuse(Promise promise, const Placement& row, const Parts&... story);
 
   std::vector<const Accounts*> parts_;
+  bool has_accounts_ = true;
   std::vector<Audit> audits_;
   std::recursive_mutex mutex_;  // For all that follows.
   Verdict verdict_;

@@ -7,6 +7,7 @@
 
 #include "fablock/column.hpp"
 #include "fabric/direct/host_board.hpp"
+#include "load/mix.hpp"
 #include "load/row.hpp"
 #include "platform/fail.hpp"
 
@@ -15,8 +16,6 @@ namespace {
 
 constexpr std::uint64_t kPageBytes = 4096;
 constexpr std::uint64_t kFewestRows = 8;  // The audit of a half-full column then leaves room to go on.
-// Long enough for the audit to keep ahead on a busy machine, and short enough to keep the pool warm.
-constexpr double kSecondsInAColumn = 1;
 // A cold column would otherwise be truncated after every few rows, and each truncation takes the lock.
 constexpr double kSpareRowsForSubmits = 512;
 constexpr std::size_t kGuideStepsOfADomain = 8;  // With fewer, the search in a step costs a wrong branch.
@@ -61,20 +60,44 @@ void Plan::generate() {
     guide_[step] = std::ranges::lower_bound(popularity_, reached) - popularity_.begin();
   }
 
+  if (settings_.mix)
+    add_mix(
+        settings_, [&](double fraction) { return domain_at(fraction); }, trace_);
+  settings_.new_columns = trace_.names.size() - settings_.domains;
+  settings_.domains = trace_.names.size();
+  weights.resize(settings_.domains);
+  const std::vector<Requested> mixed = survey_requests();
+
   const auto row = static_cast<double>(Column::footprint(settings_.bytes));
   // A backlog that ends in a burst would overflow a short column, so these are recycled only in a long run.
   const bool all_fit = !settings_.consume && settings_.rate * seconds * row <= settings_.room_bytes;
-  for (const double weight : weights) {
-    const double rate = settings_.rate * weight / popularity_.back();
+  for (std::uint32_t domain = 0; domain < settings_.domains; ++domain) {
+    const double rate =
+        settings_.rate * weights[domain] / popularity_.back() + mixed[domain].bytes / row / seconds;
     const double all = rate * seconds;
     const double enough = all + kDeviations * std::sqrt(all) + kFewestRows;
     const double for_submits =
-        all_fit ? enough : std::min(enough, rate * kSecondsInAColumn + kSpareRowsForSubmits);
+        all_fit ? enough : std::min(enough, rate * settings_.kept_seconds + kSpareRowsForSubmits);
     const double wanted = settings_.api == Api::submit && !settings_.retain
                               ? for_submits
-                              : std::min(all, rate * kSecondsInAColumn);
-    size_column(enough * row, wanted * row, row);
+                              : std::min(all, rate * settings_.kept_seconds);
+    size_column(enough * row, wanted * row, std::max<std::uint64_t>(row, mixed[domain].widest_row));
   }
+}
+
+std::vector<Plan::Requested> Plan::survey_requests() {
+  std::vector<Requested> columns(settings_.domains);
+  for (const Request& request : trace_.requests) {
+    most_domains_ = std::max(most_domains_, request.domain_count);
+    if (!request.appends()) continue;
+    // A row for several columns also carries a list of them.
+    const std::uint64_t row = Column::footprint(request.bytes + 64 * (request.domain_count - 1));
+    for (const std::uint32_t domain : domains(request)) {
+      columns[domain].bytes += static_cast<double>(row);
+      columns[domain].widest_row = std::max(columns[domain].widest_row, row);
+    }
+  }
+  return columns;
 }
 
 std::uint32_t Plan::domain_at(double fraction) const {
@@ -97,38 +120,26 @@ void Plan::replay() {
 
   assigned_.resize(std::size_t{settings_.peers} * settings_.workers);
   std::vector<std::uint32_t> turns(settings_.peers);
-  std::vector<double> totals(settings_.domains);
-  std::vector<std::uint64_t> widest(settings_.domains);
   for (std::uint32_t index = 0; index < trace_.requests.size(); ++index) {
     const Request& request = trace_.requests[index];
     assigned_[request.peer * settings_.workers + turns[request.peer]++ % settings_.workers].push_back(index);
-    most_domains_ = std::max(most_domains_, request.domain_count);
     if (request.action == Action::truncate) truncations_.push_back(request);
     if (request.action == Action::read) {
       has_reads_ = true;
       longest_read_ = std::max(longest_read_, request.bytes);
     }
-    if (!request.appends()) continue;
-    // A row for several columns also carries a list of them.
-    const std::uint64_t row = Column::footprint(request.bytes + 64 * (request.domain_count - 1));
-    for (const std::uint32_t domain : domains(request)) {
-      totals[domain] += static_cast<double>(row);
-      widest[domain] = std::max(widest[domain], row);
-    }
   }
-  for (std::uint32_t domain = 0; domain < settings_.domains; ++domain) {
-    const double total = totals[domain];
-    size_column(total, std::min(total, kLargestReplayedColumn), widest[domain]);
-  }
+  for (const auto& [bytes, widest_row] : survey_requests())
+    size_column(bytes, std::min(bytes, kLargestReplayedColumn), widest_row);
   if (settings_.parts != 0 && !truncations_.empty()) {
-    detail::fail(Errc::invalid_argument, "a run in parts checks its rows at the end, so it cannot truncate");
+    detail::fail(Errc::invalid_argument, "a trace in parts is checked at its end, so it cannot truncate");
   }
 }
 
 void Plan::size_column(double enough_bytes, double wanted_bytes, std::uint64_t widest_row) {
-  // No audit runs beside a part, so its columns must last. The first also gets a row from each peer.
-  if (settings_.parts != 0)
-    wanted_bytes = 2 * enough_bytes + settings_.peers * Column::footprint(sizeof(CallId));
+  // No audit makes room beside a part, so its columns must last. The first also gets a row from each peer.
+  if (settings_.parts != 0 && !settings_.retain) wanted_bytes = 2 * enough_bytes;
+  if (settings_.parts != 0) wanted_bytes += settings_.peers * Column::footprint(sizeof(CallId));
   const auto wanted =
       settings_.column_bytes != 0 ? settings_.column_bytes : static_cast<std::uint64_t>(wanted_bytes);
   column_bytes_.push_back((std::max(wanted, kFewestRows * widest_row) / kPageBytes + 1) * kPageBytes);
@@ -167,19 +178,31 @@ std::vector<std::uint32_t> Plan::all_domains() const {
   return all;
 }
 
+std::vector<std::uint32_t> Plan::standing_domains() const {
+  std::vector<std::uint32_t> standing = all_domains();
+  standing.resize(settings_.domains - settings_.new_columns);
+  return standing;
+}
+
 std::vector<std::uint32_t> Plan::domains_used_by(std::uint32_t peer) const {
   std::vector<bool> seen(settings_.domains);
   std::vector<std::uint32_t> used;
+  const auto note = [&](const Request& request) {
+    for (const std::uint32_t domain : domains(request)) {
+      if (!seen[domain] && !is_new(domain)) used.push_back(domain);
+      seen[domain] = true;
+    }
+  };
   for (std::uint32_t worker = 0; worker < settings_.workers; ++worker) {
     Arrivals arrivals(*this, peer, worker);
-    while (used.size() < seen.size()) {
+    while (used.size() < seen.size() - settings_.new_columns) {
       const std::optional<Request> request = arrivals.next();
       if (!request) break;
-      for (const std::uint32_t domain : domains(*request)) {
-        if (!seen[domain]) used.push_back(domain);
-        seen[domain] = true;
-      }
+      note(*request);
     }
+  }
+  for (const Request& request : trace_.requests) {
+    if (request.peer == peer) note(request);
   }
   std::ranges::sort(used);
   return used;

@@ -14,7 +14,7 @@ class Plan {
   const Settings& settings() const { return settings_; }
   const std::vector<std::string>& names() const { return trace_.names; }
   const std::vector<TimedFault>& faults() const { return trace_.faults; }
-  // Those of a trace.
+  // Those of a trace or of a mix.
   const std::vector<Request>& requests() const { return trace_.requests; }
   bool has_reads() const { return has_reads_; }
   // Those of the requests that truncate.
@@ -36,12 +36,22 @@ class Plan {
     return std::span(trace_.domain_lists).subspan(request.first_domain, request.domain_count);
   }
   std::vector<std::uint32_t> all_domains() const;
+  // A new one is made during the load, by the peer that gives it its row. The others stand from the start.
+  bool is_new(std::uint32_t domain) const { return domain >= settings_.domains - settings_.new_columns; }
+  std::vector<std::uint32_t> standing_domains() const;
   std::vector<std::uint32_t> domains_used_by(std::uint32_t peer) const;
 
  private:
   friend class Arrivals;
 
+  // What the requests put into one column.
+  struct Requested {
+    double bytes = 0;
+    std::uint64_t widest_row = 0;
+  };
+
   void generate();
+  std::vector<Requested> survey_requests();
   void replay();
   // The domain at that fraction of all the traffic.
   std::uint32_t domain_at(double fraction) const;

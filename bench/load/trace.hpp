@@ -10,10 +10,16 @@ namespace fablock::bench {
 
 enum class Action : std::uint8_t { append, read, truncate };
 
+// The calls of a mix are timed apart, by these kinds.
+enum class Kind : std::uint8_t { lock, truncate, append, large, joint, create, plain };
+inline constexpr std::array<const char*, 6> kKindsOfAMix{"lock",  "truncate", "append",
+                                                         "large", "joint",    "create"};
+
 struct Request {
   Duration at{};  // The intended start.
   std::uint32_t peer = 0;
   Action action = Action::append;
+  Kind kind = Kind::plain;
   std::uint32_t first_domain = 0;  // With `domain_count`, a range of Trace::domain_lists.
   std::uint32_t domain_count = 1;
   std::uint32_t bytes = 0;

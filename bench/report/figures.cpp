@@ -11,6 +11,7 @@ void Figures::add(const Event& event) {
   settled_by_token += event.settled ? 1 : 0;
   unsettled += event.answer == Answer::unknown ? 1 : 0;
   truncations += event.truncates && event.answer == Answer::done ? 1 : 0;
+  if (event.of_mix) return;
   (event.warm_up ? warm_up_appends : appends) +=
       event.op == Op::append && event.answer == Answer::done ? 1 : 0;
   if (event.op == Op::append && event.last_try && !event.warm_up) commit.add(event.ended - event.intended);

@@ -5,6 +5,8 @@
 
 #include "check/event.hpp"
 #include "check/histogram.hpp"
+#include "load/trace.hpp"
+#include "report/row_samples.hpp"
 
 namespace fablock::bench {
 
@@ -42,6 +44,13 @@ class Figures {
   Histogram accesses;
   Histogram lock_trips;
   Histogram append_trips;
+  RowSamples samples;
+  // By kind. A lock's time ends with its grant.
+  struct OfMix {
+    Histogram times;
+    std::uint64_t failed = 0;
+  };
+  std::array<OfMix, kKindsOfAMix.size()> mix;
 
  private:
   struct Band {

@@ -24,7 +24,7 @@ void plain_fields(auto& event, auto&& field) {
   each("repeat", &Event::repeat), each("settled", &Event::settled), each("host_lost", &Event::host_lost);
   each("last_try", &Event::last_try), each("misread", &Event::misread);
   each("truncates", &Event::truncates), each("first_second", &Event::first_second);
-  each("warm_up", &Event::warm_up);
+  each("warm_up", &Event::warm_up), each("of_mix", &Event::of_mix);
   each("seat", &Event::seat), each("life", &Event::life), each("accesses", &Event::accesses);
   each("lock_trips", &Event::lock_trips), each("trips", &Event::trips);
   each("intended_ns", &Event::intended), each("called_ns", &Event::called);

@@ -2,6 +2,8 @@
 
 #include <nlohmann/json.hpp>
 
+#include "load/mix.hpp"
+
 namespace fablock::bench {
 namespace {
 
@@ -31,7 +33,8 @@ Json describe(const Settings& settings, const Results& results) {
       {"direct", settings.direct},
       {"peers", settings.peers},
       {"workers", settings.workers},
-      {"domains", settings.domains},
+      {"domains", settings.domains - settings.new_columns},
+      {"mix", settings.mix},
       {"seconds", settings.seconds},
       {"warm_up", settings.warm_up},
       {"seed", settings.seed},
@@ -68,7 +71,7 @@ Json speed(const Settings& settings, const Results& results) {
                {"commit_max_us", microseconds(figures.commit.max())},
                {"first_second_p99_us", microseconds(figures.first_second.quantile(0.99))},
                {"sources", settings.sources},
-               {"followers", settings.followers},
+               {"followers", settings.mix ? kFollowersOfAMix : settings.followers},
                {"visible_p50_us", microseconds(figures.visible.quantile(0.5))},
                {"visible_p99_us", microseconds(figures.visible.quantile(0.99))},
                {"followed_rows", total(results, "followed_rows")},
@@ -90,6 +93,34 @@ Json speed(const Settings& settings, const Results& results) {
     where["stages_at_p99_us"][name] = microseconds(tail[stage]);
   }
   json.update(where);
+  return json;
+}
+
+Json phases(const RowSamples& samples, double share) {
+  Json means;
+  const std::optional<RowSamples::Phases> phases = samples.phases_at(share);
+  for (std::size_t phase = 0; phases && phase < phases->size(); ++phase)
+    means[RowSamples::kPhaseNames[phase]] = microseconds((*phases)[phase].count());
+  return means;
+}
+
+Json sampled_rows(const RowSamples& samples) {
+  Json stripes = Json::array();
+  for (const Duration wait : samples.stripes_at(0.99)) stripes.push_back(microseconds(wait.count()));
+  return {{"phases_at_p50_us", phases(samples, 0.5)},
+          {"phases_at_p99_us", phases(samples, 0.99)},
+          {"stripes_p99_us", stripes}};
+}
+
+Json mix(const Settings& settings, const Figures& figures) {
+  Json json{{"mix_p50_us", {}}, {"mix_p99_us", {}}, {"mix_calls", {}}, {"mix_timeouts", {}}};
+  for (std::size_t kind = 0; settings.mix && kind < kKindsOfAMix.size(); ++kind) {
+    const auto& [times, failed] = figures.mix[kind];
+    json["mix_p50_us"][kKindsOfAMix[kind]] = microseconds(times.quantile(0.5));
+    json["mix_p99_us"][kKindsOfAMix[kind]] = microseconds(times.quantile(0.99));
+    json["mix_calls"][kKindsOfAMix[kind]] = times.count();
+    json["mix_timeouts"][kKindsOfAMix[kind]] = failed;
+  }
   return json;
 }
 
@@ -118,6 +149,13 @@ Json costs(const Settings& settings, const Results& results) {
           {"steward_cpu_us_per_append",
            settings.starts_stewards() ? Json(microseconds(total(results, "steward_processor_ns") / appends))
                                       : Json()},
+          {"disk_bytes_per_row",
+           settings.starts_servers() && settings.durable
+               ? Json(rounded(total(results, "server_written_bytes") / appends / settings.mirrors))
+               : Json()},
+          {"answer_bytes_per_row", settings.networked() && !settings.simulated()
+                                       ? Json(rounded(total(results, "received_bytes") / appends))
+                                       : Json()},
           {"steward_percent", settings.starts_stewards() ? Json(rounded(100 * carried)) : Json()},
           {"longest_sync_ms", longest("longest_sync_ns")},
           {"longest_log_sync_ms", longest("longest_log_sync_ns")},
@@ -232,8 +270,9 @@ void add_totals(Totals& totals, const Totals& more) {
 Json to_json(const Settings& settings, const Results& results) {
   Json report = describe(settings, results);
   for (const Json& section :
-       {speed(settings, results), costs(settings, results), untimed(settings, results), recovery(results),
-        standstills(results.verdict), checks(results), happenings(results)}) {
+       {speed(settings, results), sampled_rows(results.figures.samples), mix(settings, results.figures),
+        costs(settings, results), untimed(settings, results), recovery(results), standstills(results.verdict),
+        checks(results), happenings(results)}) {
     report.update(section);
   }
   return report;

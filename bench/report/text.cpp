@@ -41,6 +41,9 @@ constexpr std::string_view kFigures =
 )";
 constexpr std::string_view kVisible =
     "  Visible, us   p50 {/visible_p50_us}, p99 {/visible_p99_us}, of {/followed_rows} rows\n";
+constexpr std::string_view kMix = "  Mix, p99 us   {/mix_p99_us}\n";
+constexpr std::string_view kRowsPhases =
+    "  At p50, us    {/phases_at_p50_us}\n  At p99, us    {/phases_at_p99_us}\n";
 constexpr std::string_view kWarmUp =
     "  Warm-up       {/warm_up} s, {/warm_up_timeouts} timeouts; p99 {/first_second_p99_us} us in the first "
     "second\n";
@@ -89,6 +92,8 @@ constexpr std::string_view kPromises = R"(
 std::string to_text(const Json& report) {
   std::string text = fill(kFigures, report);
   if (report.at("api") != "submit") text += fill(kLocking, report);
+  if (!report.at("phases_at_p50_us").is_null()) text += fill(kRowsPhases, report);
+  if (report.at("mix")) text += fill(kMix, report);
   if (report.at("followers") != 0) text += fill(kVisible, report);
   if (report.at("warm_up") != 0) text += fill(kWarmUp, report);
   if (!report.at("servers").is_null() && report.at("fabric") != "sim") text += fill(kProcessor, report);

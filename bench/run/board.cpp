@@ -2,19 +2,21 @@
 
 #include <thread>
 
+#include "load/mix.hpp"
 #include "run/parallel.hpp"
 
 namespace fablock::bench {
 namespace {
 
-// Each start of a worker may open two, and a fault may restart both peers of a host.
+// Each start of a worker or a mixer may open two, and a fault may restart both peers of a host.
 std::size_t most_streams(const Plan& plan) {
   const Settings& settings = plan.settings();
   const double seconds = settings.warm_up + settings.seconds;
   const auto aimed =
       static_cast<std::size_t>(settings.faults.empty() ? 0 : 2 * (settings.fault_rate * seconds + 1));
   const std::size_t fenced = settings.direct ? aimed + kMostFencingsOfAPeer * settings.peers : 0;
-  return (settings.peers + plan.faults().size() + aimed + fenced) * settings.workers * 2;
+  return (settings.peers + plan.faults().size() + aimed + fenced) *
+         (settings.workers + mixers_of_a_peer(settings)) * 2;
 }
 
 // Over a network they mostly wait.
@@ -51,9 +53,11 @@ Board::Board(const Plan& plan, Time origin, std::size_t log_capacity)
       accounts_(settings.part, settings.accounted() ? most_streams(plan) : 0, settings.domains),
       atomic_columns_(settings.atomic() ? std::make_unique<AtomicColumns>(plan) : nullptr),
       tallies_(settings.api == Api::submit ? settings.peers * settings.workers : 1),
+      tallies_of_mix_(settings.mix ? settings.peers * kKindsOfAMix.size() : 1),
+      samples_(tallies_.size()),
       used_(settings.peers),
       peer_logs_(settings.peers) {
-  const std::size_t each = settings.workers + 2;
+  const std::size_t each = settings.workers + mixers_of_a_peer(settings) + 2;
   const std::size_t longest_call = plan.most_domains_in_a_call();
   const std::size_t closers = closing_threads(settings);
   logs_.reserve(settings.peers * each + closers + 1);
@@ -74,6 +78,15 @@ Board::Board(const Plan& plan, Time origin, std::size_t log_capacity)
 }
 
 std::span<Log> Board::logs_of(std::uint32_t peer) { return peer_logs_[peer]; }
+
+bool Board::has_columns() const {
+  return std::ranges::any_of(peers_, [](const PeerStatus& peer) { return peer.ready != 0; });
+}
+
+std::optional<Duration> Board::age_of(CallId id, Duration now) const {
+  const std::optional<Duration> intended = intentions.find(id);
+  return !intended || period_of(*intended).warm_up ? std::nullopt : std::optional(now - *intended);
+}
 
 Totals Board::totals() const {
   Totals totals;

@@ -58,7 +58,7 @@ struct alignas(64) PeerStatus {
   std::atomic<std::uint32_t> seat;
   std::atomic<std::uint32_t> life;
   std::atomic<std::uint64_t> private_bytes;
-  std::atomic<bool> reading;
+  std::atomic<std::uint32_t> helpers;  // Its reader and its mixers, while they have calls to make.
   Counters counters;
 };
 
@@ -112,11 +112,23 @@ class Board {
     return tallies_[peer * settings.workers + worker];
   }
   std::span<Tally> tallies() const { return tallies_; }
+  RowSamples& samples(std::uint32_t peer, std::uint32_t worker) const {
+    return samples_[peer * settings.workers + worker];
+  }
+  // Only in a mix.
+  Tally& tally(std::uint32_t peer, Kind kind) const {
+    return tallies_of_mix_[peer * kKindsOfAMix.size() + static_cast<std::size_t>(kind)];
+  }
+  // Whether some peer has found the columns.
+  bool has_columns() const;
+  // How long ago a timed row of this machine was meant to start, for its follower.
+  std::optional<Duration> age_of(CallId id, Duration now) const;
 
   // Worked out once, so that a restart does not spend the other peers' cores on it.
   const std::vector<std::uint32_t>& domains_used_by(std::uint32_t peer) const { return used_[peer]; }
 
-  // A peer has a log for each worker, one for its reader, and then one for the library's own threads.
+  // A peer has a log for each worker, one for its reader, one for each mixer, and then one for the library's
+  // own threads.
   std::span<Log> logs_of(std::uint32_t peer);
   Log& reader_log(std::uint32_t peer) { return logs_of(peer)[settings.workers]; }
   // One for each thread of the peer that closes the run.
@@ -128,7 +140,7 @@ class Board {
   const Plan& plan;
   const Settings& settings;
   const Time origin;  // Events' times count from here.
-  const Intentions intentions{settings.followers != 0};
+  const Intentions intentions{settings.followers != 0 || settings.mix};
 
  private:
   SharedArray<Signals> signals_{1};
@@ -137,6 +149,8 @@ class Board {
   Accounts accounts_;
   std::unique_ptr<AtomicColumns> atomic_columns_;
   SharedArray<Tally> tallies_;
+  SharedArray<Tally> tallies_of_mix_;
+  SharedArray<RowSamples> samples_;
   std::vector<std::vector<std::uint32_t>> used_;
   std::vector<Log> logs_;
   std::vector<std::span<Log>> peer_logs_;

@@ -28,6 +28,8 @@ class Client {
   // Waits for the request's time. It tries again after a revocation or a full column, but not after a
   // timeout. True if done.
   bool serve(const Request& request, std::span<const std::uint32_t> domains, bool counted);
+  // Of the last call that was done.
+  Duration granted() const { return granted_; }
   // Logs a request that the run had no time left for.
   void miss(const Request& request);
   void retire() { log_.complete_before(Duration::max()); }
@@ -65,6 +67,7 @@ class Client {
   CallId next_id_;
   std::optional<Accounts::Stream> stream_;
   bool identity_known_ = false;
+  Duration granted_{};
 
   // Of the call under way. They keep their capacity, so that a call allocates nothing.
   std::vector<Event> events_;

@@ -114,6 +114,13 @@ Results Collector::finish(std::size_t threads) {
 void Collector::count_submits() {
   for (const Tally& tally : board_.tallies())
     tally.add_to(figures_, board_.signals().start.load() + board_.plan.warm_up());
+  for (std::uint32_t peer = 0; peer < settings_.peers; ++peer) {
+    if (!settings_.runs_here(peer)) continue;
+    for (std::uint32_t worker = 0; worker < settings_.workers; ++worker)
+      figures_.samples.add(board_.samples(peer, worker));
+    for (std::size_t kind = 0; settings_.mix && kind < figures_.mix.size(); ++kind)
+      board_.tally(peer, static_cast<Kind>(kind)).add_to(figures_.mix[kind]);
+  }
   figures_.crashed_calls = 0;
   for (std::uint32_t stream = 0; stream < board_.accounts().streams(); ++stream) {
     figures_.crashed_calls += board_.accounts().unanswered(stream);

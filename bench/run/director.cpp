@@ -111,7 +111,7 @@ void Director::tick(Duration latest) {
 
 void Director::start(std::uint32_t peer, Job job) {
   PeerStatus& status = board_.status(peer);
-  status.ready = status.finished = status.life = 0;
+  status.ready = status.finished = status.helpers = status.life = 0;
   status.caught = Aim::anyone;
   for (Log& log : board_.logs_of(peer).first(settings_.workers)) log.complete_before(now());
   charges_[peer].restart_at.reset();

@@ -13,10 +13,7 @@ namespace {
 using namespace std::chrono_literals;
 
 Follower follow_once_made(const Board& board, std::span<const Cursor> cursors) {
-  for (std::uint32_t peer = 0; board.status(peer).ready == 0 && !board.signals().directed;) {
-    peer = (peer + 1) % board.settings.peers;
-    if (peer == 0) std::this_thread::sleep_for(5ms);
-  }
+  while (!board.has_columns() && !board.signals().directed) std::this_thread::sleep_for(5ms);
   return Follower::open(std::string(board.signals().region.get()), cursors).value();
 }
 
@@ -62,9 +59,8 @@ void Followers::take_in(const Rows& rows, Duration now, Sightings& seen) const {
   if (!intact(rows)) detail::fail(Errc::corrupt, "a follower was given a row that nobody wrote");
   seen.rows += rows.rows.size();
   for (std::size_t row = 0; row < rows.rows.size(); ++row) {
-    const std::optional<Duration> intended = board_.intentions.find(id_in(rows[row]));
-    if (!intended || board_.period_of(*intended).warm_up) continue;
-    ++seen.delays[std::min(Histogram::bucket_of((now - *intended).count()), kBuckets - 1)];
+    if (const std::optional<Duration> age = board_.age_of(id_in(rows[row]), now))
+      ++seen.delays[std::min(Histogram::bucket_of(age->count()), kBuckets - 1)];
   }
 }
 

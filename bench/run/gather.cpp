@@ -1,12 +1,14 @@
 #include "run/gather.hpp"
 
+#include <fmt/core.h>
+
 #include <deque>
 #include <nlohmann/json.hpp>
 #include <thread>
 
+#include "load/mix.hpp"
 #include "report/history.hpp"
 #include "report/summary.hpp"
-#include "run/row_audit.hpp"
 
 namespace fablock::bench {
 namespace {
@@ -98,8 +100,10 @@ class Exchange {
 
 std::vector<std::uint32_t> share_of(const Settings& settings, std::uint32_t part) {
   std::vector<std::uint32_t> share;
-  for (std::uint32_t domain = part; domain < settings.domains; domain += settings.parts)
-    share.push_back(domain);
+  for (std::uint32_t domain = 0; domain < settings.domains; ++domain) {
+    if (part == (settings.mix ? part_of_follower(settings, follower_of(domain)) : domain % settings.parts))
+      share.push_back(domain);
+  }
   return share;
 }
 
@@ -110,7 +114,8 @@ void send_accounts(const Board& board, Exchange& exchange) {
   exchange.send("accounts", positions);
 }
 
-Verdict audit_share(Board& board, detail::Pool& memory, Exchange& exchange) {
+void audit_share(Board& board, Exchange& exchange, RowAudit& audit, AuditFollowers& followers,
+                 Results& results) {
   const Settings& settings = board.settings;
   std::deque<Accounts> received;
   std::vector<const Accounts*> parts(settings.parts);
@@ -119,21 +124,53 @@ Verdict audit_share(Board& board, detail::Pool& memory, Exchange& exchange) {
     const Accounts& accounts = received.emplace_back(Accounts::from_json(sent));
     parts.at(accounts.part()) = &accounts;
   });
-  Verdict verdict =
-      RowAudit(board, memory, parts, 1).finish(share_of(settings, settings.part), kColumnsAtOnce);
+  followers.finish(results.totals);
+  audit.receive(parts);
+  Verdict verdict = audit.finish(share_of(settings, settings.part), kColumnsAtOnce);
   for (const std::uint32_t part : missing) {
     verdict.expect(false, Promise::appends, {}, "part ", settings.part, " got no accounts from part ", part);
   }
-  return verdict;
+  results.verdict.add_audit(verdict);
+  results.figures.visible.add(audit.delays());
+}
+
+// In seconds since 1970, which other machines' records can be matched with.
+double date_of(Time time) {
+  return std::chrono::duration<double>(std::chrono::system_clock::now().time_since_epoch() +
+                                       (time - Clock::now()))
+      .count();
+}
+
+void print_of_part(const Board& board, json line) {
+  line["part"] = board.settings.part;
+  fmt::print(stderr, "{}\n", line.dump());
+}
+
+// Before the audit, since a run that is overloaded may never end that.
+void print_own_waits(const Board& board, const Results& mine) {
+  const Time start = board.origin + board.signals().start.load();
+  const Time timed = start + board.plan.warm_up();
+  json line{{"began", date_of(board.origin)},
+            {"ready", date_of(start)},
+            {"timed", date_of(timed)},
+            {"answered", date_of(timed + mine.figures.span())}};
+  const nlohmann::ordered_json report = to_json(board.settings, mine);
+  for (const char* key :
+       {"appends_per_s", "timeouts", "revocations", "commit_p50_us", "commit_p99_us", "commit_max_us",
+        "first_second_p99_us", "stripes_p99_us", "phases_at_p50_us", "phases_at_p99_us", "mix_p99_us"})
+    line[key] = report.at(key);
+  print_of_part(board, std::move(line));
 }
 
 }  // namespace
 
-Results gather(Board& board, detail::Pool& memory, Results mine) {
+Results gather(Board& board, detail::Pool& memory, RowAudit& audit, AuditFollowers& followers, Results mine) {
   const Settings& settings = board.settings;
+  print_own_waits(board, mine);
   Exchange exchange(board, memory);
   send_accounts(board, exchange);
-  mine.verdict.add_audit(audit_share(board, memory, exchange));
+  audit_share(board, exchange, audit, followers, mine);
+  print_of_part(board, {{"audited", date_of(Clock::now())}});
   exchange.send("results", to_summary(mine));
   if (settings.part != 0) return mine;
 
@@ -142,7 +179,7 @@ Results gather(Board& board, detail::Pool& memory, Results mine) {
        exchange.receive("results", [&](const json& body) { add_summary(all, body); })) {
     all.verdict.expect(false, Promise::appends, {}, "no results came from part ", part);
     for (std::uint32_t peer = 0; peer < settings.peers; ++peer) {
-      all.totals["lost_peers"] += peer / 2 % settings.parts == part ? 1 : 0;
+      all.totals["lost_peers"] += settings.part_of(peer) == part ? 1 : 0;
     }
   }
   return all;

@@ -3,7 +3,7 @@
 #pragma once
 
 #include "report/report.hpp"
-#include "run/board.hpp"
+#include "run/audit_followers.hpp"
 
 namespace fablock::bench {
 
@@ -14,6 +14,6 @@ inline constexpr std::uint64_t kExchangeBytes = std::uint64_t{1} << 30;
 
 // For part 0 it gives the results of the whole run, and for the others their own. A part that says nothing in
 // time is a violation.
-Results gather(Board& board, detail::Pool& memory, Results mine);
+Results gather(Board& board, detail::Pool& memory, RowAudit& audit, AuditFollowers& followers, Results mine);
 
 }  // namespace fablock::bench

@@ -10,13 +10,18 @@ namespace {
 
 constexpr double kShareOfTheRoom = 0.4;
 
-std::uint64_t bytes_listed(const char* path, std::string_view title) {
+std::uint64_t number_listed(const char* path, std::string_view title) {
   std::ifstream file(path);
-  std::uint64_t kilobytes = 0;
+  std::uint64_t number = 0;
   for (std::string word; file >> word;) {
-    if (word == title) file >> kilobytes;
+    if (word == title) file >> number;
   }
-  return kilobytes * 1024;
+  return number;
+}
+
+// The kernel lists memory in KiB.
+std::uint64_t bytes_listed(const char* path, std::string_view title) {
+  return number_listed(path, title) * 1024;
 }
 
 }  // namespace
@@ -28,6 +33,8 @@ Duration own_processor_time() {
 }
 
 std::uint64_t own_private_bytes() { return bytes_listed("/proc/self/status", "RssAnon:"); }
+
+std::uint64_t own_bytes_written_to_disks() { return number_listed("/proc/self/io", "write_bytes:"); }
 
 // A later mount hides an earlier one.
 std::string file_system_of(const std::string& folder) {

@@ -6,6 +6,7 @@
 
 #include "fablock/submit.hpp"
 #include "run/host.hpp"
+#include "run/machine.hpp"
 
 namespace fablock::bench {
 
@@ -30,12 +31,14 @@ class Meter {
   }
 
  private:
-  static constexpr std::array<std::string_view, 3> kNames{"processor_ns", "append_grants", "offers"};
+  static constexpr std::array<std::string_view, 4> kNames{"processor_ns", "append_grants", "offers",
+                                                          "received_bytes"};
   using Reading = std::array<std::uint64_t, kNames.size()>;
 
   Reading read() const {
     const AppendCounts counts = append_counts(table_);
-    return {static_cast<std::uint64_t>(host_.processor_time().count()), counts.grants, counts.offered};
+    return {static_cast<std::uint64_t>(host_.processor_time().count()), counts.grants, counts.offered,
+            received_bytes.load()};
   }
 
   Host& host_;

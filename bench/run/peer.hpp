@@ -57,6 +57,8 @@ class Peer {
   }
   void open_feed(std::uint32_t worker, std::uint32_t domain);
 
+  void count_of_mix(const Request& request, Duration ended, bool done);
+
   // A committed row starts at `position` of the first of these columns.
   void note_row(std::span<const std::uint32_t> domains, Position position);
   // Kept only if the load has reads.
@@ -71,11 +73,13 @@ class Peer {
   const std::vector<std::uint32_t> used;       // Domains,
   std::vector<std::optional<Column>> columns;  // and their handles by number.
   Meter meter;
+  std::atomic<std::size_t> next_of_mix = 0;  // The first of the plan's requests that no mixer has taken.
 
  private:
   // Counts the time since `began`, unless this is a restart. It gives the time.
   Time note_set_up(std::string_view phase, Time began) const;
 
+  std::mutex counting_mix_;
   std::vector<std::optional<Feed>> feeds_{board.settings.sources ? board.settings.workers * columns.size()
                                                                  : 0};
   std::atomic<std::size_t> next_to_open_ = 0;

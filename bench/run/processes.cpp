@@ -148,6 +148,7 @@ class Session {
     board.signals().counters.add("stolen_ticks", after.stolen - before->stolen);
   }
 
+  void join_peers() const { cores_.join_peers(); }
   void finish_following(Results& results) { followers_.finish(results); }
 
   Board board;
@@ -196,18 +197,31 @@ class Session {
 }  // namespace
 
 Results run_processes(const Plan& plan) {
-  const bool whole = plan.settings().parts == 0;
+  const Settings& settings = plan.settings();
+  const bool whole = settings.parts == 0;
   Session session(plan);
   session.start([&](Director& director) { whole ? director.run_all() : director.run_load(); });
   const std::shared_ptr<detail::Pool> pool = session.open();
-  Collector collector(session.board, whole ? pool.get() : nullptr, rules_for(plan), Clock::now,
-                      session.audit_threads());
+  // The collector audits a whole run's columns, unless followers do.
+  Collector collector(session.board, whole && !settings.mix ? pool.get() : nullptr, rules_for(plan),
+                      Clock::now, session.audit_threads());
+  std::optional<RowAudit> audit;
+  if (whole && settings.mix) audit.emplace(session.board, *pool, std::vector{&session.board.accounts()}, 1);
+  if (!whole && settings.accounted()) audit.emplace(session.board, *pool);
+  std::optional<AuditFollowers> followers;
+  if (audit) followers.emplace(session.board, *audit, [&] { session.join_peers(); });
   session.collect_until_done(collector);
 
   const Time began = Clock::now();
   Results results = collector.finish(session.free_all_audit_threads());
   session.finish_following(results);
-  if (!whole && plan.settings().accounted()) results = gather(session.board, *pool, std::move(results));
+  if (audit && whole) {
+    followers->finish(results.totals);
+    results.verdict.add_audit(audit->finish(plan.all_domains(), session.free_all_audit_threads()));
+    results.figures.visible.add(audit->delays());
+  } else if (audit) {
+    results = gather(session.board, *pool, *audit, *followers, std::move(results));
+  }
   results.totals["audit_ns"] = (Clock::now() - began).count();
   if (plan.settings().makes_region()) results.file_system = file_system_of(plan.settings().directory);
   const auto* mapped = dynamic_cast<const detail::MappedPool*>(pool.get());

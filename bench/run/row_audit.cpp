@@ -11,6 +11,24 @@ RowAudit::RowAudit(Board& board, detail::Pool& memory, std::vector<const Account
       reconciler_(std::move(parts), board.settings.domains),
       threads_(threads) {}
 
+RowAudit::RowAudit(Board& board, detail::Pool& memory)
+    : board_(board),
+      auditor_(memory),
+      reconciler_(board.settings.parts, board.settings.domains),
+      threads_(1) {}
+
+void RowAudit::take(std::uint32_t domain, const Rows& rows) {
+  if (board_.settings.mix && !board_.plan.is_new(domain)) {
+    const Duration now = std::chrono::steady_clock::now() - board_.origin;
+    const std::scoped_lock lock(timing_);
+    for (std::size_t row = 0; row < rows.rows.size(); ++row) {
+      if (const std::optional<Duration> age = board_.age_of(id_in(rows[row]), now)) delays_.add(*age);
+    }
+  }
+  reconciler_.add(domain, rows);
+  board_.column(domain).audited = rows.next;
+}
+
 void RowAudit::keep_up() {
   if (board_.plan.all_last()) return;
   std::vector<std::uint32_t> filling;
@@ -33,6 +51,8 @@ Verdict RowAudit::finish(std::span<const std::uint32_t> domains, std::size_t thr
   in_parallel(threads, domains, [&](std::uint32_t domain) {
     const Time give_up = std::chrono::steady_clock::now() + std::chrono::minutes(1);
     for (Result<> done = read(domain); !done; done = read(domain)) {
+      // Its maker may have been dead at the time. If it was not, its account will lack a row.
+      if (done.is(Errc::not_found) && board_.plan.is_new(domain)) break;
       if (!done.is(Errc::unavailable) || std::chrono::steady_clock::now() > give_up) done.value();
     }
     reconciler_.close(domain);
@@ -43,8 +63,7 @@ Verdict RowAudit::finish(std::span<const std::uint32_t> domains, std::size_t thr
 Result<> RowAudit::read(std::uint32_t domain) {
   std::atomic<Position>& audited = board_.column(domain).audited;
   const auto take = [&](const Rows& rows) {
-    reconciler_.add(domain, rows);
-    audited = rows.next;
+    this->take(domain, rows);
     return !rows.rows.empty();
   };
   const auto skip_dropped = [&](std::uint64_t bytes) {

@@ -1,4 +1,5 @@
-// How long one worker's submitted rows took. It lies in shared memory, so it outlives the worker.
+// How long one worker's submitted rows took, or one peer's calls of one kind. It lies in shared memory, so it
+// outlives them.
 #pragma once
 
 #include <atomic>
@@ -15,7 +16,7 @@ struct Period {
   void stamp(Event& event) const { event.first_second = first_second, event.warm_up = warm_up; }
 };
 
-// One thread writes it, and any may read.
+// One thread at a time writes it, and any may read.
 class alignas(64) Tally {
  public:
   void add(Duration intended, Duration ended, bool committed, Period period) {
@@ -26,6 +27,11 @@ class alignas(64) Tally {
     raise(committed ? counts.committed : counts.failed);
     if (committed) last_.store(ended, std::memory_order_relaxed);
     keep_longest(longest_lately_, took);
+  }
+
+  void add_to(Figures::OfMix& kind) const {
+    kind.times.add(timed_.histogram());
+    kind.failed += in_timed_part_.failed;
   }
 
   std::uint64_t committed() const { return in_warm_up_.committed + in_timed_part_.committed; }

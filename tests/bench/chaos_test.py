@@ -32,6 +32,15 @@ def test_killed_and_paused_processes_break_no_promise(bench, flags, tmp_path):
     assert not list(tmp_path.iterdir())
 
 
+@pytest.mark.parametrize("fabric", ["shm", "tcp"])
+def test_a_mix_under_faults_breaks_no_promise(bench, fabric, tmp_path):
+    flags = f"--mix --fabric {fabric} --peers 4 --domains 32 --rate 2000 --seconds 2 --faults kill,pause"
+    report = bench.report(f"{flags} --fault-rate 2 {POOL} --directory", tmp_path)
+    assert report["violations"] == 0
+    assert report["appends_verified"] > 0
+    assert list(report["mix_p99_us"]) == ["lock", "truncate", "append", "large", "joint", "create"]
+
+
 def test_lost_paused_old_and_empty_mirrors_lose_no_row(bench, tmp_path):
     flags = "--fabric tcp --mirrors 3 --api submit --peers 4 --domains 16 --rate 1000 --seconds 8"
     report = bench.report(f"{flags} --faults server --dead-after-ms 5000 {POOL} --directory", tmp_path)

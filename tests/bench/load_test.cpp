@@ -30,7 +30,7 @@ TEST(Trace, IsReadFieldByField) {
   EXPECT_THAT(trace.names, testing::ElementsAre("a", "b/c"));
   EXPECT_THAT(trace.domain_lists, testing::ElementsAre(0, 1, 0, 0));
   ASSERT_EQ(trace.requests.size(), 3);
-  EXPECT_EQ(trace.requests[1], (Request{1500ns, 3, Action::append, 1, 2, 8, 100us}));
+  EXPECT_EQ(trace.requests[1], (Request{1500ns, 3, Action::append, Kind::plain, 1, 2, 8, 100us}));
   EXPECT_EQ(trace.requests[2].action, Action::read);
   EXPECT_THAT(trace.faults, testing::ElementsAre(TimedFault{7us, 3, Fault::pause, 80ms},
                                                  TimedFault{9us, 1, Fault::kill, 0ms}));

@@ -65,6 +65,16 @@ def test_half_the_peers_are_killed_and_each_row_is_followed_once(tmp_path):
     assert 0 < report["followed_rows"] <= report["promises"]["appends"]["checked"]
 
 
+def test_a_mix_in_parts_has_every_kind_of_call_and_each_row_is_verified(tmp_path):
+    flags = "--rate 500 --seconds 1 --mix --timeout-ms 60000"
+    report = run_on_loopback(tmp_path, "--mirrors 1 --new-columns 64", flags)
+    calls = report["mix_calls"]
+    assert all(calls.values()) and not any(report["mix_timeouts"].values())
+    assert report["rows_dropped_unread"] == 0
+    assert report["appends_verified"] == (report["appends"] + sum(calls.values()) - calls["truncate"]
+                                          + 3 * calls["joint"])
+
+
 def needs(system):
     server = shutil.which(os.environ.get(f"{system.upper()}_SERVER", f"{system}-server"))
     return pytest.mark.skipif(not server, reason=f"no {system}-server")

@@ -14,7 +14,8 @@ using testing::IsEmpty;
 
 constexpr std::array<std::uint32_t, 2> kDomains{0, 1};
 
-class Reconciling : public testing::Test {
+// The parameter says whether the accounts come only after the rows, as they do for the followers of a mix.
+class Reconciling : public testing::TestWithParam<bool> {
  protected:
   // Two writers take turns on column 0, and each grant commits four rows.
   Reconciling() {
@@ -41,8 +42,10 @@ class Reconciling : public testing::Test {
   // The accounts travel as they do between machines.
   std::vector<std::string_view> broken() {
     const Accounts received = Accounts::from_json(accounts.to_json(kDomains));
-    Reconciler reconciler({&received}, kDomains.size());
+    Reconciler reconciler =
+        GetParam() ? Reconciler(1, kDomains.size()) : Reconciler({&received}, kDomains.size());
     read_back(reconciler);
+    if (GetParam()) reconciler.receive({&received});
     verdict = reconciler.finish(kDomains);
     std::vector<std::string_view> names;
     for (std::size_t promise = 0; promise < kPromiseNames.size(); ++promise) {
@@ -58,12 +61,12 @@ class Reconciling : public testing::Test {
   Verdict verdict;
 };
 
-TEST_F(Reconciling, RowsThatAgreePasses) {
+TEST_P(Reconciling, RowsThatAgreePasses) {
   EXPECT_THAT(broken(), IsEmpty());
   EXPECT_EQ(verdict.appends_verified, 12);
 }
 
-TEST_F(Reconciling, ARowThatIsReadBeforeItsReceiptPasses) {
+TEST_P(Reconciling, ARowThatIsReadBeforeItsReceiptPasses) {
   const Placement early = land(streams[0].next_id(1, false));
   Reconciler reconciler({&accounts}, kDomains.size());
   read_back(reconciler);
@@ -74,37 +77,37 @@ TEST_F(Reconciling, ARowThatIsReadBeforeItsReceiptPasses) {
   EXPECT_EQ(verdict.appends_verified, 13);
 }
 
-TEST_F(Reconciling, AMissingRowFails) {
+TEST_P(Reconciling, AMissingRowFails) {
   rows.erase(rows.begin() + 5);
   EXPECT_THAT(broken(), ElementsAre("appends"));
 }
 
-TEST_F(Reconciling, AMissingLastRowFails) {
+TEST_P(Reconciling, AMissingLastRowFails) {
   rows.pop_back();
   EXPECT_THAT(broken(), ElementsAre("appends"));
 }
 
-TEST_F(Reconciling, ARepeatedRowFails) {
+TEST_P(Reconciling, ARepeatedRowFails) {
   rows.push_back(rows.back());
   EXPECT_THAT(broken(), ElementsAre("appends"));
 }
 
-TEST_F(Reconciling, ADamagedRowFails) {
+TEST_P(Reconciling, ADamagedRowFails) {
   damaged = 5;
   EXPECT_THAT(broken(), ElementsAre("appends"));
 }
 
-TEST_F(Reconciling, ARowAtAnotherPositionFails) {
+TEST_P(Reconciling, ARowAtAnotherPositionFails) {
   ++rows.back().position;
   EXPECT_THAT(broken(), ElementsAre("order"));
 }
 
-TEST_F(Reconciling, ARowOfAnotherEpochFails) {
+TEST_P(Reconciling, ARowOfAnotherEpochFails) {
   ++rows.back().epoch;
   EXPECT_THAT(broken(), ElementsAre("order"));
 }
 
-TEST_F(Reconciling, RowsOutOfTheirWritersOrderFailsEvenIfTheReceiptsAgree) {
+TEST_P(Reconciling, RowsOutOfTheirWritersOrderFailsEvenIfTheReceiptsAgree) {
   const RowId first = streams[0].next_id(1, false);
   commit(streams[0]);
   streams[0].acknowledge(land(first));
@@ -112,7 +115,7 @@ TEST_F(Reconciling, RowsOutOfTheirWritersOrderFailsEvenIfTheReceiptsAgree) {
   EXPECT_THAT(broken(), ElementsAre("order"));
 }
 
-TEST_F(Reconciling, ARefusedRowThatLandedFails) {
+TEST_P(Reconciling, ARefusedRowThatLandedFails) {
   land(streams[0].next_id(1, false));
   streams[0].answered();
   EXPECT_THAT(broken(), ElementsAre("exclusion"));
@@ -120,14 +123,14 @@ TEST_F(Reconciling, ARefusedRowThatLandedFails) {
   EXPECT_THAT(broken(), ElementsAre("exclusion"));
 }
 
-TEST_F(Reconciling, TheUnansweredRowsOfAKilledWriterPasses) {
+TEST_P(Reconciling, TheUnansweredRowsOfAKilledWriterPasses) {
   land(streams[0].next_id(1, false));
   streams[0].next_id(1, false);
   EXPECT_THAT(broken(), IsEmpty());
   EXPECT_EQ(verdict.doubtful_present, 1);
 }
 
-TEST_F(Reconciling, ARowThatWasSettledAsCommittedNeedsIt) {
+TEST_P(Reconciling, ARowThatWasSettledAsCommittedNeedsIt) {
   streams[0].except(land(streams[0].next_id(1, false)), /*committed=*/true);
   streams[0].answered();
   commit(streams[0]);
@@ -136,14 +139,14 @@ TEST_F(Reconciling, ARowThatWasSettledAsCommittedNeedsIt) {
   EXPECT_THAT(broken(), ElementsAre("appends"));
 }
 
-TEST_F(Reconciling, ARowInsideTheHoldOfALockFails) {
+TEST_P(Reconciling, ARowInsideTheHoldOfALockFails) {
   commit(streams[0], /*alone=*/true);
   EXPECT_THAT(broken(), IsEmpty());
   commit(streams[1]);
   EXPECT_THAT(broken(), ElementsAre("exclusion"));
 }
 
-TEST_F(Reconciling, ARowInOnlyOneOfItsColumnsFails) {
+TEST_P(Reconciling, ARowInOnlyOneOfItsColumnsFails) {
   const RowId id = streams[0].next_id(2, false);
   land(id, 0);
   EXPECT_THAT(broken(), ElementsAre("appends"));
@@ -151,7 +154,7 @@ TEST_F(Reconciling, ARowInOnlyOneOfItsColumnsFails) {
   EXPECT_THAT(broken(), IsEmpty());
 }
 
-TEST_F(Reconciling, RowsTooShortToNameTheirWriterStillChecksThem) {
+TEST_P(Reconciling, RowsTooShortToNameTheirWriterStillChecksThem) {
   for (const std::uint32_t bytes : {0, 3, 7}) commit(streams[0], false, bytes);
   EXPECT_THAT(broken(), IsEmpty());
   EXPECT_EQ(verdict.appends_verified, 15);
@@ -160,6 +163,41 @@ TEST_F(Reconciling, RowsTooShortToNameTheirWriterStillChecksThem) {
   rows.pop_back();
   EXPECT_THAT(broken(), ElementsAre("appends"));
 }
+
+TEST_P(Reconciling, ARowOfAWriterThatNeverStartedFails) {
+  land({.number = 1, .stream = 2});
+  EXPECT_THAT(broken(), ElementsAre("appends"));
+}
+
+TEST_P(Reconciling, ALargeRowThatIsDamagedOrCutShortFails) {
+  commit(streams[0], false, 256 << 10);
+  EXPECT_THAT(broken(), IsEmpty());
+  rows.back().bytes -= 8;
+  EXPECT_THAT(broken(), ElementsAre("order"));
+  damaged = rows.back().position;
+  EXPECT_THAT(broken(), ElementsAre("appends"));
+}
+
+TEST_P(Reconciling, ANewColumnThatLacksItsOnlyRowFails) {
+  streams[0].acknowledge(land(streams[0].next_id(1, false), 1));
+  streams[0].answered();
+  EXPECT_THAT(broken(), IsEmpty());
+  rows.pop_back();
+  EXPECT_THAT(broken(), ElementsAre("appends"));
+}
+
+TEST_P(Reconciling, ARefusedRowThatLandedLongAgoFails) {
+  const RowId refused = streams[0].next_id(1, false);
+  streams[0].answered();
+  const auto place = static_cast<std::ptrdiff_t>(rows.size());
+  land(refused);
+  for (std::uint32_t row = 0; row < 3 * Reconciler::kMostRowsInDoubt; ++row) commit(streams[0]);
+  EXPECT_THAT(broken(), ElementsAre("exclusion"));
+  rows.erase(rows.begin() + place);
+  EXPECT_THAT(broken(), IsEmpty());
+}
+
+INSTANTIATE_TEST_SUITE_P(AccountsComeLate, Reconciling, testing::Bool());
 
 }  // namespace
 }  // namespace fablock::bench

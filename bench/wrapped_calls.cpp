@@ -1,7 +1,8 @@
-// The linker sends the servers' calls that wait for the disk through these, so that the library needs no
-// hook.
+// The linker sends the calls that wait for a disk or read a socket through these, so that the library needs
+// no hook.
 #include <sys/uio.h>
 
+#include "run/machine.hpp"
 #include "run/server_meter.hpp"
 
 namespace {
@@ -22,6 +23,14 @@ extern "C" {
 
 int __real_fdatasync(int descriptor);
 ssize_t __real_pwritev2(int descriptor, const iovec* pieces, int count, off_t offset, int flags);
+
+ssize_t __real_recv(int socket, void* into, std::size_t size, int flags);
+
+ssize_t __wrap_recv(int socket, void* into, std::size_t size, int flags) {
+  const ssize_t count = __real_recv(socket, into, size, flags);
+  if (count > 0) fablock::bench::received_bytes.fetch_add(count, std::memory_order_relaxed);
+  return count;
+}
 
 int __wrap_fdatasync(int descriptor) {
   return timed(Sync::of_file, [&] { return __real_fdatasync(descriptor); });
