@@ -118,9 +118,9 @@ TEST_F(StewardsOnMemory, ComeWhenVisitsFallBehindAndLeaveWithTheLoad) {
   expect_each_row_once_and_in_order();
 }
 
-// In a crowd, whoever is granted a hot column's lock has first to get a core. A peer asks for stewards only
-// if most of its commits are late, and those are nearly all prompt ones at cold columns.
-TEST_F(StewardsOnMemory, DoNotComeForAHotColumnAmongColdOnes) {
+// In a crowd, whoever is granted a hot column's lock has first to get a core. Nearly all of a peer's commits
+// are then prompt ones at cold columns.
+TEST_F(StewardsOnMemory, ComeForAHotColumnAmongColdOnes) {
   if (kSanitized) GTEST_SKIP() << "too slow under a sanitizer";
   join(7);
   const detail::DomainIndex hot = detail::find_domain(world.memory(), world.layout(), names[0])->index;
@@ -137,6 +137,7 @@ TEST_F(StewardsOnMemory, DoNotComeForAHotColumnAmongColdOnes) {
           const detail::Time sent = world.now();
           const Submission row = sender.columns[0].submit(bytes("hot")).value();
           for (; !row.done(); sender.process.sleep_for(500us)) sender.submit();
+          row.wait()->value();
           longest = std::max(longest, world.now() - sent);
           sender.process.sleep_for(10ms);
         }
@@ -145,12 +146,8 @@ TEST_F(StewardsOnMemory, DoNotComeForAHotColumnAmongColdOnes) {
     for (auto& each : loads) each.get();
     return Milliseconds(longest);
   };
-  longest_wait_of_hot_rows(1s);
-  expect_late(longest_wait_of_hot_rows(1s), 100ms, 5s);
-
-  for (const Sender& sender : senders) ask_for_stewards(sender);
-  longest_wait_of_hot_rows(400ms);
-  EXPECT_LT(longest_wait_of_hot_rows(200ms).count(), 100);
+  longest_wait_of_hot_rows(600ms);
+  EXPECT_LT(longest_wait_of_hot_rows(400ms).count(), 100);
 }
 
 TEST_F(StewardsOnMemory, OneThatDiesIsReplaced) {
