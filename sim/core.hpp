@@ -48,6 +48,8 @@ struct WorldOptions {
   Seat foreign_seats = 0;    // So many of the first seats belong to other hosts, as on real hardware.
   bool office_seats = true;  // Without them a steward is an ordinary peer, as on real hardware.
   Duration longest_yield{};  // How long another thread may keep a core that was yielded.
+  // With this, each thread of a program shares its core with a busy one that has such a time slice.
+  Duration busy_slice{};
   std::uint32_t idle_revoke_one_in = 0;  // Calls of revoke() that achieve nothing, and must be made again.
   // Each process finds that the memory has been started anew, and has a clock that may be wrong by years.
   bool wild_starts = false;

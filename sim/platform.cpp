@@ -9,6 +9,7 @@ using detail::Activity;
 using detail::Interruption;
 
 constexpr Duration kYieldTime{50};
+constexpr Duration kUsualSlice = std::chrono::milliseconds(3);
 constexpr Duration kTaskStartTime{500};
 // A dead process's calls soon fail by themselves, but for those that wait for a new life. Those are ended by
 // force, though not at their first waits, which may be in a destructor.
@@ -68,13 +69,28 @@ class SimulatedPlatform final : public detail::Platform {
     if (!process_.alive() && !core_.scheduler.current().of_library) return hurry_the_dead();
     do process_.wait(nullptr, time);
     while (now() < time && process_.alive());
+    if (!is_beside_a_busy_program()) return;
+    // Half of the time the busy program may finish its slice first.
+    const bool prompt = core_.scheduler.current().has_short_slice || core_.chance.one_in(2);
+    stay_off_core(prompt ? Duration{} : core_.chance.between(Duration{}, core_.options.busy_slice));
   }
   void yield() override {
     if (!process_.alive() && !core_.scheduler.current().of_library) return hurry_the_dead();
+    if (is_beside_a_busy_program()) return stay_off_core(core_.options.busy_slice);
     const Duration longest = core_.options.longest_yield;
     process_.spend(longest > kYieldTime ? core_.chance.between(kYieldTime, longest) : kYieldTime);
     if (core_.scheduler.current().core != nullptr) process_.wait(nullptr, now());
   }
+  // The busy program gets as much of the core as the caller has just had.
+  void step_aside() override {
+    if (!is_beside_a_busy_program()) return yield();
+    stay_off_core(std::min(now() - core_.scheduler.current().on_core_since, core_.options.busy_slice));
+  }
+  Duration shorten_slice() override {
+    const bool shortens = !in_task() && !std::exchange(core_.scheduler.current().has_short_slice, true);
+    return shortens ? kUsualSlice : Duration{};
+  }
+  void restore_slice(Duration /*usual*/) override { core_.scheduler.current().has_short_slice = false; }
 
   void wait(const std::atomic<std::uint32_t>& word, std::uint32_t expected, Time deadline) override {
     if (word.load() != expected) return;
@@ -122,6 +138,16 @@ class SimulatedPlatform final : public detail::Platform {
     });
     thread.core = &core;
     return std::make_unique<LibraryThread>(core_, process_, thread);
+  }
+
+  bool is_beside_a_busy_program() {
+    return core_.options.busy_slice != Duration{} && process_.alive() &&
+           !core_.scheduler.current().of_library;
+  }
+
+  void stay_off_core(Duration time) {
+    process_.spend(time);
+    core_.scheduler.current().on_core_since = now();
   }
 
   bool interrupted() {

@@ -35,6 +35,8 @@ struct Thread {
   std::uint64_t accesses = 0;
   Time requested_at{};  // When it last asked for a fresh copy of a line.
   Time pool_deadline = kNever;
+  Time on_core_since{};  // When it last came back from a sleep or a yield.
+  bool has_short_slice = false;
   std::string name = "main";
   bool of_library = false;  // Started through Platform, so the library will stop it.
   bool finished = false;

@@ -10,8 +10,8 @@
 #include "platform/fail.hpp"
 #include "platform/job.hpp"
 #include "platform/lifeline.hpp"
+#include "platform/slice.hpp"
 #include "platform/system.hpp"
-#include "platform/threads.hpp"
 
 namespace fablock::detail {
 namespace {
@@ -31,7 +31,7 @@ class LifelineWatch : public Activity {
 
  private:
   void watch(const std::function<void()>& on_exit) {
-    ask_to_wake_promptly();  // Or it may queue behind the very thread that unmaps the dead process.
+    shorten_own_slice();  // Or it may queue behind the very thread that unmaps the dead process.
     while (!stopping_ && !lifeline_.cut()) lifeline_.wait();
     waiting_ = false;
     if (!lifeline_.cut()) return;

@@ -60,11 +60,16 @@ class Platform {
   virtual bool expired(Time deadline) { return now() >= deadline; }
   // A task that gives a time already past goes on once the other tasks are blocked.
   virtual void sleep_until(Time time) = 0;
-  // Lets another runnable thread have the core.
+  // Lets another runnable thread have the core. The caller may be charged for the rest of its time slice.
   virtual void yield() = 0;
-  // Runs `wait`, at whose end the calling thread takes no core from another. Only for the library's own
-  // threads.
+  // The same, but the caller keeps its share of the core. It takes longer if nobody else wants that.
+  virtual void step_aside() { yield(); }
+  // Runs `wait`, at whose end the calling thread takes no core from another.
   virtual void wait_politely(const std::function<void()>& wait) { wait(); }
+  // Gives the calling thread so short a time slice that it has its core as soon as it wakes. It returns what
+  // to give to restore_slice(), or zero if it has changed nothing.
+  virtual Duration shorten_slice() { return {}; }
+  virtual void restore_slice(Duration /*usual*/) {}
 
   // Sleeps while `word` holds `expected`, until wake() or the deadline. It may return early.
   virtual void wait(const std::atomic<std::uint32_t>& word, std::uint32_t expected, Time deadline) = 0;

@@ -20,6 +20,7 @@
 #include "platform/lifeline.hpp"
 #include "platform/no_cancel.hpp"
 #include "platform/proc.hpp"
+#include "platform/slice.hpp"
 #include "platform/tasks.hpp"
 #include "platform/this_process.hpp"
 #include "platform/threads.hpp"
@@ -38,6 +39,27 @@ class Thread : public Activity {
 
  private:
   std::thread thread_;
+};
+
+// While it lasts, the calling thread takes no core from another when it wakes. It is only for a wait, since a
+// thread's policy passes to those that it starts.
+class Politeness {
+ public:
+  Politeness() = default;
+  Politeness(const Politeness&) = delete;
+  ~Politeness() {
+    if (shown_) change_policy(SCHED_BATCH, SCHED_OTHER);
+  }
+
+  bool is_shown() const { return shown_; }
+
+ private:
+  static bool change_policy(int from, int to) {
+    const sched_param none{};
+    return !calls_are_filtered() && sched_getscheduler(0) == from && sched_setscheduler(0, to, &none) == 0;
+  }
+
+  const bool shown_ = Task::current() == nullptr && change_policy(SCHED_OTHER, SCHED_BATCH);
 };
 
 }  // namespace
@@ -73,16 +95,22 @@ void SystemPlatform::yield() {
   std::this_thread::yield();
 }
 
-// Only for the wait, since a thread's policy passes to those that it starts.
-void SystemPlatform::wait_politely(const std::function<void()>& wait) {
-  const sched_param none{};
-  const auto change_policy = [&](int from, int to) {
-    return !calls_are_filtered() && sched_getscheduler(0) == from && sched_setscheduler(0, to, &none) == 0;
-  };
-  const bool lowered = !in_task() && change_policy(SCHED_OTHER, SCHED_BATCH);
-  wait();
-  if (lowered) change_policy(SCHED_BATCH, SCHED_OTHER);
+// A sleep is not charged. A polite one ends at the scheduler's next tick, and so pushes no holder off the
+// core.
+void SystemPlatform::step_aside() {
+  constexpr std::chrono::microseconds kShortestSleep{20};
+  const Politeness politeness;
+  politeness.is_shown() ? sleep_until(now() + kShortestSleep) : yield();
 }
+
+void SystemPlatform::wait_politely(const std::function<void()>& wait) {
+  const Politeness politeness;
+  wait();
+}
+
+Duration SystemPlatform::shorten_slice() { return in_task() ? Duration{} : shorten_own_slice(); }
+
+void SystemPlatform::restore_slice(Duration usual) { restore_own_slice(usual); }
 
 void SystemPlatform::wait(const std::atomic<std::uint32_t>& word, std::uint32_t expected, Time deadline) {
   if (Interruption* const interruption = Interruption::current())
@@ -100,7 +128,7 @@ void SystemPlatform::wake(const std::atomic<std::uint32_t>* word) { wake_waiters
 
 std::unique_ptr<Activity> SystemPlatform::start_thread(std::string_view name, std::function<void()> body) {
   // Behind twenty busy threads on its core, a heartbeat would wait for longer than its lease.
-  if (name == "fablock-beat") body = [beat = std::move(body)] { ask_to_wake_promptly(), beat(); };
+  if (name == "fablock-beat") body = [beat = std::move(body)] { shorten_own_slice(), beat(); };
   return std::make_unique<Thread>(name, std::move(body));
 }
 

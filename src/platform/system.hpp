@@ -13,7 +13,10 @@ class SystemPlatform : public Platform {
   bool expired(Time deadline) override;
   void sleep_until(Time time) override;
   void yield() override;
+  void step_aside() override;
   void wait_politely(const std::function<void()>& wait) override;
+  Duration shorten_slice() override;
+  void restore_slice(Duration usual) override;
   void wait(const std::atomic<std::uint32_t>& word, std::uint32_t expected, Time deadline) override;
   void pause(const std::atomic<std::uint32_t>& word, std::uint32_t expected, Time deadline) override;
   void wake(const std::atomic<std::uint32_t>* word) override;

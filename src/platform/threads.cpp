@@ -74,20 +74,6 @@ void unpin_this_thread() {
     sched_setaffinity(0, sizeof cores, &cores);
 }
 
-void ask_to_wake_promptly() {
-  constexpr Duration kShortestSlice = std::chrono::microseconds(100);
-  if (calls_are_filtered()) return;
-  struct {
-    std::uint32_t size, policy;
-    std::uint64_t flags;
-    std::int32_t nice, priority;
-    std::uint64_t slice_ns, deadline_ns, period_ns;
-  } scheduling{};
-  if (syscall(SYS_sched_getattr, 0, &scheduling, sizeof scheduling, 0) != 0) return;
-  scheduling.slice_ns = kShortestSlice.count();
-  syscall(SYS_sched_setattr, 0, &scheduling, 0);
-}
-
 void run_in_child(ChildFiles files, const std::function<void()>& body) {
   constexpr std::size_t kStackBytes = 64 << 10;
   std::vector<std::byte> stack(kStackBytes);

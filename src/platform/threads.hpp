@@ -12,9 +12,6 @@ namespace fablock::detail {
 std::thread start_system_thread(std::string_view name, std::function<void()> body);
 // Lets it use all of its process's cores. A thread starts with those of its starter, which may be pinned.
 void unpin_this_thread();
-// Asks for the shortest time slice, which Linux 6.12 and later answer by running the thread sooner after it
-// wakes.
-void ask_to_wake_promptly();
 
 // Runs `body` in a child that shares this process's memory and this thread's locals, and waits for its end.
 // So `body` may only make system calls. The program's wait() and SIGCHLD never see the child, and if none can

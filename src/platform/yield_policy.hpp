@@ -24,19 +24,28 @@ class YieldPolicy {
   void yield();
   // Whether yields have lately been so slow that a waiter should not risk one.
   bool crowded() const { return platform_.now() < crowded_until_.load(); }
+  // Another peer has had a lock that this one wanted.
+  void note_rival() { rivals_until_ = platform_.now() + kRivalsFor; }
+  bool has_rivals() const { return platform_.now() < rivals_until_.load(); }
+  // A waiter's sleep, after which it may be the heir.
+  void nap_until(Time end);
 
   // Each is for a thread that has just unlocked, and holds no other lock.
   void between_locks(Duration waited);
   void back_off(const Convoy& convoy, Time deadline, const std::function<bool()>& queue_stands);
+  // Leaves the core to others until then, or until an interruption.
+  void rest_until(Time end);
 
  private:
-  void rest_until(Time end);
+  static constexpr std::chrono::seconds kRivalsFor{1};
 
   Platform& platform_;
   std::atomic<std::uint16_t> slow_yields_{0};  // A bit for each of the last 16.
   std::atomic<Time> last_yield_{};
   std::atomic<Time> shared_until_{};
   std::atomic<Time> crowded_until_{};
+  std::atomic<Time> rivals_until_{};
+  std::atomic<bool> napped_{false};  // Since the last yield, and so with a short slice.
   std::atomic<Time> last_unlock_{};
   std::atomic<Time> turn_began_{};
   std::atomic<Duration> backoff_{};

@@ -68,6 +68,15 @@ TEST(FilteredPeer, FilterKillsPeerOnBusyCore) {
   EXPECT_EQ(filtered_meanwhile.wait(), 0);
 }
 
+TEST(FilteredPeer, WaitsBesideABusyProgramWithNoChangeOfScheduling) {
+  Child filtered([] {
+    if (!forbid({SYS_sched_getattr, SYS_sched_setattr, SYS_sched_setscheduler})) return -1;
+    system_platform().step_aside();
+    return system_platform().shorten_slice() == Duration{} ? 0 : 1;
+  });
+  EXPECT_EQ(filtered.wait(), 0);
+}
+
 TEST(FilteredPeer, TakesOverFromANeighbourThatIsKilled) {
   const TemporaryRegion region;
   const Shared<std::atomic<int>> stage;
