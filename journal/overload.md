@@ -21,7 +21,7 @@ The tests are `Overload.*` in `tests/failover`.
 **The cost.** A leader that falls silent within about 6 s of an overload is replaced 1 s later. With 128 clients or more it is always 0.1 to 0.5 s later.
 
 **Its bounds.** Stalls count [only on a busy stripe](bugs/stalling-leader-keeps-lead-for-ever.md). Leeway runs out [by the clock](bugs/leeway-of-one-second-lasts-many.md), and a failover spends it [once](bugs/deaf-leader-gets-leeway-twice.md).
-A sick leader of a busy stripe [hands over after 2 s](bugs/stalling-leader-of-busy-stripe-keeps-lead.md).
+A slow leader [hands over after 2 s](slow-leaders.md).
 
 **Not shown.** No large load was run on real processes. The earlier runs still had 44 attempts to revoke a healthy peer among 1,024, and nothing here changes that.
 

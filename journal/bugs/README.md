@@ -899,7 +899,6 @@ The first is only partly fixed.
 - [senders-queue-for-full-column](senders-queue-for-full-column.md)
 - [server-refuses-service-in-its-group](server-refuses-service-in-its-group.md)
 - [signal-lets-later-row-pass](signal-lets-later-row-pass.md)
-- [stalling-leader-of-busy-stripe-keeps-lead](stalling-leader-of-busy-stripe-keeps-lead.md)
 - [submit-all-deadlocks-lock-all](submit-all-deadlocks-lock-all.md)
 - [thousands-held-reclaim-late-on-gigabit](thousands-held-reclaim-late-on-gigabit.md)
 - [unreadable-path-confirms-after-move](unreadable-path-confirms-after-move.md)
@@ -1234,7 +1233,9 @@ The first is only partly fixed.
 - [sparse-added-column-jams-kept-dataset](sparse-added-column-jams-kept-dataset.md)
 - [stale-stripe-restored-by-path-drops-rows](stale-stripe-restored-by-path-drops-rows.md)
 - [stale-url-keeps-pledged-mirrors-down](stale-url-keeps-pledged-mirrors-down.md)
+- [stalling-follower-keeps-leaders-piled](stalling-follower-keeps-leaders-piled.md)
 - [stalling-leader-keeps-lead-for-ever](stalling-leader-keeps-lead-for-ever.md)
+- [stalling-leader-of-busy-stripe-keeps-lead](stalling-leader-of-busy-stripe-keeps-lead.md)
 - [status-takes-stranger-for-dead-mirror](status-takes-stranger-for-dead-mirror.md)
 - [status-takes-stray-mirror-for-region](status-takes-stray-mirror-for-region.md)
 - [status-vouches-for-mark-with-no-inode](status-vouches-for-mark-with-no-inode.md)
@@ -1259,6 +1260,7 @@ The first is only partly fixed.
 - [thread-appends-after-its-leader-is-deposed](thread-appends-after-its-leader-is-deposed.md)
 - [thread-shortage-strands-submitted-row](thread-shortage-strands-submitted-row.md)
 - [three-moves-strand-idle-reader](three-moves-strand-idle-reader.md)
+- [throttled-leader-keeps-its-lead](throttled-leader-keeps-its-lead.md)
 - [time-namespace-ends-hold-early](time-namespace-ends-hold-early.md)
 - [timed-out-batch-keeps-datasets-lock](timed-out-batch-keeps-datasets-lock.md)
 - [timed-out-opening-closes-running-source](timed-out-opening-closes-running-source.md)

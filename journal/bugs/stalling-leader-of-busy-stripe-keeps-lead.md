@@ -1,6 +1,6 @@
 # stalling-leader-of-busy-stripe-keeps-lead
 
-State: partly fixed.
+State: fixed. The first fix, below, was partial, and [a measure of slowness](../slow-leaders.md) has replaced it.
 
 Found by a model that tried to break the fixes of servers and restores. It came with [leeway](../overload.md).
 
@@ -20,4 +20,4 @@ Found by a model that tried to break the fixes of servers and restores. It came 
 **Cost.** Stalls that follow the lead, as under a small quota of processor time, move it once a minute. A second sick machine keeps the lead for that minute.
 So does for good a virtual machine that counts stolen time as its process's own.
 
-`SlowMirrors.LeaderWhoseTimeIsStolenKeepsTheLead` is an expected failure for that last case. To the mirror, stolen time looks just like its own work. So a fix must either read the machine's count of stolen time, or try a hand-over after more than the 4 s of `Leeway.ALeaderThatItsOwnWorkStallsKeepsTheLead`.
+To the mirror, stolen time looked just like its own work. The second fix reads the machine's count of stolen time, and `SlowMirrors.LeaderWhoseTimeIsStolenKeepsTheLead` now passes.

@@ -116,7 +116,11 @@ void Server::start() {
         .self = static_cast<server::mirror::Number>(mirror_), .addresses = {}, .seed = core.chance.next()};
     for (std::uint32_t other = 0; other < options.addresses.size(); ++other)
       options.addresses.at(other) = address_of(stripe_, other);
-    options.processor_time = [this] { return processor_time_; };
+    options.machine_times = [this] {
+      const Duration all = servers_.core_.scheduler.now().time_since_epoch();
+      return server::mirror::MachineTimes{.stalled = stalled_, .stolen = stolen_, .idle = all - stolen_};
+    };
+    options.report = [this](const std::string& line) { news.push_back(line); };
     options.on_lead = [this](server::Term term) { on_lead(term); };
     consensus_ = std::make_unique<server::mirror::Mirror>(*process_, *process_, disk_, store_options(),
                                                           std::move(options));
@@ -157,12 +161,17 @@ void Server::cut_power() {
 }
 
 void Server::pause_for(Duration duration) {
-  if (running()) process_->pause_for(duration);
+  stalled_ += duration;
+  overwork_for(duration);
 }
 
 void Server::overwork_for(Duration duration) {
-  processor_time_ += duration;
-  pause_for(duration);
+  if (running()) process_->pause_for(duration);
+}
+
+void Server::steal_for(Duration duration) {
+  stolen_ += duration;
+  overwork_for(duration);
 }
 
 void Server::stall_disk_for(Duration duration) {

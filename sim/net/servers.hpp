@@ -41,8 +41,10 @@ class Server {
   // Its clients hear nothing, a write that is under way is torn, and what was not synced may be lost.
   void cut_power();
   void pause_for(Duration duration);
-  // The same, but its process spends that time on a core.
+  // The same, but its process spends that time on its own work, so the machine is not to blame.
   void overwork_for(Duration duration);
+  // The same, but only the machine's count of stolen time shows it.
+  void steal_for(Duration duration);
   void stall_disk_for(Duration duration);
   // From clients and mirrors alike, both ways.
   void cut_off_for(Duration duration);
@@ -52,6 +54,8 @@ class Server {
 
   // As MirrorOptions::on_lead.
   std::function<void(detail::server::Term)> on_lead = [](detail::server::Term) {};
+  // What a mirror has logged, in all its starts.
+  std::vector<std::string> news;
 
  private:
   friend Servers;
@@ -65,7 +69,7 @@ class Server {
   bool damaged_ = false;  // It may not have noticed yet.
   bool needs_restart_ = false;
   std::uint64_t boot_ = 1;
-  Duration processor_time_{};
+  Duration stalled_{}, stolen_{};
   std::shared_ptr<ServerProcess> process_;
   std::unique_ptr<detail::server::Consensus> consensus_;
   std::optional<detail::server::FrontEnd> front_end_;

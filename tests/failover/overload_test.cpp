@@ -102,21 +102,20 @@ TEST_F(SlowMirrors, StewardOnACrowdedMachineIsRevoked) {
   EXPECT_TRUE(stripe.has_every_row());
 }
 
-// The leader's machine counts the time that its host takes away as the process's own. With stalls that it
-// does not count, this is Leeway.StallingLeaderOfBusyStripeKeepsLead.
+// Only the machine's count of stolen time tells these stalls from the leader's own work.
 TEST_F(SlowMirrors, LeaderWhoseTimeIsStolenKeepsTheLead) {
   BusyStripe stripe({.senders = 16, .between_rows = 50ms});
   const auto longest_wait_in_stalls = [&](int count, Duration stall) {
     std::int64_t longest = 0;
     while (count-- > 0) {
-      stripe.server(0).overwork_for(stall);
+      stripe.server(0).steal_for(stall);
       longest = std::max(longest, stripe.longest_wait_after(stall + 12ms));
     }
     return Milliseconds(longest);
   };
   longest_wait_in_stalls(5, 80ms);
   longest_wait_in_stalls(30, 200ms);
-  expect_late(longest_wait_in_stalls(5, 200ms), 150ms, 1500ms);
+  EXPECT_LT(longest_wait_in_stalls(5, 200ms).count(), 150);
   EXPECT_EQ(stripe.peers_revoked, 0);
   EXPECT_TRUE(stripe.has_every_row());
 }

@@ -196,15 +196,15 @@ TEST(Leeway, OutlastsSecondsWithNoLeader) {
   detail::Time now{};
   const auto stall_for = [&](detail::Duration length) {
     for (const detail::Time end = now + length; now < end; now += 100ms) {
-      leeway.tick(now, {});
+      leeway.tick(now);
       leeway.note_clients(0);
     }
   };
   leeway.note_clients(64);
   stall_for(20s);
-  EXPECT_TRUE(leeway.any_overloaded());
+  EXPECT_TRUE(leeway.is_overloaded());
   stall_for(20s);
-  EXPECT_FALSE(leeway.any_overloaded());
+  EXPECT_FALSE(leeway.is_overloaded());
 }
 
 TEST(Leeway, OfOneSecondLastsMany) {

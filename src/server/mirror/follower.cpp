@@ -72,7 +72,7 @@ Ack Follower::ack() const {
   return ack;
 }
 
-void Follower::answer() {
+void Follower::answer(const MachineLoad& load) {
   if (replica_.state() == Replica::State::copying)
     taken_copy_bytes_ = replica_.take_in_copy().value_or(taken_copy_bytes_);
   const Ack news = ack();
@@ -85,7 +85,8 @@ void Follower::answer() {
                     replica_.stuck() ? replica_.size().value_or(Size{}).in_file : 0,
                     replica_.store().checkpoint_is_going_on() ? 1U : 0U};
   const bool plenty = space.room.pages == Room::kPlenty && space.stuck_at == 0;
-  links_.send(leader_, news, plenty ? View() : std::as_bytes(std::span(&space, 1)));
+  const AckBody body{plenty ? Space{} : space, load};
+  links_.send(leader_, news, plenty && load == MachineLoad{} ? View() : std::as_bytes(std::span(&body, 1)));
 }
 
 }  // namespace fablock::detail::server::mirror

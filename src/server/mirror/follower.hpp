@@ -23,7 +23,7 @@ class Follower {
   bool hear(const CopyPart& part, View body);
 
   // Answers if there is news. A new round is news, so a slow disk does not look like silence.
-  void answer();
+  void answer(const MachineLoad& load);
 
  private:
   bool can_take_entries() const;

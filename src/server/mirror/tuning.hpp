@@ -43,10 +43,17 @@ struct Tuning {
   std::size_t busy_bytes_in_a_tick = 3000;
   std::size_t busy_processes = 16;
   Ticks crowd_lasts = 3000;  // They still press on a stripe that has no leader, though no mirror counts them.
-  // A leader that was kept from running for so long in one overload hands over, unless another mirror has
-  // been overloaded within `steady`. So stalls that follow the lead move it only once in that time.
-  Duration sick = std::chrono::seconds(2);
-  Ticks steady = 6000;
+
+  // A machine's slowness is measured over so many samples. slowness.hpp has the rules.
+  Duration sample = std::chrono::milliseconds(400);
+  std::size_t samples = 5;
+  unsigned clearly_slower = 12;  // Beyond one and a half times the other's slowness.
+  unsigned about_as_fast = 5;
+  Duration slower_for = std::chrono::milliseconds(1600);  // Before a leader hands over.
+  // After such a hand-over, the old leader does not ask for the lead for so long. Nor does the new one pass
+  // it on, if it became slow itself within `settling`.
+  Duration rest = std::chrono::seconds(30);
+  Duration settling = std::chrono::seconds(4);
 
   // Before a planned hand-over, clients get this long to connect to the successor, and a tick more for each
   // so many of them.

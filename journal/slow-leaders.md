@@ -1,0 +1,56 @@
+# Which mirror leads
+
+**The problem.** Every row waits for its stripe's leader. On 44 machines the hypervisor stole 0 to 2.6 of a server's 4 cores, and the amount moved from minute to minute. The hosts finished together, and the p99 belonged to the one stripe whose leader was slow.
+In one run a stripe changed its leader seven times, back and forth with a preferred machine that had lost 2.3 cores.
+
+The old rule added up gaps of 60 ms or more between a leader's ticks, in which its process had used less than half a core. It had three faults.
+
+- It saw neither short stalls nor stolen time. [A throttled leader](bugs/throttled-leader-keeps-its-lead.md) kept its lead for good.
+- It compared nothing. Any mirror's overload froze all moves for a minute, so [one stalling follower](bugs/stalling-follower-keeps-leaders-piled.md) kept the leaders piled up.
+- Its hand-over gave clients no notice.
+
+## The rule
+
+`src/server/mirror/slowness.hpp` has it, and [the manual](../docs/mirrors.md#which-mirror-leads) says it in plain words. There is one figure, slowness, and one comparison. Each part has a reason.
+
+| Part | Why | Instead of |
+|---|---|---|
+| A thread that only naps measures stalls | A leader's own loop is late because it has work, and a follower's is not, so the two cannot be compared | The lateness of ticks, which needs no thread |
+| The higher of stalled and stolen time counts | Long stolen slices show as stalls too, and short ones only in the kernel's count | A weighted sum |
+| Stolen time is a share of what is wanted, or of half the machine | An idle follower has little to steal from, and would look better than it is | A share of the whole machine |
+| Fullness above 85% counts, and a follower gets the leader's own processor time added | At the large load every leader's machine is 65 to 85% busy, so a second lead fills it | Counting each machine's leads, with a weight for the second and the third |
+| The leader must be clearly slower for 1.6 s, and in its latest sample too | One pause, or an overload of 1.5 s, moves nothing | Leaving out the worst sample, and a price that doubles |
+| A successor that becomes slow within 4 s waits for 30 s | Slowness that follows the lead moves it once in that time, and a successor that falls sick later still leaves in 2 s | A fading memory of each mirror's last lead, sent to the others |
+| The figures ride at the end of an `Ack` | Only the leader needs them, and format 5 passes over what follows a `Space`. A report has no free bit to announce a new message | A new kind of message, which format 5 refuses |
+
+The bound of 1.5 times plus 12, and the 85%, were chosen by calculation from [the table of where the time goes](where-the-time-goes.md), and not by trial. `FullMachines` has those cases.
+
+| The leader's machine, in cores | The follower is half idle | It has a lead already |
+|---|---|---|
+| 3.3 busy, 0.2 stolen | Stays | Stays |
+| 2.9 busy, 1.0 stolen | Moves | Stays |
+| 1.6 busy, 2.4 stolen | Moves | Moves |
+
+## The first attempt
+
+A sketch scored each machine by its oversleeping, half its stolen time and its lack of idle cores. It also had a fading memory, a count of each machine's leads, and a price that doubled with each change. These are its figures, from single runs on six shared cores.
+A throttled server runs for 5 ms in 30. Cells give the settled p50 / p99 in ms.
+
+| Scene | The old rule | The sketch | Decided after |
+|---|---|---|---|
+| Throttled leader, 64 senders | 60 / 102 | 9 / 14 | 1.3 s |
+| The same, 256 senders | p99 608 to 5,436 | p99 47 to 50 | 1.4 s |
+| Throttled follower | 9 / 13 | 9 / 13 | No move |
+| All three throttled | 76 / 131 | 80 / 135 | No move |
+| The leader loses a third of its core, in slices of 6 ms | 10 / 45 | 3 / 6 | 2.8 s |
+| Three stripes, two slow machines | 11 / 81 | 7 / 26 | 2.3 s |
+
+On 44 machines it took the headline's p99 from 100 to 59 ms in one pair of runs. But it made the large load worse: at 2 M rows a second, rows waited 1.3 s after one hand-over and 5.5 s after another, and at 4 M/s it committed 2.85 M/s on 12 stripes, where fixed leaders on 8 had committed 3.55.
+Stalls that followed the lead moved it four times in 38 s. Stolen time alone also misled once: 35% was stolen, with a p99 of 8 ms. The rule above may move a lead in that case, which costs one hand-over.
+
+## Changed tests
+
+| Test | Change | Why |
+|---|---|---|
+| `SlowMirrors.LeaderWhoseTimeIsStolenKeepsTheLead` | It was an expected failure, and now demands a wait under 150 ms. Its stalls use the simulator's new `steal_for` | The simulated machine had no count of stolen time, and the fix reads that count |
+| `Leeway.OutlastsSecondsWithNoLeader` | It asks `is_overloaded()`, and passes no processor time | `any_overloaded()` is gone. With one mirror the two were the same |

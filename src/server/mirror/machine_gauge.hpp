@@ -1,0 +1,36 @@
+// Measures the machine that this process runs on. A thread that only naps finds the stalls, so a mirror's own
+// work does not count as one, and a leader's figures can be compared with a follower's. Thread-safe.
+#pragma once
+
+#include <condition_variable>
+#include <mutex>
+#include <thread>
+
+#include "server/mirror/slowness.hpp"
+
+namespace fablock::detail::server::mirror {
+
+class MachineGauge {
+ public:
+  // The process's work is put down to its mirrors in equal parts.
+  explicit MachineGauge(std::size_t mirrors);
+  MachineGauge(const MachineGauge&) = delete;
+  ~MachineGauge();
+
+  MachineTimes read();
+
+ private:
+  void nap();
+  // The caller holds the mutex.
+  void count_stall();
+
+  const std::size_t mirrors_;
+  std::mutex mutex_;
+  std::condition_variable stop_;
+  bool stopping_ = false;
+  Time due_ = kNever;  // The thread should be awake by then.
+  MachineTimes times_;
+  std::thread thread_;
+};
+
+}  // namespace fablock::detail::server::mirror

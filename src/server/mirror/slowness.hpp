@@ -1,0 +1,80 @@
+// How slow a mirror's machine is, and when that is a reason to move the lead. These rules only choose among
+// planned hand-overs, so no promise rests on them. journal/slow-leaders.md has the measurements.
+//
+// A machine's slowness is the percentage of time that it loses, plus the percentage by which it is too full.
+// A follower is judged as it would be with the leader's work added to its own.
+#pragma once
+
+#include <deque>
+#include <optional>
+#include <string>
+
+#include "server/mirror/messages.hpp"
+#include "server/mirror/tuning.hpp"
+
+namespace fablock::detail::server::mirror {
+
+// Totals that only grow. All but the first are summed over the cores that the process may use.
+struct MachineTimes {
+  Duration stalled{};  // The time by which a thread that only naps has overslept.
+  Duration stolen{};   // The hypervisor ran something else.
+  Duration busy{}, idle{};
+  Duration own{};  // This mirror's part of `busy`.
+};
+
+// `added` is more work for the machine, in the unit of MachineLoad::wanted.
+unsigned slowness_of(const MachineLoad& load, unsigned added = 0);
+std::string describe(const MachineLoad& load, unsigned added);
+
+// The last few samples of one mirror's machine.
+class RecentLoad {
+ public:
+  explicit RecentLoad(const Tuning& tuning) : tuning_(tuning) {}
+
+  bool wants_sample(Time now) const { return samples_.empty() || now >= samples_.back().at + tuning_.sample; }
+  void add_sample(Time now, const MachineTimes& times);
+
+  const MachineLoad& usual() const { return usual_; }
+  const MachineLoad& latest() const { return latest_; }
+  Time sampled_at() const { return samples_.back().at; }
+
+ private:
+  struct Sample {
+    Time at;
+    MachineTimes times;
+  };
+  static MachineLoad between(const Sample& first, const Sample& last);
+
+  const Tuning& tuning_;
+  std::deque<Sample> samples_;
+  MachineLoad usual_, latest_;
+};
+
+// Compares a leader's machine with its followers', during one term.
+class Comparison {
+ public:
+  Comparison(const RecentLoad& own, const Tuning& tuning, bool was_invited)
+      : own_(own), tuning_(tuning), was_invited_(was_invited) {}
+
+  void hear(Number follower, const MachineLoad& load) { followers_[follower] = load; }
+  unsigned slowness(Number follower) const { return slowness_of(followers_[follower], own_.usual().own); }
+  bool is_about_as_fast(Number follower) const;
+  // The leader calls this at each tick, with the fastest follower that could take over. It is true if that
+  // one should.
+  bool favours(std::optional<Number> fastest);
+  // Gives all three machines' figures, for the log.
+  std::string describe(Number self) const;
+
+ private:
+  bool is_clearly_slower(unsigned one, unsigned other) const;
+
+  const RecentLoad& own_;
+  const Tuning& tuning_;
+  const bool was_invited_;
+  const Time began_ = own_.sampled_at();
+  const unsigned slowness_as_follower_ = slowness_of(own_.usual());
+  std::array<MachineLoad, kMirrors> followers_{};
+  std::optional<Time> slower_since_;
+};
+
+}  // namespace fablock::detail::server::mirror
