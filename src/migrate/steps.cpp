@@ -29,7 +29,7 @@ constexpr auto kConversions = std::to_array<Conversion>({
     {3, find_room_for_offices, true},
     {3, furnish_offices, true, true},
     {4, post_no_foreign_jumps},
-    {4, post_missing_deeds, true},
+    {5, post_missing_deeds, true},
 });
 
 }  // namespace

@@ -17,17 +17,21 @@ std::uint64_t pair(std::uint32_t low, std::uint32_t high) { return low | std::ui
 std::uint32_t low(std::uint64_t word) { return static_cast<std::uint32_t>(word); }
 std::uint32_t high(std::uint64_t word) { return static_cast<std::uint32_t>(word >> 32); }
 
+// Unreleased builds of one version do not migrate each other's regions. Whoever changes what is stored
+// raises this number, so that they refuse them.
+constexpr std::uint64_t kDraft = 1;
+
 // Keeps out a build whose layout differs although its version number does not.
 std::uint32_t fingerprint() {
   const auto shape = std::to_array<std::uint64_t>(
-      {kFormatVersion, kLineBytes, Cell::kPayloadBits, SeatLines::kCount, DomainLines::kFixedLines,
+      {kFormatVersion, kDraft, kLineBytes, Cell::kPayloadBits, SeatLines::kCount, DomainLines::kFixedLines,
        Layout::kCatalogueLines, Layout::kEntryLines, Layout::kPageBytes});
   return low(hash(std::span(shape)));
 }
 
 // Those of the released versions.
 constexpr std::array<std::uint32_t, kFormatVersion - 1> kFingerprints{0xfc81a02e, 0x1c2adfa5, 0xf8844ebe,
-                                                                      0xc99f8903};
+                                                                      0xc99f8903, 0x89b8f237};
 
 // What a migrator of version `by` writes while it converts the lines of version `from`.
 std::uint64_t leaving_word(std::uint32_t from, std::uint32_t by) {

@@ -5,7 +5,7 @@
 
 namespace fablock::detail {
 
-inline constexpr std::uint32_t kFormatVersion = 5;
+inline constexpr std::uint32_t kFormatVersion = 6;
 
 // A region passes through these in order. Their headers differ in one word, so each step is made all at once.
 // Older programs refuse a region that is leaving a version, and any of its lines may be in either form.
@@ -18,6 +18,8 @@ enum class Format {
   leaving_3,
   version_4,
   leaving_4,
+  version_5,
+  leaving_5,
   current
 };
 

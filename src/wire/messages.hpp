@@ -21,7 +21,7 @@ namespace fablock::detail::word {
 
 inline constexpr std::uint32_t kWireVersion = 3;
 // The newest format of a region that a client knows. Those of formats 2 and 3 say 0 and 1.
-inline constexpr std::uint8_t kRegionFormat = 5;
+inline constexpr std::uint8_t kRegionFormat = 6;
 inline constexpr std::uint32_t kMaxStripes = 64;
 inline constexpr std::size_t kWordBytes = 8;
 // The most that one run may read, and the most that its accesses may take up in a message.

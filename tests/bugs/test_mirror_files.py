@@ -50,7 +50,7 @@ def test_unused_copy_wipes_path_rows(scene, latest, copied):
     scene.grant_after(mirrors.url, "nightly", highest)
 
 
-@pytest.mark.parametrize("archive", ["format2.tar.xz", "format3.tar.xz", "format4.tar.xz"])
+@pytest.mark.parametrize("archive", ["format2.tar.xz", "format3.tar.xz", "format4.tar.xz", "format5.tar.xz"])
 def test_mirrors_of_a_released_format_open_whole(scene, archive):
     unpack(scene, archive)
     mirrors = Mirrors(scene, stripes=2).start(options=["--moved"]).settle()

@@ -1,4 +1,4 @@
-// Regions that versions 1 to 4 wrote, copied into the simulator. tests/cli/regions/make says what is in
+// Regions that versions 1 to 5 wrote, copied into the simulator. tests/cli/regions/make says what is in
 // them.
 #include <gmock/gmock.h>
 #include <gtest/gtest-spi.h>
@@ -272,21 +272,26 @@ TEST_P(Migration, ShowsOlderProgramsNoHeaderThatTheyWouldOpen) {
   });
   world.start_process().open().value();
   using enum Format;
-  const std::array<std::vector<Format>, 4> expected{
-      {{version_1, leaving_1, leaving_2, leaving_3, leaving_4, current},
-       {version_2, leaving_2, leaving_3, leaving_4, current},
-       {version_3, leaving_3, leaving_4, current},
-       {version_4, leaving_4, current}}};
+  const std::array<std::vector<Format>, 5> expected{
+      {{version_1, leaving_1, leaving_2, leaving_3, leaving_4, leaving_5, current},
+       {version_2, leaving_2, leaving_3, leaving_4, leaving_5, current},
+       {version_3, leaving_3, leaving_4, leaving_5, current},
+       {version_4, leaving_4, leaving_5, current},
+       {version_5, leaving_5, current}}};
   EXPECT_EQ(formats, expected.at(version_of(image.format) - 1));
 }
 
 TEST(ChainedMigration, GoesOnWhereTheMigratorOfAnEarlierReleaseStopped) {
-  const std::array<std::pair<std::string, std::uint64_t>, 6> version_words{{{"v1", 0xe3d5205a'00000002},
-                                                                            {"v1", 0x037e5fd1'00000003},
-                                                                            {"v2", 0xe3d5205a'00000003},
-                                                                            {"v1", 0x037e5fd1'00000004},
-                                                                            {"v2", 0xe3d5205a'00000004},
-                                                                            {"v3", 0x077bb141'00000004}}};
+  const std::array<std::pair<std::string, std::uint64_t>, 10> version_words{{{"v1", 0xe3d5205a'00000002},
+                                                                             {"v1", 0x037e5fd1'00000003},
+                                                                             {"v2", 0xe3d5205a'00000003},
+                                                                             {"v1", 0x037e5fd1'00000004},
+                                                                             {"v2", 0xe3d5205a'00000004},
+                                                                             {"v3", 0x077bb141'00000004},
+                                                                             {"v1", 0x037e5fd1'00000005},
+                                                                             {"v2", 0xe3d5205a'00000005},
+                                                                             {"v3", 0x077bb141'00000005},
+                                                                             {"v4", 0x366076fc'00000005}}};
   for (const auto& [name, word] : version_words) {
     const Image image(name);
     OldWorld world(image, 1);
@@ -599,7 +604,7 @@ TEST_F(LostFirstStripe, ForeseesTheLossAndChangesNothingIfTheOthersWereNeverMigr
 
 INSTANTIATE_TEST_SUITE_P(, Migration,
                          testing::Values("v1", "v1-striped", "v2", "v2-striped", "v3", "v3-striped", "v4",
-                                         "v4-striped"));
+                                         "v4-striped", "v5", "v5-striped"));
 
 }  // namespace
 }  // namespace fablock::test

@@ -71,7 +71,7 @@ def write_archive(archive):
         subprocess.run(["tar", "-ScJf", archive, "by-path", "served"], check=True)
 
 
-@pytest.fixture(params=["format2.tar.xz", "format3.tar.xz", "format4.tar.xz"])
+@pytest.fixture(params=["format2.tar.xz", "format3.tar.xz", "format4.tar.xz", "format5.tar.xz"])
 def archive(request):
     return FOLDER / request.param
 

@@ -61,12 +61,12 @@ def write_archive(archive):
                        check=True)
 
 
-@pytest.fixture
-def unpack(tmp_path, monkeypatch):
+@pytest.fixture(params=["format4-annexes.tar.xz", "format5-annexes.tar.xz"])
+def unpack(request, tmp_path, monkeypatch):
     monkeypatch.setenv("XDG_STATE_HOME", str(tmp_path / "state"))  # Clients remember earlier copies' ports.
 
     def unpack_file(name):
-        archive = FOLDER / "format4-annexes.tar.xz"
+        archive = FOLDER / request.param
         subprocess.run(["tar", "-xf", archive, "--no-same-owner", "-C", tmp_path, name], check=True)
         return str(tmp_path / name)
 

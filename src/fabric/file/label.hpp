@@ -27,8 +27,8 @@ inline constexpr std::uint64_t kPunchesOffset = kVisitsOffset - 16384;
 inline constexpr std::uint64_t kServerAreaBytes = (std::uint64_t{64} << 20) + (128 << 10);
 
 // Version 2 added the checks of the control plane's words, and the mark. Version 3 added the rank.
-// Version 4 added the writers' lock and the offices' seats. Version 5 rose with the region's format.
-inline constexpr std::uint32_t kLabelVersion = 5;
+// Version 4 added the writers' lock and the offices' seats. Later ones rose with the region's format.
+inline constexpr std::uint32_t kLabelVersion = 6;
 inline constexpr std::uint32_t kWritersLockVersion = 4;
 inline constexpr std::uint32_t kOfficeSeatsVersion = 4;
 
