@@ -113,6 +113,59 @@ TEST_F(Leader, PutsATurnsRunsInOneEntryWithLittleMoreThanTheirWrittenBytes) {
   EXPECT_LE(consensus.proposed[0].payload->size(), peers.size() * (100 * (row.size() + 4) + 20));
 }
 
+class BusyLeader : public Leader {
+ protected:
+  static word::Attach urgent(word::Attach client) { return client.urgent = 1, client; }
+  void pass(std::size_t bytes = FrontEnd::kLargePassBytes) {
+    say(steward, run(++passes, {writing(kData, filled(bytes, 1))}));
+  }
+  void beat() { say(beater, run(++beats, {writing(kTable, ones)})); }
+
+  const ConnectionId steward = attach(identity(Role::peer, detail::office_seat(1)));
+  const ConnectionId beater = attach(urgent(identity(Role::peer, 1)));
+  std::uint64_t passes = 0, beats = 0;
+};
+
+TEST_F(BusyLeader, MakesNoEntryOrRoundForWhatIsRoutineBetweenTwoPasses) {
+  const ConnectionId watcher = attach(urgent(identity(Role::observer)));
+  pass();
+  beat();
+  say(watcher, run(0, {look}));
+  EXPECT_EQ(consensus.proposed.size(), 1);
+  EXPECT_THAT(consensus.confirmations, ElementsAre());
+  pass();
+  EXPECT_EQ(consensus.proposed.size(), 2);
+  consensus.commit_all();
+  consensus.confirm_all();
+  EXPECT_THAT(heard(beater), ElementsAre(IsOk()));
+  EXPECT_THAT(heard(watcher), ElementsAre(IsOk()));
+}
+
+TEST_F(BusyLeader, LogsAHeartbeatSoonThoughNoPassFollows) {
+  pass();
+  beat();
+  loop.advance(FrontEnd::kLongestRide);
+  loop.run_until_idle();
+  EXPECT_EQ(consensus.proposed.size(), 2);
+}
+
+TEST_F(BusyLeader, HoldsNothingBackAfterASmallPass) {
+  pass(64);
+  beat();
+  EXPECT_EQ(consensus.proposed.size(), 2);
+}
+
+TEST_F(BusyLeader, HoldsBackNoLockAndNoRevocation) {
+  const ConnectionId locker = attach(identity(Role::peer, 2)), revoker = attach(urgent(identity(Role::control)));
+  pass();
+  say(locker, run(0, {look}));
+  EXPECT_EQ(consensus.confirmations.size(), 1);
+  say(locker, run(1, {writing(kTable, ones)}));
+  EXPECT_EQ(consensus.proposed.size(), 2);
+  say(revoker, word::message(Verb::revoke, detail::Seat{3}, word::Ended{.life = 1}));
+  EXPECT_EQ(consensus.proposed.size(), 3);
+}
+
 TEST_F(Leader, LogsAStewardsWritesWithoutTheirPaddingAndNoiseAsItIs) {
   const ConnectionId steward = attach(identity(Role::peer, detail::office_seat(1)));
   std::mt19937_64 chance(1);
