@@ -1,6 +1,6 @@
 #include "server/server.hpp"
 
-#include <malloc.h>
+#include <sched.h>
 
 #include <future>
 #include <thread>
@@ -12,6 +12,7 @@
 #include "server/io/file_marks.hpp"
 #include "server/io/local_user.hpp"
 #include "server/io/sockets.hpp"
+#include "server/io/spare_heap.hpp"
 #include "server/io/stripe_file.hpp"
 #include "server/io/warm_memory.hpp"
 #include "wire/url.hpp"
@@ -36,6 +37,13 @@ tcp::endpoint allowed_address(const ServerOptions& options, const Secret& secret
   return address;
 }
 
+unsigned usual_socket_threads() {
+  cpu_set_t usable;
+  const bool is_known = sched_getaffinity(getpid(), sizeof usable, &usable) == 0;
+  const unsigned cores = is_known ? CPU_COUNT(&usable) : std::thread::hardware_concurrency();
+  return std::clamp(cores / 2, 1U, 8U);
+}
+
 // Before the first start changes the file.
 void require_fit(const ServerOptions& options) {
   const Medium medium(options.region);
@@ -54,8 +62,7 @@ class StripeServer::Parts {
   explicit Parts(const ServerOptions& options)
       : options_(options),
         secret_(options.secret()),
-        loop_(options.threads != 0 ? options.threads
-                                   : std::clamp(std::thread::hardware_concurrency() / 2, 1U, 8U)),
+        loop_(options.threads != 0 ? options.threads : usual_socket_threads()),
         sockets_(loop_, allowed_address(options, secret_), secret_,
                  [this](tcp::socket& socket) {
                    return secret_ ? Intent::write : server::local_access(socket, file_->medium());
@@ -125,13 +132,11 @@ class StripeServer::Parts {
   const std::string& address() const { return address_; }
 
  private:
-  // The core runs on many threads, and the C library gives each a heap of its own. What one of them has freed
-  // serves no other, so each would keep as much as it has ever held of the log.
   void keep_trimming_heap() {
     constexpr std::chrono::seconds kTrimEvery{1};
     loop_.post_at(loop_.now() + kTrimEvery, [this] {
       loop_.offload(
-          server::Worker::checkpoint, [] { malloc_trim(0); }, [this] { keep_trimming_heap(); });
+          server::Worker::checkpoint, server::give_back_spare_heap, [this] { keep_trimming_heap(); });
     });
   }
 

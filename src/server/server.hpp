@@ -54,7 +54,7 @@ struct ServerOptions {
   // cannot happen. See journal/switches.md.
   bool unmirrored = false;
   std::uint32_t stripe = 0;
-  unsigned threads = 0;  // For sockets. 0 means one for every two cores, up to 8.
+  unsigned threads = 0;  // For sockets. 0 means one for every two cores that it may use, up to 8.
   std::size_t max_connections = 8192;
   bool has_steward = false;   // The caller runs one beside it. Senders then leave the office to that.
   std::size_t log_bytes = 0;  // From 4 to 256 MiB, when the file is first served. 0 picks a size.
