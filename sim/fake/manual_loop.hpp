@@ -33,7 +33,7 @@ class ManualLoop : public EventLoop {
   }
 
   void run_until_idle() {
-    while (run_step() || run_job(Worker::log) || run_job(Worker::checkpoint)) continue;
+    while (run_step() || run_job(Worker::log) || run_job(Worker::checkpoint) || run_job(Worker::read)) continue;
   }
   void advance(Duration duration) { now_ += duration; }
 
@@ -42,7 +42,7 @@ class ManualLoop : public EventLoop {
 
   Time now_{};
   std::multimap<Time, Step> steps_;
-  std::array<std::deque<std::pair<Step, Step>>, 2> jobs_;
+  std::array<std::deque<std::pair<Step, Step>>, kWorkers> jobs_;
 };
 
 }  // namespace fablock::detail::server

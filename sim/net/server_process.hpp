@@ -59,8 +59,8 @@ class ServerProcess final : public detail::server::EventLoop,
   bool ended_ = false;
   std::deque<Step> steps_;
   Time busy_until_{}, paused_until_{}, disk_stalled_until_{};
-  std::array<Time, 2> worker_busy_until_{};
-  std::array<std::deque<Step>, 2> jobs_;
+  std::array<Time, detail::server::kWorkers> worker_busy_until_{};
+  std::array<std::deque<Step>, detail::server::kWorkers> jobs_;
   std::map<ConnectionId, Connection> connections_;
   ConnectionId last_connection_ = 0;
 };

@@ -63,6 +63,7 @@ class Store {
     // This entry and all that were appended before it are on disk. It may have been overwritten since.
     virtual void on_durable(Position last) = 0;
     // A checkpoint has ended or gone further, so crowded(), congested() or may_apply() may have changed.
+    // It is also called when a copy's next pages have been read ahead.
     virtual void on_checkpoint() = 0;
     // fault() has appeared.
     virtual void on_fault() = 0;
@@ -125,6 +126,9 @@ class Store {
   const StateMachine& machine() const;
   // Call it after reading the machine's words. It bounds the cache, and turns damage into a fault.
   void tidy();
+  // As in Disk, but the second call waits on a worker.
+  bool reads_may_wait() const;
+  void read_ahead(std::vector<std::uint64_t> pages, Step done);
 
   // Why nothing can be logged for now, which is that the disk is full.
   std::optional<Error> lack_of_space() const;

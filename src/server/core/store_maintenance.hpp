@@ -22,6 +22,8 @@ class StoreMaintenance {
   void raise(Fault fault) const;
   // Runs the job on the checkpoints' worker, so that none changes the file meanwhile.
   void read_file(std::function<void(Disk&)> job, Step done) const;
+  // As Store::read_ahead(), and then the store's listener hears of it.
+  void read_ahead(std::vector<std::uint64_t> pages, Step done) const;
 
   // The rest is for rewriting a store. It has a fault all the while, and its log is out of use.
 

@@ -19,6 +19,12 @@ bool StripeView::reads_were_sound() const {
   return !store_.fault();
 }
 
+bool StripeView::reads_may_wait() const { return store_.reads_may_wait(); }
+
+void StripeView::read_ahead(std::vector<std::uint64_t> pages, Step done) const {
+  store_.read_ahead(std::move(pages), std::move(done));
+}
+
 std::pair<std::uint64_t, std::vector<std::string>> StripeView::find_damage(std::uint64_t first) const {
   return Salvage(store_).find_damage(first);
 }

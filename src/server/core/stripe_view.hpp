@@ -23,6 +23,9 @@ class StripeView {
   // Ask after reading words. If it is false, they may be damaged, and the stripe is about to be out of
   // service.
   bool reads_were_sound() const;
+  // As in Store.
+  bool reads_may_wait() const;
+  void read_ahead(std::vector<std::uint64_t> pages, Step done) const;
   // As Salvage::find_damage().
   std::pair<std::uint64_t, std::vector<std::string>> find_damage(std::uint64_t first) const;
 

@@ -109,7 +109,7 @@ class Process : public EventLoop, public Network, public std::enable_shared_from
   bool alive_ = true;
   Time paused_until_{}, disk_stalled_until_{};
   std::deque<Step> backlog_;
-  std::array<std::deque<Job>, 2> jobs_;
+  std::array<std::deque<Job>, detail::server::kWorkers> jobs_;
   Handler* listener_ = nullptr;
   std::map<ConnectionId, std::shared_ptr<Socket>> sockets_;
 };
