@@ -33,7 +33,8 @@ class ManualLoop : public EventLoop {
   }
 
   void run_until_idle() {
-    while (run_step() || run_job(Worker::log) || run_job(Worker::checkpoint) || run_job(Worker::read)) continue;
+    while (run_step() || run_job(Worker::log) || run_job(Worker::checkpoint) || run_job(Worker::read))
+      continue;
   }
   void advance(Duration duration) { now_ += duration; }
 

@@ -5,6 +5,7 @@
 namespace fablock::detail::server {
 
 void MemoryDisk::read(std::uint64_t offset, std::span<std::byte> into) {
+  if (cached_ && cached_->insert(offset).second) ++misses_;
   for_each_part<kSectorBytes>(offset, into,
                               [&](std::uint64_t at, std::size_t skip, std::span<std::byte> part) {
                                 const auto found = sectors_.find(at / kSectorBytes);

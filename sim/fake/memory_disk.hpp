@@ -4,6 +4,7 @@
 
 #include <map>
 #include <random>
+#include <set>
 
 #include "server/core/environment.hpp"
 
@@ -17,6 +18,10 @@ class MemoryDisk : public Disk {
   explicit MemoryDisk(std::uint64_t seed = 1) : chance_(seed) {}
 
   void read(std::uint64_t offset, std::span<std::byte> into) override;
+  bool reads_may_wait() const override { return cached_.has_value(); }
+  void read_ahead(std::span<const std::uint64_t> pages) override {
+    cached_->insert(pages.begin(), pages.end());
+  }
   void write(std::uint64_t offset, View bytes) override;
   void write_through(std::uint64_t offset, View bytes) override;
   void discard(std::uint64_t offset, std::uint64_t size) override;
@@ -34,6 +39,9 @@ class MemoryDisk : public Disk {
   bool failing() const { return changes_left_ == 0; }
   // A write that would store more than this fails with Errc::no_space.
   void set_capacity(std::uint64_t bytes) { capacity_ = bytes; }
+  // From now on it has a cache, which starts empty, and it counts the reads that miss it.
+  void empty_cache() { cached_.emplace(), misses_ = 0; }
+  std::uint64_t misses() const { return misses_; }
 
   std::uint64_t stored_bytes() const { return sectors_.size() * kSectorBytes; }
   std::uint64_t changes() const { return changes_; }
@@ -55,6 +63,8 @@ class MemoryDisk : public Disk {
 
   Sectors sectors_;
   std::map<std::uint64_t, Before> unsynced_;
+  std::optional<std::set<std::uint64_t>> cached_;
+  std::uint64_t misses_ = 0;
   std::mt19937_64 chance_;
   std::uint64_t changes_ = 0;
   std::uint64_t changes_left_ = kUnlimited;

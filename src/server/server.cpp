@@ -135,8 +135,8 @@ class StripeServer::Parts {
   void keep_trimming_heap() {
     constexpr std::chrono::seconds kTrimEvery{1};
     loop_.post_at(loop_.now() + kTrimEvery, [this] {
-      loop_.offload(
-          server::Worker::checkpoint, server::give_back_spare_heap, [this] { keep_trimming_heap(); });
+      loop_.offload(server::Worker::checkpoint, server::give_back_spare_heap,
+                    [this] { keep_trimming_heap(); });
     });
   }
 

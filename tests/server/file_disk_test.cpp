@@ -8,6 +8,7 @@
 #include <latch>
 #include <set>
 
+#include "server/core/block_buffer.hpp"
 #include "tests/server/changes.hpp"
 #include "tests/support/temporary.hpp"
 
@@ -46,6 +47,44 @@ TEST(FileDisk, LedgerTakesLogsWriteError) {
   auto ledger = std::async(std::launch::async, write, 0);
   EXPECT_TRUE(write(4096).is(Errc::no_space));
   EXPECT_TRUE(ledger.get().is(Errc::no_space));
+}
+
+TEST(FileDisk, ShowsEachWriteWhetherOrNotItPassedTheCache) {
+  const TemporaryFolder folder;
+  const Medium medium(folder.file("disk"), O_CREAT);
+  server::FileDisk disk(medium);
+  server::BlockBuffer buffer;
+  word::Bytes expected(4 * server::kBlockBytes), found(expected.size());
+  disk.write(0, expected);
+  unsigned value = 0;
+  for (const auto way : {&server::Disk::write_uncached, &server::Disk::write, &server::Disk::write_through}) {
+    for (const auto& [offset, size] : {std::pair(4096, 8192), {4000, 4096}, {8192, 100}}) {
+      const std::span bytes = buffer.take(size);
+      std::ranges::fill(bytes, static_cast<std::byte>(++value));
+      std::ranges::copy(bytes, &expected[offset]);
+      (disk.*way)(offset, bytes);
+      disk.read(0, found);
+      ASSERT_EQ(found, expected) << value;
+    }
+  }
+}
+
+TEST(FileDisk, MakesALargeHoleWholeAndNoLargerThanItWasAsked) {
+  constexpr std::uint64_t kPage = server::kBlockBytes, kEnd = std::uint64_t{64} << 30;
+  const TemporaryFolder folder;
+  const Medium medium(folder.file("disk"), O_CREAT);
+  server::FileDisk disk(medium);
+  disk.write(0, word::Bytes(7 << 20, std::byte{1}));
+  for (const std::uint64_t offset : {kEnd / 2, kEnd - kPage})
+    disk.write(offset, word::Bytes(2 * kPage, std::byte{1}));
+  disk.sync();
+  disk.discard(kPage, kEnd - kPage);
+  word::Bytes found(2 * kPage);
+  for (const std::uint64_t offset : {0UL, 2UL << 20, 6UL << 20, kEnd / 2, kEnd - kPage}) {
+    disk.read(offset, found);
+    EXPECT_EQ(std::ranges::count(found, std::byte{1}), offset == 0 || offset == kEnd - kPage ? kPage : 0)
+        << offset;
+  }
 }
 
 }  // namespace

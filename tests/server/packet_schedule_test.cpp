@@ -23,7 +23,7 @@ class TrunksPackets : public testing::Test {
     now_ += time;
   }
   void request(std::size_t lane) {
-    schedule_.note_request(lanes_[lane], lanes_, now_);
+    schedule_.note_request(lanes_[lane], lanes_, std::identity(), now_);
     has_bytes_ = true;
   }
   // So many lanes speak, soon after one another. It gives the number of packets.
@@ -87,7 +87,8 @@ TEST_F(TrunksPackets, AreHeldUpOnlyOnceByALaneThatGetsNoAnswer) {
 }
 
 TEST_F(TrunksPackets, DoNotKeepCreditFromALongRequest) {
-  for (int piece = 0; piece < 2; ++piece) schedule_.note_question(lanes_[0], Schedule::kLongQuestionBytes / 2, now_);
+  for (int piece = 0; piece < 2; ++piece)
+    schedule_.note_question(lanes_[0], Schedule::kLongQuestionBytes / 2, now_);
   EXPECT_TRUE(leaves_at_once());
 }
 

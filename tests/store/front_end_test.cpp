@@ -156,7 +156,8 @@ TEST_F(BusyLeader, HoldsNothingBackAfterASmallPass) {
 }
 
 TEST_F(BusyLeader, HoldsBackNoLockAndNoRevocation) {
-  const ConnectionId locker = attach(identity(Role::peer, 2)), revoker = attach(urgent(identity(Role::control)));
+  const ConnectionId locker = attach(identity(Role::peer, 2)),
+                     revoker = attach(urgent(identity(Role::control)));
   pass();
   say(locker, run(0, {look}));
   EXPECT_EQ(consensus.confirmations.size(), 1);

@@ -1,4 +1,5 @@
-// Memory that a disk can take with no copy, since it begins at a multiple of a block's size. It keeps its room.
+// Memory that a disk can take with no copy, since it begins at a multiple of a block's size. It keeps its
+// room.
 #pragma once
 
 #include <memory>

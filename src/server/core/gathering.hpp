@@ -1,6 +1,7 @@
-// Pages are loaded on the thread that also answers the other mirrors, and one run may need tens of thousands. So
-// such a run's plain reads are made a few pages in each turn, in their order, and a worker has waited for the
-// disk before that. The wire allows it, since a plain read may see later writes, and only a word is atomic.
+// Pages are loaded on the thread that also answers the other mirrors, and one run may need tens of thousands.
+// So such a run's plain reads are made a few pages in each turn, in their order, and a worker has waited for
+// the disk before that. The wire allows it, since a plain read may see later writes, and only a word is
+// atomic.
 #pragma once
 
 #include "server/core/request.hpp"

@@ -54,12 +54,13 @@ class PacketSchedule {
     stop_awaiting(lane);
   }
 
-  // For a relay: the lane has bytes to send. `all` gives each Speaker of the trunk.
-  void note_request(Speaker& lane, auto&& all, Time now) {
-    window_ = std::min(kForEachLane * (std::ranges::ssize(all) - 1), kLongestForRequests);
+  // For a relay: the lane has bytes to send. `speaker_of` gives the Speaker of each of `all`.
+  void note_request(Speaker& lane, auto& all, auto&& speaker_of, Time now) {
+    window_ = std::min(kForEachLane * (std::ssize(all) - 1), kLongestForRequests);
     if (now >= burst_began_ + window_) {
       begin_burst(now);
-      for (Speaker& each : all) {
+      for (auto& one : all) {
+        Speaker& each = speaker_of(one);
         if (company_ >= kMuchCompany && each.spoke_at + kBusyFor > now) await(each, now + window_);
       }
     } else if (lane.spoke_at < burst_began_) {

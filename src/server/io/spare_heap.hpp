@@ -5,7 +5,8 @@
 namespace fablock::detail::server {
 
 // Gives the process's freed memory back to the kernel, if there is much of it. A little is kept, since memory
-// that comes back must be cleared and mapped again, which is dear in a virtual machine. It may take milliseconds.
+// that comes back must be cleared and mapped again, which is dear in a virtual machine. It may take
+// milliseconds.
 void give_back_spare_heap();
 
 }  // namespace fablock::detail::server
