@@ -16,18 +16,18 @@ using fablock::Receipt;
 
 constexpr std::chrono::milliseconds kBurstPeriod{25};
 constexpr std::size_t kLongestBurst = 32;
-constexpr std::size_t kLineBytes = 64;  // The unit of a position.
 
 // One submission. Each of its rows is a call in the record.
 struct Sent {
   std::vector<Text> texts;
   std::vector<Call> calls;
   std::optional<fablock::Submission> submission;
+  std::vector<std::uint64_t> lengths{};  // Of the rows, in positions.
 
   void end(Receipt receipt) const {
     for (std::size_t i = 0; i < calls.size(); ++i) {
       end_append(calls[i], receipt);
-      receipt.position += Column::footprint(texts[i].content.size()) / kLineBytes;
+      receipt.position += lengths[i];
     }
   }
 };
@@ -41,6 +41,7 @@ Sent submit(const std::vector<Column>& columns, std::size_t count, const fablock
   more["submission"] = sent.texts[0].word;
   for (const Text& text : sent.texts) {
     sent.calls.push_back(begin_append(columns, text, more));
+    sent.lengths.push_back(columns[0].positions_for(text.content.size()));
     rows.insert(rows.end(), columns.size(), text.bytes());
   }
   auto submission = columns.size() > 1 ? fablock::submit_all(columns, rows, options)

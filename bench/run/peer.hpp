@@ -3,6 +3,7 @@
 
 #include <mutex>
 
+#include "catalogue/row_framing.hpp"
 #include "fablock/source.hpp"
 #include "run/meter.hpp"
 
@@ -59,6 +60,7 @@ class Peer {
 
   void count_of_mix(const Request& request, Duration ended, bool done);
 
+  detail::RowFraming framing_of(std::uint32_t domain) const;
   // A committed row starts at `position` of the first of these columns.
   void note_row(std::span<const std::uint32_t> domains, Position position);
   // Kept only if the load has reads.

@@ -66,9 +66,9 @@ Result<> RowAudit::read(std::uint32_t domain) {
     this->take(domain, rows);
     return !rows.rows.empty();
   };
-  const auto skip_dropped = [&](std::uint64_t bytes) {
+  const auto skip_dropped = [&](std::uint64_t units, detail::RowFraming framing) {
     if (board_.settings.retain)
-      reconciler_.add_dropped(domain, bytes / Column::footprint(board_.settings.bytes));
+      reconciler_.add_dropped(domain, units / framing.row_units(board_.settings.bytes));
     return board_.settings.retain;
   };
   return detail::attempt([&] {

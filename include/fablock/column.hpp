@@ -157,8 +157,11 @@ class Column {
 
   const Domain& domain() const noexcept { return domain_; }
   OnDirty on_dirty() const noexcept { return on_dirty_; }
-  // The bytes of the extent that a row of this size takes, when it is appended to one column.
+  // The most bytes of the extent that a row of this size takes, when it is appended to one column. It takes
+  // fewer in a column that was made through servers.
   static std::uint64_t footprint(std::size_t row_bytes) noexcept;
+  // How far the next row's position is from that of such a row, in this column.
+  std::uint64_t positions_for(std::size_t row_bytes) const noexcept;
 
   // The same column, tied to a guard of another domain: no append, submit or truncation through it lands once
   // another owner has that domain. They fail with Errc::revoked after the guard's life, and Errc::not_held

@@ -134,6 +134,7 @@ class Client {
   };
   struct Pending {
     std::vector<RowBook::RowId> rows;
+    std::vector<std::uint64_t> lengths;  // In positions.
     Submission submission;
   };
   struct Term {
@@ -182,7 +183,8 @@ class Client {
   void use(const Domain& domain, Guard& guard);
   void use_and_unlock(const Domain& domain, std::optional<Guard> guard, Duration hold = {});
   RowBook::Sender sender(const Session& session) const { return {process_.number(), session.number}; }
-  void keep_pending(const std::vector<RowBook::RowId>& rows, const Result<Submission>& submission);
+  void keep_pending(const std::vector<RowBook::RowId>& rows, const Column& column,
+                    const Result<Submission>& submission);
   // Gives null if the lock was not granted.
   std::shared_ptr<Term> begin_term(std::optional<Guard>& guard, bool tied);
   void work_for(Term& term);

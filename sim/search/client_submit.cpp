@@ -24,7 +24,7 @@ void Client::submit() {
     row = stage_.rows.begin({number}, sender(*mine), /*follows=*/!contents.empty());
     contents.push_back(RowBook::contents(row));
   }
-  keep_pending(rows, column.submit(std::vector<Bytes>(contents.begin(), contents.end())));
+  keep_pending(rows, column, column.submit(std::vector<Bytes>(contents.begin(), contents.end())));
 }
 
 void Client::submit_several() {
@@ -34,14 +34,19 @@ void Client::submit_several() {
   for (const Domain& domain : open_columns(numbers)) columns.push_back(Column(domain).independent());
   const RowBook::RowId row = stage_.rows.begin(numbers, sender(*mine));
   const std::vector<std::byte> contents = RowBook::contents(row);
-  keep_pending({row}, submit_all(columns, std::vector<Bytes>(columns.size(), contents)));
+  keep_pending({row}, columns.front(), submit_all(columns, std::vector<Bytes>(columns.size(), contents)));
 }
 
-void Client::keep_pending(const std::vector<RowBook::RowId>& rows, const Result<Submission>& submission) {
+void Client::keep_pending(const std::vector<RowBook::RowId>& rows, const Column& column,
+                          const Result<Submission>& submission) {
   process_.stop_if_dead();
   if (!submission) return stage_.checker.fail(fmt::format("a submit failed: {}", submission.error().what()));
-  for (const RowBook::RowId row : rows) stage_.rows.handed_over(row);
-  pending_.push_back({rows, *submission});
+  std::vector<std::uint64_t> lengths;
+  for (const RowBook::RowId row : rows) {
+    stage_.rows.handed_over(row);
+    lengths.push_back(column.positions_for(RowBook::contents(row).size()));
+  }
+  pending_.push_back({rows, lengths, *submission});
   if (pending_.size() > kMostPending) collect();
 }
 
@@ -56,9 +61,9 @@ void Client::collect() {
       stage_.checker.fail(fmt::format("row {} was given up: {}", pending.rows.front(),
                                       receipt->error ? receipt->error->what() : "for no cause"));
     }
-    for (const RowBook::RowId row : pending.rows) {
+    for (std::size_t i = 0; const RowBook::RowId row : pending.rows) {
       conclude(row, *receipt);
-      receipt->position += Column::footprint(RowBook::contents(row).size()) / detail::kLineBytes;
+      receipt->position += pending.lengths[i++];
     }
   }
 }

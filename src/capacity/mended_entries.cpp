@@ -47,24 +47,23 @@ void MendedEntries::stand_in_for_lock() {
   show(address, read_line(live_, address), Cell(address, layout_.salt()).next(pack(record)));
 }
 
-// A header's checksum covers its position, so this needs no origin.
+// A header's checksum covers its position, so this needs no origin. It leaves out short frames, which involve
+// no other domain.
 std::vector<std::uint64_t> MendedEntries::places_of_frame(const DomainEntry& entry, Position at) {
   constexpr std::uint64_t kBytesAtOnce = 1 << 18;
-  const FrameHome home{layout_.salt(), entry.index, entry.generation};
+  const Ring ring{live_, layout_, entry};
+  const RowFraming framing = entry.framing;
   const Address start = entry.extent.address;
   std::vector<std::uint64_t> places;
-  std::vector<std::byte> piece;
-  for (AddressRange left{start, start + entry.ring_bytes() / kLineBytes * kLineBytes};
-       left.begin < left.end;) {
+  for (AddressRange left{start, start + framing.bytes(ring.capacity())}; left.begin < left.end;) {
     const AddressRange written = next_written(pool_, live_, left);
-    for (Address next = written.begin; next < written.end; next += piece.size()) {
-      piece.resize(std::min(kBytesAtOnce, written.end - next));
-      live_.invalidate(next, piece.size());
-      live_.fence();
-      live_.load(next, piece);
-      for (std::size_t offset = 0; offset < piece.size(); offset += kLineBytes) {
-        if (decode_header(home, at, Bytes(piece).subspan(offset, kLineBytes)))
-          places.push_back((next + offset - start) / kLineBytes);
+    const std::uint64_t end = framing.units_in(written.end - start);
+    for (std::uint64_t place = framing.units_in(written.begin - start); place < end;) {
+      const std::uint64_t units = std::min(framing.units_in(kBytesAtOnce), end - place);
+      const std::vector<std::byte> piece = read_starts(ring, entry.origin + place, units);
+      for (std::uint64_t unit = 0; unit < units; ++unit, ++place) {
+        if (intact_header_words(home_of(layout_, entry), at, Bytes(piece).subspan(framing.bytes(unit))))
+          places.push_back(place);
       }
     }
     left.begin = written.end;

@@ -94,6 +94,7 @@ void WriteBehind::write(const Steps& batch) {
     if (erases) {
       erase(file_, *fabric_, range);
     } else {
+      fabric_->refresh_edges(range);
       fabric_->store(range.begin, bytes.first(size));
       fabric_->flush(range.begin, size);
       bytes = bytes.subspan(size);

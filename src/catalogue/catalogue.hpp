@@ -1,6 +1,7 @@
 // The names of domains and their extents. Nothing here needs a seat or a lock; writer.hpp makes the changes.
 #pragma once
 
+#include "catalogue/row_framing.hpp"
 #include "fabric/access.hpp"
 #include "lock/record.hpp"
 
@@ -39,9 +40,12 @@ struct DomainEntry {
   Extent extent{};
   std::uint64_t origin = 0;  // The position of its first row. No deleted column had a higher one.
   bool dataset = false;
+  RowFraming framing{};
 
   // How much of the extent, from its start, is the ring of rows. A dataset keeps its blocks in the rest.
   std::uint64_t ring_bytes() const;
+  // The units of that ring, which is made of whole lines.
+  std::uint64_t ring_units() const { return framing.units_in(ring_bytes() / kLineBytes * kLineBytes); }
   // What the record's cargo carries for as long as this domain exists.
   std::uint32_t stamp() const { return static_cast<std::uint32_t>(generation & low_bits(Cargo::kStampBits)); }
   // What it carries afterwards. It is far from the next domains' stamps, or a restore could take an old

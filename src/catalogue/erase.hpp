@@ -8,7 +8,7 @@ namespace fablock::detail {
 // The first stretch of `within` that may hold anything but zeros. See Pool::next_written().
 AddressRange next_written(Pool& pool, Fabric& fabric, AddressRange within);
 
-// Makes whole lines of one stripe's data zeros, through the fabric, so that a revocation stops it. A fence
+// Makes whole words of one stripe's data zeros, through the fabric, so that a revocation stops it. A fence
 // finishes it.
 void erase(Pool& pool, Fabric& fabric, AddressRange range);
 

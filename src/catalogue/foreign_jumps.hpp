@@ -9,7 +9,7 @@
 
 namespace fablock::detail {
 
-inline constexpr std::uint64_t kGapGrid = std::uint64_t{1} << 39;  // More than any ring has lines.
+inline constexpr std::uint64_t kGapGrid = std::uint64_t{1} << 39;  // More than any ring has units.
 inline constexpr Address kForeignJumpsLine = Layout::catalogue(53);
 
 // Whether a position or a row's number in a restore's gap is from another copy. A damaged line says that it

@@ -13,9 +13,10 @@ namespace {
 constexpr std::size_t kSizeWord = kMaxNameLength / sizeof(std::uint64_t);
 constexpr std::size_t kPageWord = kSizeWord + 1;               // The first page, with the checksum above it.
 constexpr std::uint64_t kDatasetBit = std::uint64_t{1} << 63;  // In the size word.
+constexpr std::uint64_t kDenseBit = kDatasetBit >> 1;
 
 std::uint64_t size_word(const DomainEntry& entry) {
-  return entry.extent.size | (entry.dataset ? kDatasetBit : 0);
+  return entry.extent.size | (entry.dataset ? kDatasetBit : 0) | (entry.framing.dense ? kDenseBit : 0);
 }
 
 std::uint64_t name_checksum(const Layout& layout, DomainIndex index, std::uint64_t generation, Line line) {
@@ -192,12 +193,13 @@ std::optional<DomainEntry> decode_name(const Layout& layout, DomainIndex index, 
   // Whoever can write the region can make a checksum, and tools print names as they are.
   if (!std::ranges::all_of(name, allowed_in_name)) return {};
   const Extent extent{(line[kPageWord] & low_bits(kPageBits)) * Layout::kPageBytes,
-                      line[kSizeWord] & ~kDatasetBit};
+                      line[kSizeWord] & ~(kDatasetBit | kDenseBit)};
   return DomainEntry{.name = std::string(name),
                      .index = index,
                      .generation = generation,
                      .extent = extent,
-                     .dataset = (line[kSizeWord] & kDatasetBit) != 0};
+                     .dataset = (line[kSizeWord] & kDatasetBit) != 0,
+                     .framing = {.dense = (line[kSizeWord] & kDenseBit) != 0}};
 }
 
 std::optional<std::uint64_t> decode_origin(const Layout& layout, const DomainEntry& entry,

@@ -16,6 +16,9 @@ std::optional<Position> end_of_row_before(const Ring& ring, const Bounds& bounds
 Position where_rows_were_lost(const Ring& ring, const Bounds& bounds, Position at);
 // The first row with an intact header whose place is that of `from` or later, or else the tail.
 Position next_header(const Ring& ring, const Bounds& bounds, Position from);
+// The same for a search that is made all the time, and whose answer becomes the head. A short frame's
+// checksum alone is too weak for that, so such a row counts only if the one before it ends there.
+Position next_sure_start(const Ring& ring, const Bounds& bounds, Position from);
 
 // For a position within the bounds that has no header. True if it lies inside a row or in a restore's gap, so
 // that nothing is damaged.

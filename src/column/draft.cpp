@@ -42,30 +42,32 @@ Guard& decider_of(std::span<Guard> guards) { return *std::ranges::min_element(gu
 
 Position store_row(Owner& owner, Bytes row, FrameHeader header = {}, Position link = 0) {
   owner.ring.fabric.catch_up(owner.ring.entry.extent.address);
-  owner.begin_draft(owner.tail() + frame_lines(row.size() + (link != 0 ? kLinkBytes : 0)));
+  owner.begin_draft(owner.tail() + frame_units(owner.ring.framing(), header, row.size()));
   return owner.store(owner.tail(), header, row, link);
 }
 
 void write_alone(Guard& guard, Bytes row) {
   Owner owner(holding_of(guard));
   owner.prepare_for_rows();
-  owner.require_room(owner.tail(), row.size());
+  require_row_size(row.size());
+  owner.require_room(owner.tail(), owner.ring.framing().row_units(row.size()));
   owner.ring.publish(owner.tail(), store_row(owner, row));
 }
 
 template <class RowFor>
 void write_together(std::span<Guard> guards, RowFor&& row_for) {
   const std::size_t lead = &decider_of(guards) - guards.data();
-  const std::uint64_t list_lines = frame_lines((guards.size() - 1) * sizeof(Promise));
+  const std::size_t list_bytes = (guards.size() - 1) * sizeof(Promise);
   std::array<RoomWanted, kMaxColumnsPerRow> wanted;
   for (std::size_t i = 0; i < guards.size(); ++i) {
     Owner owner(holding_of(guards[i]));
     owner.prepare_for_rows();
-    const std::size_t size = row_for(i).size();
-    const std::uint64_t link_lines = frame_lines(size + kLinkBytes) - frame_lines(size);
-    const std::uint64_t spare_lines = link_lines + (i == lead ? list_lines : 0);
-    owner.require_room_to_be_had(size, spare_lines);
-    wanted[i] = {&holding_of(guards[i]), owner.tail() + frame_lines(size) + spare_lines};
+    require_row_size(row_for(i).size());
+    const RowFraming framing = owner.ring.framing();
+    const std::uint64_t units =
+        framing.long_units(row_for(i).size() + kLinkBytes) + (i == lead ? framing.long_units(list_bytes) : 0);
+    owner.require_room_to_be_had(units);
+    wanted[i] = {&holding_of(guards[i]), owner.tail() + units};
   }
   make_room(std::span(wanted).first(guards.size()));
   for (std::size_t i = 0; i < guards.size(); ++i) {
@@ -76,7 +78,7 @@ void write_together(std::span<Guard> guards, RowFor&& row_for) {
     const std::size_t next = (i + 1) % guards.size();
     const Owner partner(holding_of(guards[next]));
     return store_row(owner, row_for(i), {.decider = decider, .partner = partner.ring.entry.index},
-                     partner.tail() + frame_lines(row_for(next).size() + kLinkBytes));
+                     partner.tail() + partner.ring.framing().long_units(row_for(next).size() + kLinkBytes));
   };
 
   Owner decider(holding_of(guards[lead]));

@@ -20,9 +20,11 @@ std::uint64_t size_that_keeps_gaps(const Ring& ring, std::uint64_t size);
 // The first position from `floor` on that is whole strides from `at`, and so has its place in the ring.
 Position same_place_from(const Ring& ring, Position at, Position floor);
 
-// The position of the row that starts with `line`, which lies at the place of `at`. It is from `at` on, and
+// The position of the row that starts with `start`, which lies at the place of `at`. It is from `at` on, and
 // before `tail`.
-std::optional<Position> identify(const Ring& ring, Position at, Position tail, Bytes line);
+std::optional<Position> identify(const Ring& ring, Position at, Position tail, Bytes start);
+// The same, and it reads that place.
+std::optional<Position> identify(const Ring& ring, Position at, Position tail);
 
 // If a gap starts at that position, where it ends. A position inside a gap has rows missing before it, and so
 // may one that another copy of the region has given out.
@@ -38,7 +40,7 @@ Position start_of_gap(const Ring& ring, const Bounds& bounds, Position at);
 // strides to lie just before it. It reads nothing.
 std::optional<Bounds> rows_short_of(const Ring& ring, const Bounds& bounds, Position at);
 
-// How many lines of the ring those rows take.
+// How many units of the ring those rows take.
 std::uint64_t lines_used(const Ring& ring, const Bounds& bounds);
 
 }  // namespace fablock::detail

@@ -9,19 +9,22 @@ namespace fablock::detail {
 // How many lines of separate writes may always share a commit. They are those that the column's limit leaves
 // free, and so need the place of no committed row. If it leaves none, any write may need such a place, and
 // they are those of the one drop that the smallest would cause.
-inline std::uint64_t lines_to_join(std::uint64_t capacity, std::uint64_t limit) {
-  return limit < capacity ? capacity - limit : lines_of_a_drop(capacity);
+inline std::uint64_t lines_to_join(std::uint64_t capacity, std::uint64_t limit, RowFraming framing) {
+  return limit < capacity ? capacity - limit : lines_of_a_drop(capacity, framing);
 }
 
 // For a column whose rows lie within `now` and take `used` lines, and which is about to get `more` lines.
 struct HeadPlan {
   Bounds now;
   std::uint64_t used, more, limit;
+  RowFraming framing;
 
   // The lines that the limit has no room for.
   std::uint64_t needed() const { return used + more - std::min(used + more, limit); }
   // The lines that may go at once, so that drops are seldom needed.
-  std::uint64_t wanted() const { return needed() == 0 ? 0 : std::max(needed(), lines_of_a_drop(limit)); }
+  std::uint64_t wanted() const {
+    return needed() == 0 ? 0 : std::max(needed(), lines_of_a_drop(limit, framing));
+  }
 
   // Gives the new head. Beyond wanted(), a row goes only if the limit needs its room. The newest row stays
   // until another comes, even if it is larger than the limit.

@@ -32,6 +32,7 @@ class HeaderScan {
   const Position end_;
   std::vector<std::byte> window_;
   Position window_at_ = 0;
+  std::uint64_t window_units_ = 0;  // A header that starts in these can be decoded.
 };
 
 [[noreturn]] void fail_no_row(const Ring& ring, Position at);

@@ -69,12 +69,12 @@ class Owner {
   void expect_promise();
   // Fails if Guard::write() has used the domain.
   void require_no_plain_data();
-  // Fails also unless a row of `size` bytes fits at `at`, with `spare_lines` after it. With a limit of bytes,
+  // Fails also unless so many units fit at `at`. With a limit of bytes,
   // it drops the oldest rows if the ring has no room for both. drop_surplus() sees to the limit itself.
-  void require_room(Position at, std::size_t size, std::uint64_t spare_lines = 0);
+  void require_room(Position at, std::uint64_t units);
   // The same at the tail, for a call that may yet be refused for another reason. It drops no row, and
   // make_room() follows it.
-  void require_room_to_be_had(std::size_t size, std::uint64_t spare_lines);
+  void require_room_to_be_had(std::uint64_t units);
   // Fails with Errc::no_space if the disk has no room for those positions past the tail.
   void reserve_disk(Position at, Position end);
   // Stores a frame of this grant past the tail, without flushing it. Returns its end.
@@ -133,8 +133,8 @@ class Owner {
 
  private:
   void abandon_store(const Error& error, Position at, Position end);
-  // It fails if no drop could make room for the row.
-  Position end_of_row(Position at, std::size_t size, std::uint64_t spare_lines);
+  // It fails if no drop could make room for them.
+  Position end_of_rows(Position at, std::uint64_t units);
   // Reads the head, and moves it if retention must make room in the ring for rows up to `end`. Those up to
   // `at` are stored.
   void drop_for_room(Position at, Position end);
@@ -167,6 +167,9 @@ void make_room(std::span<const RoomWanted> wanted);
 // Whether the last dropped row is still there, and nothing else can settle its token. Format 1 left such
 // rows. They wait for the next truncation.
 bool settles_tokens(const Ring& ring, const Bounds& bounds);
+
+// Fails with Errc::invalid_argument if no column can have a row of that size.
+void require_row_size(std::size_t size);
 
 // Fails with Errc::not_held if the guard is empty.
 Holding& holding_of(const Guard& guard);

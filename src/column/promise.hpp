@@ -52,7 +52,7 @@ void deliver_tail(const Ring& ring, Position tail);
 // Copies out the promises of a decider that the caller owns, and whose record has this cargo.
 void deliver_promises(LockTable& locks, const Ring& decider, const Cargo& cargo, Time deadline);
 
-// The decider that a frame with this first line names, or would if one of its bits were flipped back. Or 0.
-DomainIndex decider_named_by(const FrameHome& home, Position at, Line line);
+// The decider that a frame with this start names, or would if one of its bits were flipped back. Or 0.
+DomainIndex decider_named_by(const FrameHome& home, Position at, Bytes start);
 
 }  // namespace fablock::detail

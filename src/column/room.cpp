@@ -13,20 +13,19 @@ std::uint64_t Owner::read_kept_lines() {
   const std::optional<RetentionPolicy> policy = read_policy(ring.fabric, lines);
   // A brief program may end before its heartbeat has heard of any.
   if (policy && !had_limit) holding_.peer().timekeeping.start();
-  return holding_.kept_lines = policy.value_or(RetentionPolicy{}).kept_lines();
+  return holding_.kept_lines = policy.value_or(RetentionPolicy{}).kept_lines(ring.framing());
 }
 
 Position Owner::head_within(const Bounds& now, std::uint64_t limit, std::uint64_t more_lines) const {
-  return HeadPlan{now, lines_used(ring, now), more_lines, limit}.head(
-      [&](Position position) { return next_header(ring, now, position); },
+  return HeadPlan{now, lines_used(ring, now), more_lines, limit, ring.framing()}.head(
+      [&](Position position) { return next_sure_start(ring, now, position); },
       [&](Position start) { return row_before(ring, now, start); });
 }
 
-void Owner::require_room_to_be_had(std::size_t size, std::uint64_t spare_lines) {
+void Owner::require_room_to_be_had(std::uint64_t units) {
   if (kept_lines() == kNoLimit ||
-      (end_of_row(tail(), size, spare_lines) - memory.known_head > ring.capacity() &&
-       read_kept_lines() == kNoLimit))
-    require_room(tail(), size, spare_lines);
+      (end_of_rows(tail(), units) - memory.known_head > ring.capacity() && read_kept_lines() == kNoLimit))
+    require_room(tail(), units);
 }
 
 void make_room(std::span<const RoomWanted> wanted) {
@@ -41,7 +40,7 @@ void make_room(std::span<const RoomWanted> wanted) {
   }
   for (const RoomWanted& room : wanted) {
     Owner owner(*room.column);
-    if (may_drop(room)) owner.require_room(owner.tail(), 0, room.end - owner.tail() - frame_lines(0));
+    if (may_drop(room)) owner.require_room(owner.tail(), room.end - owner.tail());
   }
 }
 

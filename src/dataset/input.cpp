@@ -18,7 +18,7 @@ OpenDomain& open_of(const Dataset& dataset) { return *Access::open(dataset.domai
 
 // With a stamp, if they turn out to have one.
 bool fits_log(const Dataset& dataset, std::size_t bytes) {
-  return frame_lines(bytes + sizeof(SourceStamp)) <= most_loose_lines(open_of(dataset).entry());
+  return log_frame_lines(bytes + sizeof(SourceStamp)) <= most_loose_lines(open_of(dataset).entry());
 }
 
 std::vector<std::byte> frame_of(const Bulk& bulk) {

@@ -110,14 +110,25 @@ class Fabric {
     }
   }
 
-  // Stores and flushes zeros over whole lines of one stripe's data, and gives their space back where the back
+  // A write-back covers whole lines, so this comes before a store that begins or ends inside one.
+  void refresh_edges(AddressRange range) {
+    if ((range.begin | range.end) % kLineBytes == 0) return;
+    for (const Address edge : {range.begin, range.end}) {
+      if (edge % kLineBytes != 0) invalidate(edge - edge % kLineBytes, kLineBytes);
+    }
+    fence();
+  }
+
+  // Stores and flushes zeros over whole words of one stripe's data, and gives their space back where the back
   // end can. Like any write it may be left half done, and never lands after the life's revocation.
   virtual void discard(Address address, std::uint64_t size) {
     static constexpr std::array<std::byte, 4096> kZeros{};
-    for (const Address end = address + size; address < end; address += kZeros.size()) {
-      const std::size_t piece = std::min<std::uint64_t>(kZeros.size(), end - address);
+    if (size != 0) refresh_edges({address, address + size});
+    for (const Address end = address + size; address < end;) {
+      const std::size_t piece = std::min<std::uint64_t>(kZeros.size() - address % kLineBytes, end - address);
       store(address, std::span(kZeros).first(piece));
       flush(address, piece);
+      address += piece;
     }
   }
 

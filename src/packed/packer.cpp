@@ -73,7 +73,7 @@ void commit_manifest_at(Holding& holding, Position at, const Manifest& manifest)
 Position commit_manifest(Holding& holding, const Manifest& manifest) {
   Owner owner(holding);
   const Position at = owner.tail();
-  owner.require_room(at, 0, kManifestLines - frame_lines(0));
+  owner.require_room(at, kManifestLines);
   commit_manifest_at(holding, at, manifest);
   return at;
 }
@@ -327,7 +327,7 @@ void Packer::drop_surplus(Holding& holding) {
 }
 
 void Packer::require_room(Owner& owner, Position at, std::uint64_t lines) const {
-  const auto check = [&] { owner.require_room(at, 0, lines + kManifestLines - frame_lines(0)); };
+  const auto check = [&] { owner.require_room(at, lines + kManifestLines); };
   const Result<> room = owner.has_found_full() ? attempt(check) : attempt_as_owner(owner, check);
   if (room.is(Errc::column_full) && obstacle_) throw Error(obstacle_->error);
   room.value();

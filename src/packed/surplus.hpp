@@ -16,7 +16,8 @@ inline RowNumber end_of_surplus(const Store& store, const Heads& heads, const Ma
   constexpr int kMostInOrder = 16;
   const auto is_over = [&](Position start) { return end - start > std::min(kept_lines, store.capacity()); };
   const auto goes = [&](const Block& block) {
-    const bool leaves_too_little = end - block.end() < kept_lines - lines_of_a_drop(kept_lines);
+    const bool leaves_too_little =
+        end - block.end() < kept_lines - lines_of_a_drop(kept_lines, store.log.framing());
     return is_over(block.position) && block.commit < spared_commit && block.first_row <= held_from &&
            (end - block.position > store.capacity() || !leaves_too_little);
   };

@@ -167,14 +167,26 @@ class Commit {
     });
   }
 
+  // The columns name each other in a circle.
+  const Party& partner_of(const Party& column) const {
+    const auto next = std::ranges::find(columns_, &column) + 1;
+    return next == columns_.end() ? *columns_.front() : **next;
+  }
+
+  FrameHeader header_of(const Party& column) const {
+    return {.decider = &column == &parties_.back() ? 0 : parties_.back().entry().index,
+            .partner = columns_.size() > 1 ? partner_of(column).entry().index : 0};
+  }
+
   Position end_of_rows(const Party& column) const {
     Owner owner = column.owner();
     Position end = owner.tail();
+    const FrameHeader header = header_of(column);
     for (const Bytes row : column.share->rows) {
-      const std::uint64_t lines = frame_lines(row.size() + (columns_.size() > 1 ? kLinkBytes : 0));
-      end += lines;
+      require_row_size(row.size());
+      end += frame_units(owner.ring.framing(), header, row.size());
       // They go in together, so it is all of them that may be too large for the column.
-      owner.require_room_to_be_had(row.size(), end - owner.tail() - frame_lines(row.size()));
+      owner.require_room_to_be_had(end - owner.tail());
     }
     return end;
   }
@@ -221,8 +233,7 @@ class Commit {
       if (column->redo.decider != 0) column->owner().request_for_promise();
     }
     decider().holding->fabric().fence();
-    for (std::size_t i = 0; i < columns_.size(); ++i)
-      write_rows(*columns_[i], *columns_[(i + 1) % columns_.size()]);
+    for (const Party* column : columns_) write_rows(*column);
     for (Party& party : parties_) {
       if (party.has_redo) write_redo(party);
     }
@@ -268,16 +279,15 @@ class Commit {
     }
   }
 
-  static void write_rows(const Party& column, const Party& partner) {
+  void write_rows(const Party& column) const {
     column.catch_up();
     Owner owner = column.owner();
     if (column.redo.decider != 0) owner.expect_promise();
-    const bool linked = &column != &partner;
-    const FrameHeader header{.decider = column.redo.decider, .partner = linked ? partner.entry().index : 0};
+    const FrameHeader header = header_of(column);
+    const Position link = header.partner != 0 ? partner_of(column).redo.bounds.tail : 0;
     Position end = owner.tail();
     owner.begin_draft(column.redo.bounds.tail);  // First, since a store that fails has spoilt any Draft too.
-    for (const Bytes row : column.share->rows)
-      end = owner.store(end, header, row, linked ? partner.redo.bounds.tail : 0);
+    for (const Bytes row : column.share->rows) end = owner.store(end, header, row, link);
     owner.ring.publish(owner.tail(), end);
   }
 

@@ -102,7 +102,7 @@ class Keeping {
     if (policy_.bytes != 0) holding.warn_of_growth();  // [writers-hear-of-limit]
     doubt_.begin();
     lines.write_policy(fabric, policy_);
-    holding.kept_lines = policy_.kept_lines();
+    holding.kept_lines = policy_.kept_lines(holding.entry().framing);
     trim(holding, 0);
     fabric.complete();
     peer_.timekeeping.start();

@@ -75,7 +75,7 @@ class StewardPass {
   std::vector<PlacedRun> runs_;
   std::vector<GrownColumn> grown_;  // In the order of the journal's tails.
   PassJournal journal_;
-  std::uint64_t rows_ = 0, row_bytes_ = 0, lines_ = 0;
+  std::uint64_t rows_ = 0, row_bytes_ = 0, frame_bytes_ = 0;
   bool has_limits_ = false;  // Some column of `grown_` has a limit of bytes.
   std::vector<std::byte> scratch_;
 };

@@ -20,6 +20,7 @@
 #include "fabric/batch_stream.hpp"
 #include "lock/office/term.hpp"
 #include "steward/parcel.hpp"
+#include "steward/row_starts.hpp"
 
 namespace fablock::detail {
 
@@ -65,7 +66,7 @@ class ServedRetention {
   struct Question {
     Shared column;
     ReadSlot lines{}, sources{};
-    std::vector<std::pair<Position, ReadSlot>> probes{};
+    std::vector<std::pair<RowStarts::Probe, ReadSlot>> probes{};
   };
 
   struct OffsetTask {

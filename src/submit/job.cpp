@@ -1,5 +1,7 @@
 #include "submit/job.hpp"
 
+#include "submit/queue/column_queue.hpp"
+
 namespace fablock::detail {
 
 void Job::add_row(Bytes row, bool last) {
@@ -11,13 +13,13 @@ void Job::add_row(Bytes row, bool last) {
     const SourceStamp stamped{stamp().opening, last ? step.offset : 0};
     std::memcpy(rows.data() + rows.size() - sizeof stamped, &stamped, sizeof stamped);
   }
-  lines += frame_lines(size);
+  lines += part.column->framing.row_units(size);
   ++row_count;
 }
 
 void Job::lend_row(Bytes row) {
   lent = row;
-  lines = frame_lines(row.size());
+  lines = part.column->framing.row_units(row.size());
   row_count = 1;
   may_offer = false;
 }

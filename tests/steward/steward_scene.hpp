@@ -126,7 +126,7 @@ class StewardScene {
           end = run.verdict().position;
           for (const std::string& row : run.rows) {
             EXPECT_TRUE(said.try_emplace(end, run.verdict().epoch, row).second);
-            end += detail::frame_lines(row.size());
+            end += entry.framing.row_units(row.size());
           }
         }
       }

@@ -12,6 +12,7 @@ struct ColumnPlace {
   Extent extent{};
   std::uint64_t origin = 0;
   bool dataset = false;
+  bool dense = false;
 
   bool operator==(const ColumnPlace&) const = default;
 };

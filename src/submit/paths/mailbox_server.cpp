@@ -113,7 +113,7 @@ void MailboxServer::store_own_jobs(Served& served, const Owner& owner, Time now)
 void MailboxServer::store_parcel(Served& served, Owner& owner, const Parcel& parcel, Time now) {
   if (parcel.header.epoch != owner.grant().epoch || served.closing) return;  // O1
   std::uint64_t rows = 0, lines = 0;
-  for_each_row(parcel.rows, [&](Bytes row) { ++rows, lines += frame_lines(row.size()); });
+  for_each_row(parcel.rows, [&](Bytes row) { ++rows, lines += owner.ring.framing().row_units(row.size()); });
   const auto is_current = [&](const SourceStamp& stamp) {
     return served.column->openings.is_current(owner, stamp.opening);
   };

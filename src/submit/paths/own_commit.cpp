@@ -46,7 +46,7 @@ std::uint64_t lines_of_a_commit(Holding& holding) {
   const std::uint64_t capacity = owner.ring.capacity();
   const std::uint64_t lap = std::min(capacity, owner.kept_lines());
   const std::uint64_t known_free = capacity - std::min(capacity, owner.tail() - owner.memory.known_head);
-  return std::min(lap, std::max(lines_to_join(capacity, lap), known_free));
+  return std::min(lap, std::max(lines_to_join(capacity, lap, owner.ring.framing()), known_free));
 }
 
 std::uint64_t lines_in(const JobRun& run) {
@@ -57,7 +57,7 @@ std::uint64_t lines_in(const JobRun& run) {
 
 void require_lines(const ColumnState& column, Owner& owner, Position at, std::uint64_t lines) {
   if (owner.ring.entry.dataset) return column.packer.require_room(owner, at, lines);
-  owner.require_room(at, 0, lines - frame_lines(0));
+  owner.require_room(at, lines);
 }
 
 Position store_run(ColumnState& column, Holding& holding, Position at, const JobRun& run) {
