@@ -20,6 +20,13 @@ Situation ColumnState::situation(const SubmitContext& context, Time now) const {
           .must_queue = tries.need_patience(now)};
 }
 
+Time ColumnState::soonest_deadline() const {
+  Time soonest = kNever;
+  for (auto job = waiting.begin(); job != waiting.end() && (*job)->serial <= last_append; ++job)
+    soonest = std::min(soonest, (*job)->deadline);
+  return soonest;
+}
+
 void Traffic::see(Position tail, Time now) {
   constexpr std::chrono::microseconds kShortestSample{200};
   if (now - seen_ < kShortestSample || tail < tail_) return;

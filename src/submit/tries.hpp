@@ -69,6 +69,7 @@ struct Tries {
   bool passed_at_office = false;  // A bounce has told of a grant since the last hold that served.
   bool saw_office = false;        // A visit has found that the office has the column.
   bool off_office = false;        // They have left the office for the other ways.
+  bool kept_out = false;          // They did so because lockers left the office no gap.
   bool sent_to_lock = false;      // The steward told them to.
   bool went_back = false;         // They returned, on finding that it had the column after all.
 };

@@ -1,4 +1,5 @@
-// An open bug: a steward gets a column back only if nobody else takes its lock for several round trips.
+// A steward gets a column back only if nobody else takes its lock for several round trips. So appends must
+// not keep queueing for it.
 #include "tests/steward/eager_sender.hpp"
 #include "tests/steward/steward_scene.hpp"
 #include "tests/support/known.hpp"
@@ -57,7 +58,7 @@ Milliseconds longest_wait_after_a_lock(std::uint32_t appenders) {
 TEST(HotColumn, AppendsKeepTheStewardOut) {
   if (kSanitized) GTEST_SKIP() << "too slow under a sanitizer";
   ASSERT_LT(longest_wait_after_a_lock(0).count(), 2500);
-  expect_late(longest_wait_after_a_lock(24), 2500ms, 30s);
+  EXPECT_LT(longest_wait_after_a_lock(24).count(), 2500);
 }
 
 }  // namespace

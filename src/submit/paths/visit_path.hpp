@@ -43,7 +43,7 @@ class VisitPath final : public Path {
   void visit_in(const std::shared_ptr<Tenure>& borrowed, ColumnState& column, Member& own, Call call,
                 const Job* leader, Time deadline);
   void turned_away(ColumnState& column, Member& member, const Call& call, const Visit& visit);
-  void note_wait(ColumnState& column, const Member& member, const Visit& visit);
+  void note_turn(ColumnState& column, const Member& member, const Visit& visit);
   void mend_for_steward(ColumnState& column, Holding& holding);
   void turn_to_office(Lock& lock, ColumnState& column, Time now);
   bool worth_serving(ColumnState& column, Holding& holding, const Visit& visit);

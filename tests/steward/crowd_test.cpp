@@ -1,0 +1,149 @@
+// A crowd's rows go to the steward that stands by, and stay with it while others have their column.
+#include "fablock/submit.hpp"
+#include "tests/steward/steward_scene.hpp"
+
+namespace fablock::test {
+namespace {
+
+using detail::Duration;
+using detail::Time;
+
+class CrowdOfSenders : public testing::Test {
+ protected:
+  static constexpr std::uint32_t kSenders = 32, kPeers = kSenders + 5;
+
+  CrowdOfSenders() {
+    scene.start_steward();
+    world.on_mark([this](sim::Process&, std::string_view branch, std::uint64_t) {
+      if (branch == "submit.granted") ++grants_for_rows;
+    });
+  }
+
+  void join(std::uint32_t count) {
+    while (senders.size() < count) {
+      sim::Process& process = world.start_process();
+      senders.push_back({process, Column(process.open()->find("hot").value())});
+    }
+    world.run_for(1s);  // They learn of each other.
+  }
+
+  // Each sender has one row on its way at a time, and every fourth waits for it in append().
+  void start_sending() {
+    join(kSenders);
+    for (std::uint32_t number = 0; number < kSenders; ++number) {
+      Sender& sender = senders[number];
+      tasks.push_back(sender.process.async([this, &sender, appends = number % 4 == 0] {
+        for (; running; sender.process.sleep_for(1ms * world.random(10))) {
+          const std::string row = detail::text(sender.process.number(), ":", sender.sent++);
+          const Time began = world.now();
+          const int grants_before = grants_for_rows + grants_to_lockers;
+          EXPECT_TRUE(appends ? sender.column.append(bytes(row))
+                              : sender.column.submit(bytes(row))->wait().value());
+          longest = std::max(longest, world.now() - began);
+          if (appends)
+            most_passed = std::max(most_passed, grants_for_rows + grants_to_lockers - grants_before);
+        }
+      }));
+    }
+    world.run_for(200ms);
+  }
+
+  void start_locking(Duration hold, Duration gap) {
+    sim::Process& process = world.start_process();
+    tasks.push_back(process.async([this, &process, hold, gap] {
+      for (const Domain domain = process.open()->find("hot").value(); running; process.sleep_for(gap)) {
+        const Guard guard = domain.lock().value();
+        ++grants_to_lockers;
+        process.sleep_for(hold);
+      }
+    }));
+  }
+
+  void expect_each_row_once_and_in_order() {
+    running = false;
+    for (sim::Task<void>& task : tasks) task.get(60s);
+    std::map<std::uint32_t, std::uint32_t> found;
+    for (const std::string& row : scene.rows("hot")) {
+      const auto process = static_cast<std::uint32_t>(std::stoul(row));
+      ASSERT_EQ(row, detail::text(process, ":", found[process]++));
+    }
+    for (const Sender& sender : senders) EXPECT_EQ(found[sender.process.number()], sender.sent);
+  }
+
+  struct Sender {
+    sim::Process& process;
+    Column column;
+    std::uint32_t sent = 0;
+  };
+
+  int grants_for_rows = 0, grants_to_lockers = 0, most_passed = 0;
+  Duration longest{};
+  bool running = true;
+  StewardScene scene{{.servers = {{.round_trip = 2ms, .sync_time = 1ms, .has_steward = true}}},
+                     {.peers = kPeers, .domains = 4, .size = 1 << 30, .dead_after = 2s}};
+  sim::World& world = scene.world;
+  const detail::DomainEntry hot = scene.column("hot", 16 << 20);
+  std::deque<Sender> senders;
+  std::vector<sim::Task<void>> tasks;
+};
+
+TEST_F(CrowdOfSenders, AWriterAmongFewTakesTheLock) {
+  join(4);
+  senders[0].column.append(bytes("row")).value();
+  EXPECT_EQ(grants_for_rows, 1);
+}
+
+TEST_F(CrowdOfSenders, EvenTheFirstRowsTakeNoLock) {
+  start_sending();
+  expect_each_row_once_and_in_order();
+  EXPECT_EQ(grants_for_rows, 0);
+  EXPECT_LT(longest, 100ms);
+}
+
+TEST_F(CrowdOfSenders, RowsAndAppendsWaitForTheOfficeThroughAHold) {
+  start_sending();
+  {
+    const Guard guard = scene.owner.table.find("hot")->lock().value();
+    world.run_for(300ms);
+  }
+  world.run_for(200ms);
+  expect_each_row_once_and_in_order();
+  EXPECT_EQ(grants_for_rows, 0);
+  EXPECT_LT(longest, 450ms);
+}
+
+TEST_F(CrowdOfSenders, TheOfficeComesBackToAColumnThatIsLockedOften) {
+  start_sending();
+  start_locking(5ms, 50ms);
+  world.run_for(1s);
+  expect_each_row_once_and_in_order();
+  EXPECT_GE(grants_to_lockers, 6);
+  EXPECT_EQ(grants_for_rows, 0);
+  EXPECT_LT(longest, 200ms);
+}
+
+TEST_F(CrowdOfSenders, LockersThatLeaveNoGapKeepNoRowOut) {
+  start_sending();
+  for (int locker = 0; locker < 3; ++locker) start_locking(2ms, 0ms);
+  world.run_for(3s);
+  const Duration while_they_lock = longest;
+  expect_each_row_once_and_in_order();
+  EXPECT_GT(while_they_lock, 300ms);
+  EXPECT_LT(longest, 2s);
+  EXPECT_LE(most_passed, kPeers);
+}
+
+TEST_F(CrowdOfSenders, OneSenderRepairsAColumnForAll) {
+  start_sending();
+  sim::Process& dying = world.start_process();
+  const Guard guard = dying.open()->find("hot")->lock().value();
+  dying.kill();
+  dying.revoke();
+  world.run_for(500ms);
+  EXPECT_TRUE(scene.record(hot).delegated());
+  expect_each_row_once_and_in_order();
+  EXPECT_EQ(grants_for_rows, 1);
+}
+
+}  // namespace
+}  // namespace fablock::test
