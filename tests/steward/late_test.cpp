@@ -43,7 +43,11 @@ TEST(LateSteward, GuardedRowsReclaimLateOverSlowRoundTrips) {
   if (kSanitized) GTEST_SKIP() << "too slow under a sanitizer";
   const auto wait = [](sim::World&, const Domain& leadership) { return leadership.lock(10s); };
   ASSERT_LT(time_a_leaders_reclaim(/*guarded=*/false, 8, 4ms, wait), 250ms);
-  expect_late(time_a_leaders_reclaim(/*guarded=*/true, 8, 4ms, wait), 250ms, 840ms);
+  // The time varies by a third with the moment at which the leader dies.
+  Duration longest{};
+  for (const Duration round_trip : {4ms, 5ms, 6ms})
+    longest = std::max(longest, time_a_leaders_reclaim(/*guarded=*/true, 8, round_trip, wait));
+  expect_late(longest, 250ms, 840ms);
 }
 
 // So the first call has to do it all.

@@ -17,10 +17,9 @@ constexpr Time kStart = Time{} + 10s;
 
 // A link that always has rows, and whose answers all take that long.
 int packets_in_a_second(Tick& tick, Duration round_trip, Time from = kStart) {
-  detail::SharedDeparture departure;
   int packets = 0;
   for (Time now = from; now < from + 1s; now = tick.next_send(now), ++packets) {
-    tick.note_packet(now, /*has_rows=*/true, departure);
+    tick.note_packet(now, /*has_rows=*/true);
     tick.note_answer(round_trip);
   }
   return packets;
@@ -37,11 +36,10 @@ TEST(SendersTick, AServerGetsAboutAsManyPacketsFromAnyCrowd) {
 }
 
 TEST(SendersTick, AQuietLinkInACrowdSendsAndPollsWithNoWait) {
-  detail::SharedDeparture departure;
   Tick tick(1ms);
   tick.note_senders(1024);
   EXPECT_LE(tick.next_send(), kStart);
-  tick.note_packet(kStart, /*has_rows=*/true, departure);
+  tick.note_packet(kStart, /*has_rows=*/true);
   EXPECT_LE(tick.next_poll(kStart), kStart + 1ms);
 }
 
@@ -55,7 +53,6 @@ TEST(SendersTick, LateAnswersSlowALinkDownUntilTheyEndButDistanceDoesNot) {
 }
 
 TEST(SendersTick, APeersLinksComeToSendTogether) {
-  detail::SharedDeparture departure;
   std::array<Tick, 4> ticks;
   std::multimap<Time, Tick*> due;
   for (int link = 0; Tick & tick : ticks) {
@@ -67,10 +64,29 @@ TEST(SendersTick, APeersLinksComeToSendTogether) {
     const auto [now, tick] = *due.begin();
     due.erase(due.begin());
     wake_ups.insert(now);
-    tick->note_packet(now, /*has_rows=*/true, departure);
+    tick->note_packet(now, /*has_rows=*/true);
     due.emplace(tick->next_send(now), tick);
   }
   EXPECT_LT(wake_ups.size(), 300);
+}
+
+// They share nothing but the clock. Each starts at another time, and wakes a little late.
+TEST(SendersTick, AHostsBusyPeersSendOnOneGridWhateverTheirWaits) {
+  constexpr Duration kStep = 12ms;
+  for (int peer = 0; peer < 8; ++peer) {
+    Tick tick((1 + 2 * peer) * 1ms);
+    tick.note_senders(249 + peer);
+    Time now = kStart + peer * 1700us;
+    for (int packet = 0; packet < 100; ++packet) {
+      tick.note_packet(now, /*has_rows=*/true);
+      const Time due = tick.next_send(now - kStep);
+      if (packet > 50) {
+        ASSERT_EQ(due.time_since_epoch() % kStep, 0ms) << peer;
+        ASSERT_LT(due - now, kStep) << peer;
+      }
+      now = std::max(now, due) + 300us;
+    }
+  }
 }
 
 TEST(SendersTick, NobodyWatchesAStewardThatBeatsAndACrowdComesSlowlyToOneThatStops) {
