@@ -5,6 +5,8 @@
 
 namespace fablock::bench {
 
+class Feeder;
+
 class Worker {
  public:
   Worker(Peer& peer, std::uint32_t index, Log& log);
@@ -16,7 +18,7 @@ class Worker {
   void set_retention();
   void meet_other_parts();
   void serve_arrivals();
-  void submit_arrivals();
+  void submit_arrivals(Feeder& feeder);
   Arrivals arrivals() const;
   std::optional<Request> next(Arrivals& coming);
   Duration give_up() const;

@@ -100,6 +100,22 @@ TEST_F(CrowdOfSenders, EvenTheFirstRowsTakeNoLock) {
   EXPECT_LT(longest, 100ms);
 }
 
+TEST_F(CrowdOfSenders, APeerThatMakesReceiptsIsReadyForItsFirstRow) {
+  join(kSenders);
+  senders[0].column.append(bytes("row")).value();
+  const auto time_a_first_row = [&](bool makes_receipts) {
+    const Table table = world.start_process().open().value();
+    const Column column(table.find("hot").value());
+    if (makes_receipts) std::ignore = Receipts(table);
+    world.run_for(100ms);
+    const Time began = world.now();
+    column.submit(bytes("row"))->wait()->value();
+    return world.now() - began;
+  };
+  const Duration cold = time_a_first_row(false);
+  EXPECT_LT(time_a_first_row(true), cold - 4ms);
+}
+
 TEST_F(CrowdOfSenders, RowsAndAppendsWaitForTheOfficeThroughAHold) {
   start_sending();
   {

@@ -14,6 +14,7 @@ class StewardSigns {
   // For a crowd of so many whose steward stands by. Nobody then looks at the office before a poll has come
   // back, and only a few at first.
   void expect_steward(std::uint32_t senders);
+  bool expects_steward() const { return look_from_ == kNever; }
 
   static ReadSlot add_read(AccessBatch& batch, const OfficeMap& map);
   // While verdicts come, the signs are news only now and then. Otherwise this reads nothing.
