@@ -153,7 +153,9 @@ void Checker::returned(const Party& party, DomainIndex index, const std::optiona
   ledger.leaving = false;
   ledger.cargoes.assign(1, grant->cargo);
   ledger.history.push_back({grant->epoch, grant->dirty});
-  if (revoked(party)) orphans_[world_.layout().domain(index).record()] = index;
+  // A life that was paused hears of its grant late, and the domain may have been reclaimed by then.
+  if (revoked(party) && !is_past_its_last_grant(index))
+    orphans_[world_.layout().domain(index).record()] = index;
 }
 
 // A peer stops waiting at its deadline, though a pause may keep it from returning until much later.
@@ -295,10 +297,13 @@ void Checker::note_landing(const Landing& landing) {
   if (orphans_.empty()) return;
   const auto orphan = orphans_.find(landing.line);
   if (orphan == orphans_.end()) return;
-  // Half a write over a flipped tag cannot be read. The whole is judged when it has landed.
-  const auto now =
-      detail::attempt([&] { return detail::read_record(world_.memory(), world_.layout(), orphan->second); });
-  if (now && now->holder_epoch() > ledgers_[orphan->second].epoch) note_reclaim(orphan->second);
+  if (is_past_its_last_grant(orphan->second)) note_reclaim(orphan->second);
+}
+
+// Half a write over a flipped tag cannot be read. The whole is judged when it has landed.
+bool Checker::is_past_its_last_grant(DomainIndex index) {
+  const auto now = detail::attempt([&] { return detail::read_record(world_.memory(), world_.layout(), index); });
+  return now && now->holder_epoch() > ledgers_[index].epoch;
 }
 
 void Checker::note_offices_record(DomainIndex index) {

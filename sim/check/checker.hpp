@@ -127,6 +127,7 @@ class Checker {
   void note_revocation(Seat seat, const detail::Revocation& revocation);
   void note_landing(const Landing& landing);
   void note_offices_record(DomainIndex index);
+  bool is_past_its_last_grant(DomainIndex index);
   void note_reclaim(DomainIndex index);
   std::optional<DomainIndex> abandoned_domain();
   detail::Record record(DomainIndex index);
