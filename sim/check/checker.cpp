@@ -302,7 +302,8 @@ void Checker::note_landing(const Landing& landing) {
 
 // Half a write over a flipped tag cannot be read. The whole is judged when it has landed.
 bool Checker::is_past_its_last_grant(DomainIndex index) {
-  const auto now = detail::attempt([&] { return detail::read_record(world_.memory(), world_.layout(), index); });
+  const auto now =
+      detail::attempt([&] { return detail::read_record(world_.memory(), world_.layout(), index); });
   return now && now->holder_epoch() > ledgers_[index].epoch;
 }
 
