@@ -25,9 +25,22 @@
 namespace fablock {
 
 namespace detail {
+class Peer;
 class SeatlessDomain;
 class Tie;
 class TiedCall;
+struct ColumnAccess;
+
+// What a submitted row needs of its domain. A handle carries it, since a domain that seldom has a row has
+// long left the processor's cache.
+struct Route {
+  Peer* peer = nullptr;
+  std::uint64_t generation = 0;
+  std::uint64_t origin = 0;
+  std::uint32_t index = 0;
+  bool dataset = false;
+  bool dense = false;  // Its framing.
+};
 }  // namespace detail
 
 class Submission;
@@ -152,8 +165,7 @@ class Column {
  public:
   class Source;
 
-  explicit Column(Domain domain, OnDirty on_dirty = OnDirty::keep)
-      : domain_(std::move(domain)), on_dirty_(on_dirty) {}
+  explicit Column(Domain domain, OnDirty on_dirty = OnDirty::keep);
 
   const Domain& domain() const noexcept { return domain_; }
   OnDirty on_dirty() const noexcept { return on_dirty_; }
@@ -209,11 +221,13 @@ class Column {
 
  private:
   friend class detail::TiedCall;
+  friend struct detail::ColumnAccess;
 
   Domain domain_;
   OnDirty on_dirty_;
   bool independent_ = false;
   std::shared_ptr<detail::Tie> tie_;
+  detail::Route route_;
 };
 
 // Locks all the columns, appends to all or none, and unlocks. `rows` has one row for each column.

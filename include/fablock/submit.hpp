@@ -31,13 +31,15 @@ namespace fablock {
 
 namespace detail {
 struct Job;
+struct LightRow;
 struct LossEntry;
 class ReceiptQueue;
 class Submitter;
 }  // namespace detail
 
 // What a peer queues before submit() waits for room. Each submission counts as its rows and 512 bytes more.
-// A larger one is taken once nothing else is queued, or else when its turn comes to be committed.
+// A larger one is taken once nothing else is queued, or else when its turn comes to be committed. Whatever
+// the other stripes have queued, each stripe has room for an equal share of kMaxQueuedBytes.
 inline constexpr std::size_t kMaxQueuedBytes = std::size_t{32} << 20;
 inline constexpr std::size_t kMaxQueuedBytesPerColumn = std::size_t{4} << 20;
 inline constexpr std::chrono::seconds kCloseTimeout{10};
@@ -58,8 +60,11 @@ class Submission {
  private:
   friend class detail::Submitter;
   explicit Submission(std::shared_ptr<detail::Job> job) : job_(std::move(job)) {}
+  explicit Submission(std::shared_ptr<detail::LightRow> row) : row_(std::move(row)) {}
 
+  // It has one of these.
   std::shared_ptr<detail::Job> job_;
+  std::shared_ptr<detail::LightRow> row_;
 };
 
 struct TaggedReceipt {

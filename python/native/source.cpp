@@ -78,7 +78,7 @@ SharedSubmission place_row(const Column::Source& source, const SharedCaller& cal
   const Buffer buffer(row);
   const std::array rows{buffer.bytes()};
   const Acting acting(caller);
-  return {detail::place_job(source.column(), {}, detail::StampedRows(source, rows, offset)).value(),
+  return {detail::place_rows(source.column(), rows, {}, detail::SourceAccess::step(source, offset)).value(),
           PeerName(source.column().domain())};
 }
 

@@ -6,6 +6,13 @@
 
 namespace fablock {
 
+Column::Column(Domain domain, OnDirty on_dirty) : domain_(std::move(domain)), on_dirty_(on_dirty) {
+  if (const auto& open = detail::Access::open(domain_)) {
+    const detail::DomainEntry& entry = open->entry();
+    route_ = {&open->peer(), entry.generation, entry.origin, entry.index, entry.dataset, entry.framing.dense};
+  }
+}
+
 Column Column::under(const Guard& guard) const {
   const auto refusing = [](Errc code, const char* why) {
     return std::make_shared<detail::Tie>(Error(code, why));
@@ -52,7 +59,7 @@ TiedCall::TiedCall(std::span<const Column> columns, Intention intention) {
     tie_ = column.tie_.get();
   }
   if (columns.empty()) return;
-  const Peer& peer = Access::open(columns.front().domain())->peer();
+  const Peer& peer = *columns.front().route_.peer;
   if (tie_ == nullptr) {
     if (std::ranges::all_of(columns, &Column::independent_)) {
       if (peer.layout().geometry().stripes > 1 && !has_loose_ends(peer.platform())) independent_ = &peer;

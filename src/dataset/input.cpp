@@ -173,7 +173,7 @@ void DatasetInput::copy_into(Job& job) {
   job.step = step;
   if (bulk_ && bulk_->owned.empty()) bulk_ = std::make_shared<Bulk>(bulk_->copy());
   if (bulk_) return job.add_bulk(bulk_);
-  job.rows.reserve(job.packed_size(frame_));
+  job.rows.reserve(packed_size(frame_, job.step));
   job.add_row(frame_);
 }
 

@@ -14,21 +14,4 @@ struct SourceAccess {
   }
 };
 
-// Fills one job with a column's rows. It borrows them, and the source.
-class StampedRows {
- public:
-  StampedRows(const Column::Source& source, std::span<const Bytes> rows, std::uint64_t offset)
-      : column_(source.column()), rows_(rows), step_(SourceAccess::step(source, offset)) {}
-
-  void operator()(Job& job) {
-    job.step = std::move(step_);
-    fill_with(job, column_, rows_);
-  }
-
- private:
-  const Column& column_;
-  std::span<const Bytes> rows_;
-  SourceStep step_;
-};
-
 }  // namespace fablock::detail

@@ -13,8 +13,12 @@ std::uint64_t SourceHandle::offset() const noexcept { return open_->committed();
 void SourceHandle::expect(std::uint64_t offset) const { open_->expect(offset); }
 
 Receipt Column::Source::append(Bytes row, std::uint64_t offset, Deadline deadline) const {
-  StampedRows stamped(*this, {&row, 1}, offset);
-  return append_job(column_, deadline, std::ref(stamped));
+  SourceStep step = SourceAccess::step(*this, offset);
+  const auto fill = [&](Job& job) {
+    job.step = std::move(step);
+    fill_with(job, column_, {&row, 1});
+  };
+  return append_job(column_, deadline, std::ref(fill));
 }
 
 Result<Submission> Column::Source::submit(Bytes row, std::uint64_t offset,
@@ -24,8 +28,7 @@ Result<Submission> Column::Source::submit(Bytes row, std::uint64_t offset,
 
 Result<Submission> Column::Source::submit(std::span<const Bytes> rows, std::uint64_t offset,
                                           const SubmitOptions& options) const {
-  StampedRows stamped(*this, rows, offset);
-  return submit_job(column_, options, std::ref(stamped));
+  return submit_rows(column_, rows, options, SourceAccess::step(*this, offset));
 }
 
 Receipt Dataset::Source::append(std::span<const Value> row, std::uint64_t offset, Deadline deadline) const {

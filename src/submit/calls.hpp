@@ -9,13 +9,16 @@ using FillJob = std::function<void(Job&)>;
 // The usual way, for a column's rows. It checks them.
 void fill_with(Job& job, const Column& column, std::span<const Bytes> rows);
 
+// A column's own rows need no job if they are light.
+Result<Submission> submit_rows(const Column& column, std::span<const Bytes> rows,
+                               const SubmitOptions& options, SourceStep step = {});
 Receipt append_job(const Column& column, Deadline deadline, const FillJob& fill);
 Result<Submission> submit_job(const Column& column, const SubmitOptions& options, const FillJob& fill);
 
 // A submit in two steps, for a caller that cannot sleep. The first takes the rows' place, and never waits.
 Result<Submission> place_job(const Column& column, const SubmitOptions& options, const FillJob& fill);
 Result<Submission> place_rows(const Column& column, std::span<const Bytes> rows,
-                              const SubmitOptions& options = {});
+                              const SubmitOptions& options = {}, SourceStep step = {});
 // Whether the second would return at once.
 bool has_room(const Submission& submission);
 // Fails if the present caller would wait there for its own unlock.

@@ -4,16 +4,20 @@
 
 namespace fablock::detail {
 
-void Job::add_row(Bytes row, bool last) {
-  const auto size = static_cast<RowSize>(packed_size(row) - sizeof(RowSize));
-  const std::size_t before = rows.size();
-  rows.resize(before + sizeof size + size, boost::container::default_init);
-  std::ranges::copy(row, std::ranges::copy(std::as_bytes(std::span(&size, 1)), rows.data() + before).out);
+void pack_row(PackedBytes& into, Bytes row, const SourceStep& step, bool last) {
+  const auto size = static_cast<RowSize>(packed_size(row, step) - sizeof(RowSize));
+  const std::size_t before = into.size();
+  into.resize(before + sizeof size + size, boost::container::default_init);
+  std::ranges::copy(row, std::ranges::copy(std::as_bytes(std::span(&size, 1)), into.data() + before).out);
   if (step) {
-    const SourceStamp stamped{stamp().opening, last ? step.offset : 0};
-    std::memcpy(rows.data() + rows.size() - sizeof stamped, &stamped, sizeof stamped);
+    const SourceStamp stamped{step.source->opening(), last ? step.offset : 0};
+    std::memcpy(into.data() + into.size() - sizeof stamped, &stamped, sizeof stamped);
   }
-  lines += part.column->framing.row_units(size);
+}
+
+void Job::add_row(Bytes row, bool last) {
+  pack_row(rows, row, step, last);
+  lines += part.column->framing.row_units(packed_size(row, step) - sizeof(RowSize));
   ++row_count;
 }
 
@@ -27,7 +31,7 @@ void Job::lend_row(Bytes row) {
 // A bulk needs no copy, since its caller cannot leave until it has been stored.
 void Job::end_loan() {
   if (lent && !bulk) {
-    rows.reserve(packed_size(*lent));
+    rows.reserve(packed_size(*lent, step));
     lines = row_count = 0;
     add_row(*lent);
   }

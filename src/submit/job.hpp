@@ -18,7 +18,26 @@ namespace fablock::detail {
 
 struct ColumnQueue;
 
-struct Job {
+// Rows, each behind its size.
+using PackedBytes = boost::container::small_vector<std::byte, 88>;
+
+inline std::size_t packed_size(Bytes row, const SourceStep& step) {
+  return sizeof(RowSize) + row.size() + (step ? sizeof(SourceStamp) : 0);
+}
+// With a `step` it stamps the row, and gives the last of a call its offset.
+void pack_row(PackedBytes& into, Bytes row, const SourceStep& step, bool last);
+
+// What the queue's accounts know of a call. It is fixed once the call is queued.
+struct CallRecord {
+  std::uint64_t serial = 0;
+  Time queued_at{};
+  ReceiptQueue* receipts = nullptr;  // Until the call's rows have their receipt.
+  std::uint64_t tag = 0;
+  std::uint64_t caller = 0;  // The serial of a submission's Caller.
+  std::uint64_t sender = 0;  // That of its LossListener.
+};
+
+struct Job : CallRecord {
   enum State : std::uint32_t { kWaiting, kLeading, kDone };
   enum class Place : std::uint8_t { queued, written, offered };
   // Of one that has been taken to be written. Whoever comes first decides: its writer, or its caller.
@@ -28,11 +47,7 @@ struct Job {
     OnDirty on_dirty;
   };
 
-  // A job that has a `step` stamps each row, and gives the last its offset.
   void add_row(Bytes row, bool last = true);
-  std::size_t packed_size(Bytes row) const {
-    return sizeof(RowSize) + row.size() + (step ? sizeof(SourceStamp) : 0);
-  }
   SourceStamp stamp() const {
     return step ? SourceStamp{step.source->opening(), step.offset} : SourceStamp{};
   }
@@ -67,7 +82,7 @@ struct Job {
   }
 
   // These are fixed once it is queued.
-  boost::container::small_vector<std::byte, 88> rows;  // Packed. A joint job has one for each column.
+  PackedBytes rows;           // A joint job has one for each column.
   std::optional<Bytes> lent;  // In place of them: the large row of a caller that waits, and writes it itself.
   std::shared_ptr<const Bulk> bulk;  // In place of them: a dataset's rows that are written as blocks.
   std::uint64_t lines = 0;           // That the rows take in a column.
@@ -79,18 +94,12 @@ struct Job {
   bool may_offer = true;
   SourceStep step;  // The queue's mutex guards what changes in it.
   Fence fence;
-  Time queued_at{};
   Time deadline = kNever;  // Of a caller that waits.
   std::shared_ptr<Submitter> submitter;
-  ReceiptQueue* receipts = nullptr;  // Until the job ends.
-  std::uint64_t tag = 0;
-  std::uint64_t caller = 0;  // The serial of a submission's Caller.
-  std::uint64_t sender = 0;  // That of its LossListener.
 
   // The queue's mutex guards these.
   std::optional<LossLog::Loss> loss;  // If it is one, until its receipt has been read.
   std::vector<std::pair<std::shared_ptr<ReceiptQueue>, std::uint64_t>> later_receipts;  // With their tags.
-  std::uint64_t serial = 0;
   std::size_t charge = 0;  // What it counts for in the queue's limits.
   bool withdrawn = false;  // Its caller has had its error in another way, so no flush or queue tells of it.
   Place place = Place::queued;

@@ -11,6 +11,7 @@ QueueLock::~QueueLock() {
   lock_.unlock();
   for (const auto* word : words_) platform.wake(word);
   for (const auto& action : actions_) action();
+  while (finished_rows_) finished_rows_ = std::move(finished_rows_->next);
 }
 
 }  // namespace fablock::detail

@@ -4,7 +4,7 @@
 
 #include <mutex>
 
-#include "submit/job.hpp"
+#include "submit/light_row.hpp"
 
 namespace fablock::detail {
 
@@ -38,6 +38,10 @@ class QueueLock {
   Time now() { return now_ != kNever ? now_ : now_ = mutex_.platform_.now(); }
   // Takes the jobs, to free them once it has let go.
   void free_later(Jobs& jobs) { finished_.splice(finished_.end(), jobs); }
+  void free_later(std::shared_ptr<LightRow> row) {
+    row->next = std::move(finished_rows_);
+    finished_rows_ = std::move(row);
+  }
 
  private:
   QueueMutex& mutex_;
@@ -45,6 +49,7 @@ class QueueLock {
   boost::container::small_vector<const std::atomic<std::uint32_t>*, 2> words_;
   std::vector<std::function<void()>> actions_;
   Jobs finished_;
+  std::shared_ptr<LightRow> finished_rows_;
   Time now_ = kNever;
   bool progressed_ = false;
 };

@@ -8,24 +8,28 @@ namespace {
 
 class TiedJob final : public Tie::Pending {
  public:
-  TiedJob(Submitter& submitter, std::shared_ptr<Job> job)
-      : submitter_(submitter.shared_from_this()), job_(std::move(job)) {}
+  explicit TiedJob(Submission submission) : submission_(std::move(submission)) {}
 
   void cancel() override {
-    if (job_->state != Job::kDone && !job_->blocking) submitter_->queue.cancel(job_, unlocked_error());
+    const Job* const known = Submitter::job_of(submission_);
+    if (Submitter::is_done(submission_) || (known != nullptr && known->blocking)) return;
+    Submitter& submitter = Submitter::of(submission_);
+    if (const std::shared_ptr<Job> job = submitter.need_job_of(submission_))
+      submitter.queue.cancel(job, unlocked_error());
   }
 
   bool has_ended(Tie& tie) override {
-    if (job_->state != Job::kDone) return false;
-    const Receipt& receipt = job_->receipt;
+    if (!Submitter::is_done(submission_)) return false;
+    const Job* const job = Submitter::job_of(submission_);
+    if (job == nullptr) return true;
+    const Receipt& receipt = job->receipt;
     if (receipt.outcome == Outcome::unknown && !sent_in(receipt.token))
       tie.outlast(receipt.token.domain, receipt.token.epoch);
     return true;
   }
 
  private:
-  const std::shared_ptr<Submitter> submitter_;
-  const std::shared_ptr<Job> job_;
+  const Submission submission_;
 };
 
 }  // namespace
@@ -39,8 +43,8 @@ bool works_under_a_guard(const Peer& peer, const Fence& fence, std::uint64_t cal
          std::ranges::any_of(peer.process_guards()->lives_with_guards(), has_locked);
 }
 
-void hand_to_guard(const TiedCall& call, Submitter& submitter, const std::shared_ptr<Job>& job) {
-  if (call.tie() != nullptr) call.tie()->add(std::make_unique<TiedJob>(submitter, job));
+void hand_to_guard(const TiedCall& call, const Submission& submission) {
+  if (call.tie() != nullptr) call.tie()->add(std::make_unique<TiedJob>(submission));
 }
 
 }  // namespace fablock::detail

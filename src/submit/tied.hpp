@@ -10,6 +10,6 @@ namespace fablock::detail {
 bool works_under_a_guard(const Peer& peer, const Fence& fence, std::uint64_t caller);
 
 // After submit() or append() has returned: the guard's unlock cancels it, or waits for it (T2).
-void hand_to_guard(const TiedCall& call, Submitter& submitter, const std::shared_ptr<Job>& job);
+void hand_to_guard(const TiedCall& call, const Submission& submission);
 
 }  // namespace fablock::detail

@@ -234,8 +234,15 @@ std::shared_ptr<OpenDomain> Peer::open(const DomainEntry& entry) {
   struct Handle {
     std::shared_ptr<Peer> table;
     std::shared_ptr<OpenDomain> domain;
+
+    ~Handle() {
+      if (!table || !domain || table->forked()) return;
+      if (DomainUser* const user = table->domain_user) user->keep_while_needed(domain);
+    }
   };
-  const auto handle = std::make_shared<Handle>(Handle{handle_.lock(), domains.find_or_make(*this, entry)});
+  const auto handle = std::make_shared<Handle>();
+  handle->table = handle_.lock();
+  handle->domain = domains.find_or_make(*this, entry);
   handle->domain->latest().note(entry.extent);
   return {handle, handle->domain.get()};
 }

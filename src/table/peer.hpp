@@ -22,6 +22,14 @@ class ProcessGuards;
 class Scribe;
 class Sweeper;
 
+class DomainUser {
+ public:
+  virtual ~DomainUser() = default;
+
+  // It runs in a destructor, and so must not fail.
+  virtual void keep_while_needed(const std::shared_ptr<OpenDomain>& domain) = 0;
+};
+
 class Peer : public std::enable_shared_from_this<Peer> {
  public:
   // Migrates the region if need be, joins, and starts the threads that beat, sweep and rejoin. No life is
@@ -89,6 +97,8 @@ class Peer : public std::enable_shared_from_this<Peer> {
   // It runs when the last pointer from join() or open() goes. Those from shared_from_this() do not count, so
   // a higher layer can keep some until then.
   std::function<void()> on_close;
+  // A higher layer may use a domain that it does not own. If it sets this, it hears before a handle goes.
+  std::atomic<DomainUser*> domain_user{nullptr};
   // A higher layer that could start no thread sets the flag, and the function then runs after the next beat.
   std::function<void()> start_again;
   std::atomic<bool> lacks_a_thread{false};

@@ -29,13 +29,19 @@ void RowQueue::submit(NewJob& made, Deadline room) {
   burst_.end(context_.platform.now());
 }
 
+Caller& RowQueue::identify_caller(CallRecord& call) {
+  Caller& sender = LossListener::current(context_.platform);
+  call.sender = sender.serial;
+  call.caller = Caller::current(context_.platform)->serial;
+  call_at_exit_again();  // The row may come from a later handler of exit().
+  return sender;
+}
+
 bool RowQueue::take_place(NewJob& made, Time now, Time deadline) {
   Job& job = *made.job;
-  Caller& sender = LossListener::current(context_.platform);
-  job.sender = sender.serial;
-  job.caller = Caller::current(context_.platform)->serial;
-  call_at_exit_again();  // The row may come from a later handler of exit().
+  Caller& sender = identify_caller(job);
   Lock lock(context_.mutex);
+  if (deadline <= now) promote_rows_for(lock, *job.part.column->open);  // So that its charge is complete.
   if (deadline <= now && !backlog.has_room(lock, job)) return false;
   backlog.losses(lock).meet(sender);
   close_by_ = kNever;

@@ -65,23 +65,36 @@ void RowQueue::outwait_joint_jobs(const ColumnQueue& column, std::uint64_t seria
   }
 }
 
+// No light row stands behind a row for several columns, so it needs only its own column's lock.
+void RowQueue::promote_pinned(Lock& lock, Waiter waiter) {
+  for (LightColumn* column : light_.all()) {
+    if (!attempt([&] { require_not_pinned(context_.peer, column->open->entry(), waiter); }))
+      promote(lock, *column);
+  }
+}
+
 // Rows for other columns may drain, and so make room under the peer's limit.
 void RowQueue::require_no_room_from_self(const Job& job, Waiter waiter) {
   const Result<> may_wait = attempt([&] { require_no_wait_for_self(job, waiter); });
   if (may_wait) return;
-  const Lock lock(context_.mutex);
+  Lock lock(context_.mutex);
   if (job.state == Job::kDone) return;
-  std::size_t stuck = 0;
+  promote_pinned(lock, waiter);
+  const std::uint32_t stripe = context_.layout.stripe_of(job.part.column->index);
+  Backlog::Charged stuck{.in_column = job.part.column->charged};
   for_each_column([&](const ColumnQueue& column) {
     const auto any = [](const Job&) { return true; };
-    if (!attempt([&] { require_no_wait_for_self(lock, column, waiter, any); })) stuck += column.charged;
+    if (attempt([&] { require_no_wait_for_self(lock, column, waiter, any); })) return;
+    stuck.in_all += column.charged;
+    if (context_.layout.stripe_of(column.index) == stripe) stuck.in_stripe += column.charged;
   });
-  if (!Backlog::fits(job, stuck)) may_wait.value();
+  if (!backlog.fits(job, stuck)) may_wait.value();
 }
 
 void RowQueue::require_no_flush_for_self(Waiter waiter) {
   if (!has_pins(context_.platform)) return;
-  const Lock lock(context_.mutex);
+  Lock lock(context_.mutex);
+  promote_pinned(lock, waiter);
   for_each_column([&](const ColumnQueue& column) {
     if (column.pending != column.left_offered) require_not_pinned(context_.peer, column.entry(), waiter);
   });

@@ -1,0 +1,93 @@
+#include "submit/queue/light_store.hpp"
+
+namespace fablock::detail {
+
+void LightStore::Chain::push(std::unique_ptr<LightColumn> column) {
+  column->next_spare = std::move(first_);
+  first_ = std::move(column);
+  ++size_;
+}
+
+std::unique_ptr<LightColumn> LightStore::Chain::pop() {
+  --size_;
+  return std::exchange(first_, std::move(first_->next_spare));
+}
+
+LightStore::~LightStore() { columns_.clear_and_dispose(std::default_delete<LightColumn>()); }
+
+LightColumn* LightStore::find(const OpenDomain& open) {
+  const auto found = columns_.find(&open);
+  return found == columns_.end() ? nullptr : &*found;
+}
+
+std::vector<LightColumn*> LightStore::all() {
+  std::vector<LightColumn*> all;
+  for (LightColumn& column : columns_) all.push_back(&column);
+  // Addresses differ from run to run, and a simulation must not.
+  std::ranges::sort(all, {}, [](const LightColumn* column) {
+    return std::pair(column->route.index, column->route.generation);
+  });
+  return all;
+}
+
+void LightStore::resize(std::size_t buckets) {
+  std::vector<Columns::bucket_type> resized(buckets);
+  columns_.rehash({resized.data(), resized.size()});
+  buckets_.swap(resized);
+}
+
+LightColumn& LightStore::spare_column() {
+  if (2 * columns_.size() >= buckets_.size()) resize(2 * buckets_.size());
+  if (spare_columns_.size() == 0) spare_columns_.push(std::make_unique<LightColumn>());
+  return *spare_columns_.front();
+}
+
+void LightStore::add_spare_column() {
+  columns_.insert(*spare_columns_.pop().release());
+  if (spare_columns_.size() != 0) prefetch(*spare_columns_.front());
+}
+
+void LightStore::remove(LightColumn& column) {
+  columns_.erase(columns_.iterator_to(column));
+  column.ahead = nullptr;
+  column.last_position = 0;
+  (column.kept ? keepers_ : spare_columns_).push(std::unique_ptr<LightColumn>(&column));
+  while (spare_columns_.size() > kSparesWhenIdle + columns_.size()) spare_columns_.pop();
+}
+
+LightStore::Chain LightStore::take_keepers() { return std::move(keepers_); }
+
+std::shared_ptr<LightRow> LightStore::take_spare_row() {
+  --spare_row_count_;
+  return std::exchange(spare_rows_, std::move(spare_rows_->next));
+}
+
+std::shared_ptr<LightRow> LightStore::new_row() {
+  if (!spare_rows_) return std::make_shared<LightRow>();
+  // A copy orders the last reads of the row's other owners before its next use, as use_count() does not.
+  std::shared_ptr<LightRow> row = spare_rows_;
+  take_spare_row();
+  if (spare_rows_) prefetch(*spare_rows_);
+  return row;
+}
+
+void LightStore::keep(Lock& lock, std::shared_ptr<LightRow> row, std::size_t on_their_way) {
+  row->packed.clear();
+  row->packed.shrink_to_fit();
+  row->step = {};
+  // A fence would keep the records of the guards' lives.
+  if (row.use_count() != 1 || row->job || row->fence.has_guards()) {
+    lock.free_later(std::move(row));
+  } else {
+    row->next = std::move(spare_rows_);
+    spare_rows_ = std::move(row);
+    ++spare_row_count_;
+  }
+  while (spare_row_count_ > kSparesWhenIdle + on_their_way) lock.free_later(take_spare_row());
+}
+
+void LightStore::close(Lock& lock) {
+  while (spare_rows_) lock.free_later(take_spare_row());
+}
+
+}  // namespace fablock::detail
