@@ -14,7 +14,15 @@ constexpr std::uint64_t kSalt = 1;
 constexpr Seat kReaders = 2;
 constexpr Life kWriterLives = 20;
 
-Cell::Payload payload_for(std::uint64_t count) { return {count, ~count, count * 3}; }
+// Four in a row differ only in their quick bits.
+constexpr unsigned kLowBits = 2, kLowBitsAt = Cell::kQuickAt - 64;
+
+Cell::Payload payload_for(std::uint64_t count) {
+  const std::uint64_t high = count >> kLowBits, low = count & detail::low_bits(kLowBits);
+  return {high, (~high & detail::low_bits(kLowBitsAt)) | low << kLowBitsAt, high * 3 << Cell::kQuickBits};
+}
+
+std::uint64_t count_in(const Cell::Payload& payload) { return payload[0] << kLowBits | payload[1] >> kLowBitsAt; }
 
 class CellTrial {
  public:
@@ -56,7 +64,13 @@ class CellTrial {
     cell.read(fabric);
     for (;;) {
       const std::uint64_t count = ++begun_;
-      cell.post(fabric, payload_for(count));
+      if (world_.seed() % 2 == 0 || world_.random(4) == 0) {
+        cell.post(fabric, payload_for(count));
+      } else {
+        const Cell::Change change = cell.next_quickly(payload_for(count));
+        fabric.store(change.address, change.bytes);
+        fabric.flush(change.address, change.bytes.size());
+      }
       fabric.complete();
       at_least_ = count;
     }
@@ -67,11 +81,12 @@ class CellTrial {
     while (report_.empty()) {
       const std::uint64_t at_least = at_least_;
       const Cell::Payload payload = cell.read(fabric);
-      if (payload != payload_for(payload[0]) || payload[0] < at_least || payload[0] > begun_) {
+      const std::uint64_t count = count_in(payload);
+      if (payload != payload_for(count) || count < at_least || count > begun_) {
         report_ = fmt::format("{}seed {}: a cell read as {:x} after write {:x}\n", world_.timeline(),
                               world_.seed(), fmt::join(payload, " "), at_least);
       }
-      at_least_ = std::max(at_least_, payload[0]);
+      at_least_ = std::max(at_least_, count);
     }
   }
 

@@ -8,6 +8,10 @@
 // No two tags that a record's writes leave together are one bit apart. So there a lone tag that is one bit
 // from the other seven has been damaged, and the write is whole. One thread writes at a time, and it must
 // have read or written the line since anyone else last wrote it.
+//
+// A half has a second form, which its checksum tells from the first. In it the payload's 16 *quick* bits share
+// a word with that checksum. A word cannot tear, so a write of that word alone can change them in the current
+// half. It leaves the tags as they are.
 #pragma once
 
 #include <optional>
@@ -20,6 +24,8 @@ namespace fablock::detail {
 class Cell {
  public:
   static constexpr unsigned kPayloadBits = 184;
+  // Where the quick bits lie in the payload. In a record they are the lowest of a column's tail.
+  static constexpr unsigned kQuickAt = 118, kQuickBits = 16;
   using Payload = Bits;
   // Every word of a write shows the parity of its sequence number. So a writer can tell a reader one bit
   // about a write that has not finished.
@@ -53,12 +59,23 @@ class Cell {
   Address address() const { return address_; }
   // What the next write stores, for a caller that makes that write itself.
   const Line& next(const Payload& payload, Parity parity = Parity::any);
+  // The same in the second form. If only the quick bits differ from the last such write, it takes five bytes.
+  // The bytes last until the next call.
+  struct Change {
+    Address address;
+    std::span<const std::byte> bytes;
+  };
+  Change next_quickly(const Payload& payload);
+  // The number of a word that any further write to that whole line changes.
+  static std::size_t telltale_word(const Line& line);
   // Starts a write, which a fence finishes.
   void post(Fabric& fabric, const Payload& payload, Parity parity = Parity::any);
   // The same, over garbage. Nobody may read the line until it is done.
   void post_first(Fabric& fabric, const Payload& payload);
 
  private:
+  const Line& next_in_form(const Payload& stored, std::uint64_t form, Parity parity);
+
   Address address_;
   std::uint64_t salt_;
   Kind kind_;

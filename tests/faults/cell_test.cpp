@@ -46,6 +46,24 @@ class CellTest : public testing::Test {
     set_line(mix(before, line(), landed_words));
   }
 
+  // It differs from payload(number) only in its quick bits.
+  static Cell::Payload with_quick_bits(std::uint64_t number, std::uint64_t bits) {
+    auto record = detail::unpack<detail::Record>(payload(number));
+    record.cargo.value = record.cargo.value >> Cell::kQuickBits << Cell::kQuickBits | bits;
+    return pack(record);
+  }
+
+  // A new writer. It gives the number of bytes written.
+  std::size_t write_quickly(const Cell::Payload& contents) {
+    Cell cell(kAddress, kSalt);
+    cell.read(memory());
+    const Cell::Change change = cell.next_quickly(contents);
+    Line after = line();
+    std::ranges::copy(change.bytes, &std::as_writable_bytes(std::span(after))[change.address - kAddress]);
+    set_line(after);
+    return change.bytes.size();
+  }
+
  private:
   sim::World world_;
 };
@@ -54,6 +72,67 @@ TEST_F(CellTest, GivesBackEachPayloadThroughManyTurnsOfItsSequenceNumber) {
   for (std::uint64_t number = 1; number < 1000; ++number) {
     write(number);
     ASSERT_EQ(read().value(), payload(number));
+  }
+}
+
+TEST_F(CellTest, ChangesEveryValueOfATailsLowBitsWithFiveBytesOfItsTelltaleWord) {
+  for (const std::uint64_t number : {1, 2}) {
+    EXPECT_EQ(write_quickly(with_quick_bits(number, 0)), detail::kLineBytes);
+    for (std::uint64_t bits = 1; bits < 1U << Cell::kQuickBits; bits += number) {
+      const Line before = line();
+      ASSERT_EQ(write_quickly(with_quick_bits(number, bits)), 5U);
+      ASSERT_EQ(read().value(), with_quick_bits(number, bits));
+      const std::size_t word = Cell::telltale_word(before);
+      ASSERT_NE(line(), before);
+      ASSERT_EQ(mix(before, line(), 1U << word), line());
+    }
+  }
+}
+
+TEST_F(CellTest, NeedsAWholeWriteForAnyOtherBit) {
+  for (unsigned bit = 0; bit < Cell::kPayloadBits; ++bit) {
+    write_quickly(payload(1));
+    const Line before = line();
+    Cell::Payload other = payload(1);
+    other[bit / 64] ^= std::uint64_t{1} << bit % 64;
+    EXPECT_EQ(write_quickly(other), bit - Cell::kQuickAt < Cell::kQuickBits ? 5 : detail::kLineBytes) << bit;
+    EXPECT_EQ(read().value(), other) << bit;
+    EXPECT_NE(line()[Cell::telltale_word(before)], before[Cell::telltale_word(before)]);
+  }
+}
+
+TEST_F(CellTest, KeepsAQuickWriteUnderAWholeOneThatIsCutShort) {
+  write_quickly(with_quick_bits(1, 0));
+  write_quickly(with_quick_bits(1, 7));
+  const Line start = line();
+  for (unsigned landed = 0; landed <= 0xFF; ++landed) {
+    set_line(start);
+    write(2, landed);
+    ASSERT_EQ(read().value(), landed == 0xFF ? payload(2) : with_quick_bits(1, 7)) << landed;
+  }
+}
+
+TEST_F(CellTest, MakesNoQuickWriteIntoAHalfThatWasNeverFinished) {
+  const Line start = line();
+  write_quickly(with_quick_bits(1, 0));
+  const Line whole = line();
+  for (unsigned landed = 1; landed < 0xFF; ++landed) {
+    set_line(mix(start, whole, landed));
+    write_quickly(with_quick_bits(1, 7));
+    ASSERT_EQ(read().value(), with_quick_bits(1, 7)) << landed;
+  }
+}
+
+TEST_F(CellTest, ShowsNoOtherPayloadForAFlippedBitOfTheSecondForm) {
+  write_quickly(with_quick_bits(1, 0));
+  write_quickly(with_quick_bits(1, 7));
+  const Line whole = line();
+  for (unsigned bit = 0; bit < 512; ++bit) {
+    Line damaged = whole;
+    damaged[bit / 64] ^= 1ULL << bit % 64;
+    set_line(damaged);
+    const auto result = read();
+    ASSERT_TRUE(bit % 64 < 56 ? result.is(Errc::corrupt) : result.value() == with_quick_bits(1, 7)) << bit;
   }
 }
 

@@ -53,7 +53,7 @@ class OfficeHolder {
   void commit(bool marks_clean = false) {
     detail::HeldColumn& column = *columns_->held(kDomainIndex);
     detail::AccessBatch batch(member_.pool.spec(), map_.stripe());
-    column.write_record(batch, column.tail() + 1, column.dirty() && !marks_clean);
+    column.write_record(batch, map_, column.tail() + 1, column.dirty() && !marks_clean);
     std::ignore = stream_->post(batch).wait({});
   }
   void redo(const detail::RecordUpdate& update) { redo_records(member_.fabric, map_, {&update, 1}); }
