@@ -7,7 +7,7 @@
 namespace fablock::detail {
 
 struct RunVerdict {
-  static constexpr std::size_t kBytes = 16;
+  static constexpr std::size_t kBytes = 16;  // What a parcel sets aside for each. Most take far fewer.
 
   // All but the first and the last are bounces: the run has not been committed, and never will be.
   enum Kind : std::uint8_t {
@@ -65,7 +65,8 @@ ReadSlot read_verdicts(Extent ring, std::uint32_t first, std::uint32_t count, au
   return whole;
 }
 
-// Fills `into` with a verdict for each of the sealed parcel's runs. False unless `stored` are the seal's own.
-bool decode_verdicts(const Seal& seal, std::span<const std::byte> stored, std::span<RunVerdict> into);
+// Fills `into` with a verdict for each of the sealed parcel's runs. It gives how many bytes they take, or nothing
+// unless `stored` begin with the seal's own.
+std::optional<std::size_t> decode_verdicts(const Seal& seal, std::span<const std::byte> stored, std::span<RunVerdict> into);
 
 }  // namespace fablock::detail

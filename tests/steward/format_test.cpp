@@ -34,6 +34,11 @@ class MailboxFormat : public testing::TestWithParam<std::uint32_t> {
     outbox.add_writes(batch);
   }
 
+  // Half of them are of the full width.
+  std::uint64_t number_within(unsigned bits) {
+    return chance.next() & low_bits(chance.one_in(2) ? bits : chance.below(bits));
+  }
+
   void mutate(Buffer& bytes) {
     for (std::uint64_t change = 1 + chance.below(3); change > 0; --change)
       bytes[chance.below(bytes.size())] =
@@ -85,7 +90,7 @@ TEST_P(MailboxFormat, EveryBitOfAnAnswerIsChecked) {
   batch.clear();
   expect_every_bit_checked(stored, [&](const Buffer& bytes) {
     std::vector<RunVerdict> found(2);
-    const bool passes = decode_verdicts(seal, bytes, found);
+    const bool passes = decode_verdicts(seal, bytes, found).has_value();
     EXPECT_TRUE(!passes || found == verdicts);
     return passes;
   });
@@ -107,7 +112,7 @@ TEST_P(MailboxFormat, EveryBitOfAJournalIsChecked) {
                             {{kSender, {.parcel = {kLife, 4, 5}}}}};
   journal.write(batch, map);
   Buffer stored = written();
-  stored.resize(PassJournal::bytes_for(2, 1));
+  stored.resize(PassJournal::claimed_bytes(stored));
   EXPECT_EQ(PassJournal::decode(map, stored).value().tails, journal.tails);
   expect_every_bit_checked(stored,
                            [&](const Buffer& bytes) { return PassJournal::decode(map, bytes).has_value(); });
@@ -117,6 +122,53 @@ TEST_P(MailboxFormat, EveryBitOfAJournalIsChecked) {
     spoiled.resize(chance.one_in(2) ? spoiled.size() : chance.below(spoiled.size()));
     ASSERT_EQ(PassJournal::decode(map, spoiled).has_value(), spoiled == stored);
   }
+}
+
+TEST_P(MailboxFormat, VerdictsOfAnySizeComeBackAndStayInTheirPlace) {
+  std::array<int, 2> forms{};
+  for (int trial = 0; trial < 20'000; ++trial) {
+    std::vector<RunVerdict> verdicts(1 + chance.below(4)), found(verdicts.size());
+    for (RunVerdict& verdict : verdicts) {
+      verdict = {static_cast<RunVerdict::Kind>(chance.one_in(2) ? 0 : chance.below(RunVerdict::in_doubt)),
+                 number_within(60), number_within(kEpochBits), chance.one_in(4)};
+    }
+    Buffer stored;
+    const Seal seal = write_verdicts(batch, map, verdict_ring(map, limits, kSender),
+                                     {.runs = static_cast<std::uint16_t>(found.size())}, verdicts, stored);
+    batch.clear();
+    const std::size_t size = stored.size(), place = found.size() * RunVerdict::kBytes;
+    ASSERT_LE(size, place);
+    ++forms.at(size == place ? 1 : 0);
+    ASSERT_FALSE(decode_verdicts(seal, std::span(stored).first(chance.below(size)), found));
+    while (stored.size() < place) stored.push_back(static_cast<std::byte>(chance.next()));
+    ASSERT_EQ(decode_verdicts(seal, stored, found), size);
+    ASSERT_EQ(found, verdicts);
+  }
+  EXPECT_GT(std::ranges::min(forms), 100);
+}
+
+TEST_P(MailboxFormat, AJournalOfAnyNumbersComesBackAndStaysInItsPlace) {
+  std::array<int, 2> forms{};
+  for (int trial = 0; trial < 20'000; ++trial) {
+    PassJournal journal{std::vector<RecordUpdate>(1 + chance.below(4)), std::vector<JournalSeal>(chance.below(3))};
+    for (RecordUpdate& tail : journal.tails) {
+      tail = {static_cast<DomainIndex>(1 + chance.below(8)), number_within(Cargo::kValueBits),
+              number_within(kEpochBits), chance.one_in(4)};
+    }
+    for (auto& [sender, seal] : journal.seals) {
+      sender = chance.below(2);
+      seal = load_plain<Seal>(plain_bytes(Bits{chance.next(), chance.next(), chance.next()}));
+    }
+    journal.write(batch, map);
+    const Buffer stored = written();
+    const std::size_t place = PassJournal::bytes_for(journal.tails.size(), journal.seals.size());
+    ASSERT_LE(stored.size(), map.padded(place));
+    ++forms.at(PassJournal::claimed_bytes(stored) == place ? 1 : 0);
+    const PassJournal found = PassJournal::decode(map, stored).value();
+    ASSERT_EQ(found.tails, journal.tails);
+    ASSERT_TRUE(std::ranges::equal(std::as_bytes(std::span(found.seals)), std::as_bytes(std::span(journal.seals))));
+  }
+  EXPECT_GT(std::ranges::min(forms), 100);
 }
 
 TEST_P(MailboxFormat, AJournalThatNamesWhatTheOfficeDoesNotHaveIsNone) {

@@ -29,6 +29,7 @@ struct PassJournal {
   std::vector<RecordUpdate> tails;
   std::vector<JournalSeal> seals;  // One sender's are side by side, and in order.
 
+  // The most that such a journal takes.
   static std::size_t bytes_for(std::size_t tails, std::size_t seals);
   // The size of the journal that has this first line, if it is one.
   static std::size_t claimed_bytes(std::span<const std::byte> start);
