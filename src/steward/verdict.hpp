@@ -55,16 +55,6 @@ inline Seal seal_without_verdicts(const ParcelCover& parcel) {
 Seal write_verdicts(AccessBatch& batch, const OfficeMap& map, Extent ring, const ParcelCover& parcel,
                     std::span<const RunVerdict> verdicts, std::vector<std::byte>& scratch);
 
-// Reads so many verdicts from that place on. `read(address, size)` is the kind of read, and gives a ReadSlot.
-ReadSlot read_verdicts(Extent ring, std::uint32_t first, std::uint32_t count, auto&& read) {
-  ReadSlot whole{.size = count * RunVerdict::kBytes};
-  for_each_piece(ring, first * RunVerdict::kBytes, whole.size,
-                 [&](Address address, std::size_t offset, std::size_t size) {
-                   whole.offset = read(address, size).offset - offset;
-                 });
-  return whole;
-}
-
 // Fills `into` with a verdict for each of the sealed parcel's runs. It gives how many bytes they take, or nothing
 // unless `stored` begin with the seal's own.
 std::optional<std::size_t> decode_verdicts(const Seal& seal, std::span<const std::byte> stored, std::span<RunVerdict> into);

@@ -102,6 +102,15 @@ TEST_P(MailboxFormat, EveryBitOfAnAnswerIsChecked) {
   expect_every_bit_checked(
       stored, [&](const Buffer& bytes) { return decode_seal(map, kSender, 21, bytes).has_value(); });
 
+  Seal foreseen = seal;
+  foreseen.verdicts_checksum = 0;
+  stored.erase(stored.begin(), stored.begin() + Seal::kForeseenBytes);
+  EXPECT_EQ(complete_seal(map, kSender, foreseen, stored), seal);
+  expect_every_bit_checked(
+      stored, [&](const Buffer& bytes) { return complete_seal(map, kSender, foreseen, bytes).has_value(); });
+  foreseen.parcel.number += OfficeMap::kWindow;
+  EXPECT_FALSE(complete_seal(map, kSender, foreseen, stored));
+
   write_cursor(batch, map, kSender, {kLife, 22});
   expect_every_bit_checked(
       written(), [&](const Buffer& bytes) { return decode_cursor(map, kSender, bytes).has_value(); });
@@ -249,7 +258,7 @@ TEST_P(MailboxFormat, AnOutboxRefusesMoreThanItHasRoomFor) {
   EXPECT_EQ(outbox.undecided(), OfficeMap::kWindow);
   EXPECT_THROW(outbox.begin_run({}), Error);
   std::uint32_t polls = 0;
-  while (outbox.add_poll(batch)) ++polls;
+  while (outbox.add_poll(batch, {})) ++polls;
   EXPECT_EQ(polls, OfficeOutbox::kMostPolls);
 
   OfficeOutbox overfull(map, kSender, kLife, 0, costs);

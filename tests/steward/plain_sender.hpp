@@ -72,10 +72,10 @@ class PlainSender {
       post([&](Posted& next) {
         if (wipes) outbox_.add_wipe(next.batch);
         outbox_.add_writes(next.batch);
-        if (polls) next.poll = outbox_.add_poll(next.batch);
+        if (polls) next.poll = outbox_.add_poll(next.batch, now());
       });
       if (polls && outbox_.needs_strict_poll())
-        post([&](Posted& next) { next.poll = outbox_.add_strict_poll(next.batch); });
+        post([&](Posted& next) { next.poll = outbox_.add_strict_poll(next.batch, now()); });
     }
   }
 

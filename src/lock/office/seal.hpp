@@ -28,6 +28,8 @@ struct ParcelId {
 // Says that a parcel has been judged for good, and that the records show its committed rows.
 struct Seal {
   static constexpr std::size_t kBytes = 32;  // With its check.
+  // A sender knows what the seal of its own parcel begins with, unless that has no verdicts.
+  static constexpr std::size_t kForeseenBytes = 16;
 
   ParcelId parcel{};
   std::uint32_t first_verdict : 14 = 0;  // Its place among the sender's verdicts.
@@ -47,10 +49,13 @@ void post_room_for_seals(Fabric& fabric, const OfficeMap& map, Seat sender);
 // `bytes` are from the place of that parcel's seal. The result may be another parcel's.
 std::optional<Seal> decode_seal(const OfficeMap& map, Seat sender, ParcelNumber place,
                                 std::span<const std::byte> bytes);
+// The same from the bytes that follow those. The result is the seal of `foreseen`'s parcel.
+std::optional<Seal> complete_seal(const OfficeMap& map, Seat sender, Seal foreseen, std::span<const std::byte> rest);
 
 // No parcel before `next`, and none of an earlier life, is ever judged again. It only moves forward.
 struct SenderCursor {
   static constexpr std::size_t kBytes = OfficeMap::kCursorBytes;
+  static constexpr std::size_t kHintBytes = 8;  // Without its check.
 
   Life life = 0;
   ParcelNumber next = 0;
@@ -73,6 +78,8 @@ void post_new_cursors(Fabric& fabric, const OfficeMap& map);
 // Empty if it is blank, torn or damaged.
 std::optional<SenderCursor> decode_cursor(const OfficeMap& map, Seat sender,
                                           std::span<const std::byte> bytes);
+// From its first bytes, which prove nothing.
+SenderCursor cursor_hinted_by(std::span<const std::byte> bytes);
 
 template <class Plain>
 Plain load_plain(std::span<const std::byte> bytes) {

@@ -63,7 +63,7 @@ std::uint32_t OfficeLink::poll_memory(Time now) {
       OfficeOutbox& outbox = mailbox.sender.outbox;
       if (outbox.has_seen_a_seal() != for_verdicts) continue;
       if (for_verdicts) mailbox.sender.prefetch_oldest_runs();
-      const std::optional<OutboxPoll> poll = outbox.add_poll(packet.batch);
+      const std::optional<OutboxPoll> poll = outbox.add_poll(packet.batch, now);
       if (!poll) continue;
       const bool is_late = !for_verdicts && now - mailbox.sender.undecided().front().sent > pacing::kLazyTick;
       packet.polls.push_back(
