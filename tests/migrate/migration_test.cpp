@@ -3,6 +3,8 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest-spi.h>
 
+#include <fstream>
+
 #include "catalogue/catalogue.hpp"
 #include "catalogue/deeds.hpp"
 #include "catalogue/lines.hpp"
@@ -12,6 +14,7 @@
 #include "fablock/column.hpp"
 #include "fabric/access.hpp"
 #include "fabric/locate.hpp"
+#include "lock/office/journal.hpp"
 #include "lock/office/term_lines.hpp"
 #include "lock/protocol.hpp"
 #include "membership/check.hpp"
@@ -23,8 +26,10 @@
 #include "offer/ruling.hpp"
 #include "region/header.hpp"
 #include "restore/rehearsal.hpp"
+#include "server/server.hpp"
 #include "sim/world.hpp"
 #include "tests/support/every_step.hpp"
+#include "tests/support/temporary.hpp"
 
 namespace fablock::test {
 namespace {
@@ -40,8 +45,9 @@ constexpr std::uint64_t kStride = 1;
 #endif
 
 struct Image {
-  explicit Image(const std::string& name)
-      : pool(open_pool(text(OLD_REGIONS, '/', name, "/region"), {})),
+  explicit Image(const std::string& name) : Image(open_pool(text(OLD_REGIONS, '/', name, "/region"), {})) {}
+  explicit Image(std::shared_ptr<Pool> opened)
+      : pool(std::move(opened)),
         format(read_header(*pool->observe(), pool->spec()).format),
         layout(read_header(*pool->observe(), pool->spec()).layout),
         bytes(pool->spec().size()),
@@ -485,6 +491,80 @@ TEST_F(FromVersion1, ReaderMissesPausedOldPeer) {
   EXPECT_EQ(read()->rows.size(), 2U);
   drop_first_row(clean);
   EXPECT_TRUE(read().is(Errc::bad_region));
+}
+
+// saved/make-dead-steward says what it has.
+class DeadStewardOfVersion5 : public testing::Test {
+ protected:
+  DeadStewardOfVersion5() {
+    const auto office = std::span(image.bytes).subspan(map.space().start, map.head(0) - map.space().start);
+    world.memory().store(map.space().start, office);
+    const TermLine term = load_term(world.memory(), map);
+    EXPECT_TRUE(term.open);
+    world.revoke(term.holder.seat, term.holder.life);
+  }
+
+  // As if the steward had died as soon as its last journal was whole.
+  void undo_what_follows_the_journal() {
+    Fabric& memory = world.memory();
+    const PassJournal journal = PassJournal::decode(map, std::span(image.bytes).subspan(map.journal())).value();
+    ASSERT_FALSE(journal.tails.empty());
+    for (const RecordUpdate& update : journal.tails) {
+      Cell cell(world.old.domain(update.index).record(), map.salt());
+      auto record = unpack<Record>(cell.read(memory));
+      ASSERT_EQ(record.cargo.value--, update.tail);
+      cell.post(memory, pack(record));
+    }
+    for (const auto& [sender, seal] : journal.seals) post_line(memory, map.seal(sender, seal.parcel.number), {});
+    std::array<std::byte, SenderCursor::kBytes> cursor{};
+    const auto& [sender, first] = journal.seals.at(0);
+    store_cursor(map, sender, {first.parcel.life, first.parcel.number}, cursor);
+    memory.store(map.cursor(sender), cursor);
+    memory.complete();
+  }
+
+  // Once the rows are dropped, only their verdicts can settle the tokens.
+  void expect_each_row_once_and_its_token_committed() {
+    const Table table = world.start_process().open().value();
+    std::ifstream tokens(saved / "tokens");
+    int count = 0;
+    for (std::string name, token; tokens >> name >> token; ++count) {
+      const Column column(table.find(name).value());
+      column.append(std::as_bytes(std::span("new"))).value();
+      const Rows rows = column.read().value();
+      const auto is_last = [](const Row& row) { return row.size == std::string_view("last").size(); };
+      EXPECT_EQ(std::count_if(rows.rows.begin(), rows.rows.end() - 1, is_last), 1) << name;
+      truncate_all({&column, 1}).value();
+      EXPECT_EQ(settle(table, Token::parse(token).value()).value(), Outcome::committed) << name;
+    }
+    EXPECT_EQ(count, 2);
+  }
+
+  const std::filesystem::path saved = text(OLD_REGIONS, "/v5-dead-steward");
+  const Image image = read_through_a_server();
+  OldWorld world{image, 1};
+  const OfficeMap map{world.old, read_office_space(world.memory(), world.old, 0), {}};
+
+ private:
+  Image read_through_a_server() const {
+    const TemporaryFolder folder;
+    setenv("XDG_STATE_HOME", folder.file("state").c_str(), 1);  // Clients remember earlier copies' ports.
+    std::filesystem::copy_file(saved / "region", folder.file("region"));
+    const word::LocalServers servers({.region = folder.file("region"), .memory = true, .moved = true});
+    Image read(open_pool(servers.url(), {}));
+    read.pool.reset();
+    unsetenv("XDG_STATE_HOME");
+    return read;
+  }
+};
+
+TEST_F(DeadStewardOfVersion5, HasLeftVerdictsThatStillSettleItsTokens) {
+  expect_each_row_once_and_its_token_committed();
+}
+
+TEST_F(DeadStewardOfVersion5, HasItsLastPassFinishedFromItsJournal) {
+  undo_what_follows_the_journal();
+  expect_each_row_once_and_its_token_committed();
 }
 
 struct NoNotes final : RestoreNotes {
