@@ -180,6 +180,19 @@ TEST_P(MailboxFormat, AJournalOfAnyNumbersComesBackAndStaysInItsPlace) {
   EXPECT_GT(std::ranges::min(forms), 100);
 }
 
+TEST_P(MailboxFormat, AUsualRunTakesThreeBytesOfVerdictAndItsColumnFourOfJournal) {
+  constexpr Position kPosition = 1'000'000;
+  constexpr std::uint16_t kRuns = 60;
+  const Epoch epoch = low_bits(kEpochBits);
+  Buffer stored;
+  write_verdicts(batch, map, verdict_ring(map, limits, kSender), {.runs = kRuns},
+                 std::vector(kRuns, RunVerdict{RunVerdict::committed, kPosition, epoch}), stored);
+  batch.clear();
+  EXPECT_LE(stored.size(), 3 * kRuns + 8);
+  PassJournal{std::vector(kRuns, RecordUpdate{8, kPosition, epoch}), {}}.write(batch, map);
+  EXPECT_LE(PassJournal::claimed_bytes(written()), PassJournal::bytes_for(0, 0) + 4 * kRuns + 8);
+}
+
 TEST_P(MailboxFormat, AJournalThatNamesWhatTheOfficeDoesNotHaveIsNone) {
   for (const PassJournal& journal :
        {PassJournal{{{0}}, {}}, PassJournal{{{9}}, {}}, PassJournal{{}, {{2, {}}}}}) {
