@@ -22,7 +22,9 @@ Cell::Payload payload_for(std::uint64_t count) {
   return {high, (~high & detail::low_bits(kLowBitsAt)) | low << kLowBitsAt, high * 3 << Cell::kQuickBits};
 }
 
-std::uint64_t count_in(const Cell::Payload& payload) { return payload[0] << kLowBits | payload[1] >> kLowBitsAt; }
+std::uint64_t count_in(const Cell::Payload& payload) {
+  return payload[0] << kLowBits | payload[1] >> kLowBitsAt;
+}
 
 class CellTrial {
  public:

@@ -9,9 +9,9 @@
 // from the other seven has been damaged, and the write is whole. One thread writes at a time, and it must
 // have read or written the line since anyone else last wrote it.
 //
-// A half has a second form, which its checksum tells from the first. In it the payload's 16 *quick* bits share
-// a word with that checksum. A word cannot tear, so a write of that word alone can change them in the current
-// half. It leaves the tags as they are.
+// A half has a second form, which its checksum tells from the first. In it the payload's 16 *quick* bits
+// share a word with that checksum. A word cannot tear, so a write of that word alone can change them in the
+// current half. It leaves the tags as they are.
 #pragma once
 
 #include <optional>

@@ -1,8 +1,8 @@
 // How an OfficeOutbox asks for its verdicts, and what it makes of the answers.
 //
-// On memory one poll finds the seals, and the next reads their verdicts. Over a network that would cost a round
-// trip. There a poll reads a hint of how far the steward has come, and both parts of each parcel that is known
-// or likely to be judged.
+// On memory one poll finds the seals, and the next reads their verdicts. Over a network that would cost a
+// round trip. There a poll reads a hint of how far the steward has come, and both parts of each parcel that
+// is known or likely to be judged.
 #include "steward/outbox.hpp"
 
 namespace fablock::detail {
@@ -52,7 +52,8 @@ std::size_t OfficeOutbox::claim_verdicts(ParcelNumber number, const OutboxPoll& 
   Kept& parcel = kept(number);
   const std::size_t size = parcel.needs_all ? parcel.runs * RunVerdict::kBytes : ahead_.guess(parcel.runs);
   const bool is_sure = comes_before(number, sealed_) && (poll.is_strict() || !over_network_);
-  if (!is_sure && !parcel.is_due && !(over_network_ && ahead_.allows(poll.asked - parcel.cut_at, size))) return 0;
+  if (!is_sure && !parcel.is_due && !(over_network_ && ahead_.allows(poll.asked - parcel.cut_at, size)))
+    return 0;
   parcel.is_due = false;
   parcel.read_at = poll.asked;
   return size;

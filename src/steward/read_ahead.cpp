@@ -38,7 +38,8 @@ void ReadAhead::note_judged(Duration age) {
 
 void ReadAhead::note_verdicts(std::size_t runs, std::size_t bytes) {
   const double sample = static_cast<double>(bytes) / static_cast<double>(runs);
-  bytes_of_a_run_ = bytes > guess(runs) ? sample : bytes_of_a_run_ + (sample - bytes_of_a_run_) / kParcelsToShrink;
+  bytes_of_a_run_ =
+      bytes > guess(runs) ? sample : bytes_of_a_run_ + (sample - bytes_of_a_run_) / kParcelsToShrink;
 }
 
 }  // namespace fablock::detail

@@ -1,6 +1,6 @@
 // Decides what a sender's polls read of parcels that it does not yet know to be judged. A server offers only
-// plain reads, so the verdicts that save a round trip are read on a guess, and a wrong guess wastes their bytes.
-// Only speed rests on it. journal/small-answers.md has the reasons and the measurements.
+// plain reads, so the verdicts that save a round trip are read on a guess, and a wrong guess wastes their
+// bytes. Only speed rests on it. journal/small-answers.md has the reasons and the measurements.
 #pragma once
 
 #include "steward/verdict.hpp"

@@ -55,8 +55,9 @@ inline Seal seal_without_verdicts(const ParcelCover& parcel) {
 Seal write_verdicts(AccessBatch& batch, const OfficeMap& map, Extent ring, const ParcelCover& parcel,
                     std::span<const RunVerdict> verdicts, std::vector<std::byte>& scratch);
 
-// Fills `into` with a verdict for each of the sealed parcel's runs. It gives how many bytes they take, or nothing
-// unless `stored` begin with the seal's own.
-std::optional<std::size_t> decode_verdicts(const Seal& seal, std::span<const std::byte> stored, std::span<RunVerdict> into);
+// Fills `into` with a verdict for each of the sealed parcel's runs. It gives how many bytes they take, or
+// nothing unless `stored` begin with the seal's own.
+std::optional<std::size_t> decode_verdicts(const Seal& seal, std::span<const std::byte> stored,
+                                           std::span<RunVerdict> into);
 
 }  // namespace fablock::detail

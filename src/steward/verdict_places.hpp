@@ -1,5 +1,6 @@
-// Which places of a sender's ring of verdicts its undecided parcels have. Each takes the first that are free. So
-// a busy sender goes on using one page, where going round the ring would make a server write out all of them.
+// Which places of a sender's ring of verdicts its undecided parcels have. Each takes the first that are free.
+// So a busy sender goes on using one page, where going round the ring would make a server write out all of
+// them.
 #pragma once
 
 #include <algorithm>

@@ -507,7 +507,8 @@ class DeadStewardOfVersion5 : public testing::Test {
   // As if the steward had died as soon as its last journal was whole.
   void undo_what_follows_the_journal() {
     Fabric& memory = world.memory();
-    const PassJournal journal = PassJournal::decode(map, std::span(image.bytes).subspan(map.journal())).value();
+    const PassJournal journal =
+        PassJournal::decode(map, std::span(image.bytes).subspan(map.journal())).value();
     ASSERT_FALSE(journal.tails.empty());
     for (const RecordUpdate& update : journal.tails) {
       Cell cell(world.old.domain(update.index).record(), map.salt());
@@ -515,7 +516,8 @@ class DeadStewardOfVersion5 : public testing::Test {
       ASSERT_EQ(record.cargo.value--, update.tail);
       cell.post(memory, pack(record));
     }
-    for (const auto& [sender, seal] : journal.seals) post_line(memory, map.seal(sender, seal.parcel.number), {});
+    for (const auto& [sender, seal] : journal.seals)
+      post_line(memory, map.seal(sender, seal.parcel.number), {});
     std::array<std::byte, SenderCursor::kBytes> cursor{};
     const auto& [sender, first] = journal.seals.at(0);
     store_cursor(map, sender, {first.parcel.life, first.parcel.number}, cursor);

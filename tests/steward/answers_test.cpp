@@ -1,5 +1,5 @@
-// What a sender's polls read over a network, and how soon they find the verdicts. A plain array stands for the
-// server, and the test judges the parcels itself.
+// What a sender's polls read over a network, and how soon they find the verdicts. A plain array stands for
+// the server, and the test judges the parcels itself.
 #include "steward/outbox.hpp"
 #include "tests/column/scene.hpp"
 
@@ -47,7 +47,9 @@ class Answers : public testing::Test {
     batch.clear();
   }
 
-  double bytes_for_a_run() const { return static_cast<double>(bytes_read) / static_cast<double>(runs_decided); }
+  double bytes_for_a_run() const {
+    return static_cast<double>(bytes_read) / static_cast<double>(runs_decided);
+  }
 
   const Layout layout{{.table_id = 5, .seats = 2, .domains = 4096, .size = 32 << 20, .dead_after = 1s}};
   const Costs costs{.network = true, .store_granule = 8};

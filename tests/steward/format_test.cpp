@@ -159,7 +159,8 @@ TEST_P(MailboxFormat, VerdictsOfAnySizeComeBackAndStayInTheirPlace) {
 TEST_P(MailboxFormat, AJournalOfAnyNumbersComesBackAndStaysInItsPlace) {
   std::array<int, 2> forms{};
   for (int trial = 0; trial < 20'000; ++trial) {
-    PassJournal journal{std::vector<RecordUpdate>(1 + chance.below(4)), std::vector<JournalSeal>(chance.below(3))};
+    PassJournal journal{std::vector<RecordUpdate>(1 + chance.below(4)),
+                        std::vector<JournalSeal>(chance.below(3))};
     for (RecordUpdate& tail : journal.tails) {
       tail = {static_cast<DomainIndex>(1 + chance.below(8)), number_within(Cargo::kValueBits),
               number_within(kEpochBits), chance.one_in(4)};
@@ -175,7 +176,8 @@ TEST_P(MailboxFormat, AJournalOfAnyNumbersComesBackAndStaysInItsPlace) {
     ++forms.at(PassJournal::claimed_bytes(stored) == place ? 1 : 0);
     const PassJournal found = PassJournal::decode(map, stored).value();
     ASSERT_EQ(found.tails, journal.tails);
-    ASSERT_TRUE(std::ranges::equal(std::as_bytes(std::span(found.seals)), std::as_bytes(std::span(journal.seals))));
+    ASSERT_TRUE(
+        std::ranges::equal(std::as_bytes(std::span(found.seals)), std::as_bytes(std::span(journal.seals))));
   }
   EXPECT_GT(std::ranges::min(forms), 100);
 }

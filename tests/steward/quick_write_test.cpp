@@ -9,12 +9,15 @@ class QuickWrites : public testing::Test {
  protected:
   QuickWrites() { scene.verdict_of(ann.send(x, {"first"})); }
 
-  detail::Line record_line() { return read_line(scene.world.memory(), scene.world.layout().domain(x.index).record()); }
+  detail::Line record_line() {
+    return read_line(scene.world.memory(), scene.world.layout().domain(x.index).record());
+  }
   int words_changed_by(const Texts& rows) {
     const detail::Line before = record_line();
     EXPECT_EQ(scene.verdict_of(ann.send(x, rows)).kind, RunVerdict::committed);
     const detail::Line after = record_line();
-    return std::transform_reduce(before.begin(), before.end(), after.begin(), 0, std::plus(), std::not_equal_to());
+    return std::transform_reduce(before.begin(), before.end(), after.begin(), 0, std::plus(),
+                                 std::not_equal_to());
   }
 
   StewardScene scene{StewardScene::through_mirrors()};
@@ -45,8 +48,8 @@ TEST_F(QuickWrites, AreFoundByTheNextStewardAndTheNextOwner) {
 // A follower reads only one word of a record that has stood still for a second.
 TEST_F(QuickWrites, ShowAtOnceToTheFollowerOfAQuietColumn) {
   sim::Process& process = scene.world.start_process();
-  Follower follower =
-      detail::Following::open(process.platform(), process.pool(), std::vector<Cursor>{{"x"}}, Deadline::never());
+  Follower follower = detail::Following::open(process.platform(), process.pool(), std::vector<Cursor>{{"x"}},
+                                              Deadline::never());
   ASSERT_FALSE(follower.read(1s).value().empty());
   for (int round = 0; round < 3; ++round) {
     for (int step = 0; step < 13; ++step) {

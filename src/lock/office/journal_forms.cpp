@@ -1,5 +1,5 @@
-// How a journal is stored. Its dense form takes about five bytes for a column. Its wide form takes sixteen, and
-// is written unless the dense one is shorter. So a pass that fits in the wide form always fits.
+// How a journal is stored. Its dense form takes about five bytes for a column. Its wide form takes sixteen,
+// and is written unless the dense one is shorter. So a pass that fits in the wide form always fits.
 #include "lock/office/journal.hpp"
 
 #include "fabric/access.hpp"
@@ -84,8 +84,8 @@ std::optional<PassJournal> take_dense(const JournalHeader& header, const OfficeM
   for (Epoch epoch = 0; in.sound && !in.rest.empty();) {
     const std::uint64_t place = in.take(), more = (place & 1) != 0 ? in.take() : 0;
     epoch = with_folded_difference(epoch, more >> 1);
-    journal.tails.push_back({static_cast<DomainIndex>((place >> 1) * stripes + map.stripe()), in.take(), epoch,
-                             (more & 1) != 0});
+    journal.tails.push_back(
+        {static_cast<DomainIndex>((place >> 1) * stripes + map.stripe()), in.take(), epoch, (more & 1) != 0});
   }
   return in.sound ? std::optional(std::move(journal)) : std::nullopt;
 }
@@ -124,7 +124,8 @@ void PassJournal::write(AccessBatch& batch, const OfficeMap& map) const {
   const bool is_dense = sizeof(JournalHeader) + dense.size < wide;
   JournalHeader header{0, static_cast<std::uint32_t>(is_dense ? dense.size : tails.size()),
                        static_cast<std::uint32_t>(seals.size()), is_dense};
-  const std::span<std::byte> whole = write_padded(batch, map, map.journal(), claimed_bytes(plain_bytes(header)));
+  const std::span<std::byte> whole =
+      write_padded(batch, map, map.journal(), claimed_bytes(plain_bytes(header)));
   std::memcpy(whole.data(), &header, sizeof header);
   VarintWriter out{whole.data() + sizeof header};
   is_dense ? put_dense(*this, map, out) : put_wide(*this, out.next);

@@ -50,7 +50,8 @@ void post_room_for_seals(Fabric& fabric, const OfficeMap& map, Seat sender);
 std::optional<Seal> decode_seal(const OfficeMap& map, Seat sender, ParcelNumber place,
                                 std::span<const std::byte> bytes);
 // The same from the bytes that follow those. The result is the seal of `foreseen`'s parcel.
-std::optional<Seal> complete_seal(const OfficeMap& map, Seat sender, Seal foreseen, std::span<const std::byte> rest);
+std::optional<Seal> complete_seal(const OfficeMap& map, Seat sender, Seal foreseen,
+                                  std::span<const std::byte> rest);
 
 // No parcel before `next`, and none of an earlier life, is ever judged again. It only moves forward.
 struct SenderCursor {
