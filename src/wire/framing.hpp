@@ -16,6 +16,8 @@ inline void shrink_after_burst(Bytes& buffer) {
 
 class Framing {
  public:
+  using Length = std::uint32_t;
+
   static constexpr std::size_t kGreetingBytes = 48;
 
   // `limit` is the longest message that it takes in, once the other end has sent a first short one.
@@ -27,6 +29,8 @@ class Framing {
 
   // Queues one message, given in up to two parts. It need not wait for the handshake.
   void send(View head, View tail = {});
+  // The same for several, which already lie end to end, each after its Length.
+  void send_framed(View messages);
   // The bytes that are ready for the wire, and then how many of them it took. Ask after receive() too, even
   // one that failed: the handshake may have something to say. Valid until the next call of any kind.
   View output();

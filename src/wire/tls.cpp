@@ -8,6 +8,7 @@
 #include <atomic>
 #include <shared_mutex>
 #include <thread>
+#include <utility>
 
 #ifdef __SANITIZE_THREAD__
 #include <sanitizer/tsan_interface.h>
@@ -138,6 +139,40 @@ SSL_CTX* shared_context() {
   return shared;
 }
 
+int read_from_wire(BIO* bio, char* into, std::size_t most, std::size_t* size) {
+  View& arrived = static_cast<Tls::Wire*>(BIO_get_data(bio))->arrived;
+  *size = std::min(most, arrived.size());
+  std::ranges::copy(arrived.first(*size), reinterpret_cast<std::byte*>(into));
+  arrived = arrived.subspan(*size);
+  *size == 0 ? BIO_set_retry_read(bio) : BIO_clear_retry_flags(bio);
+  return *size == 0 ? 0 : 1;
+}
+
+int write_to_wire(BIO* bio, const char* bytes, std::size_t size, std::size_t* written) try {
+  BIO_clear_retry_flags(bio);
+  put_bytes(*static_cast<Tls::Wire*>(BIO_get_data(bio))->leaving, std::as_bytes(std::span(bytes, size)));
+  *written = size;
+  return 1;
+} catch (const std::bad_alloc&) {
+  return 0;
+}
+
+long control_wire(BIO* /*bio*/, int command, long /*number*/, void* /*pointer*/) {
+  return command == BIO_CTRL_FLUSH ? 1 : 0;
+}
+
+// Nor is this.
+const BIO_METHOD* wire_method() {
+  static const BIO_METHOD* const shared = [] {
+    BIO_METHOD* const method = BIO_meth_new(BIO_TYPE_SOURCE_SINK, "fablock");
+    require(method != nullptr && BIO_meth_set_read_ex(method, read_from_wire) == 1 &&
+            BIO_meth_set_write_ex(method, write_to_wire) == 1 &&
+            BIO_meth_set_ctrl(method, control_wire) == 1);
+    return method;
+  }();
+  return shared;
+}
+
 void free_connection(SSL* ssl) {
   if (const OpenSslUse use; use.allowed()) SSL_free(ssl);
 }
@@ -161,9 +196,12 @@ Tls::Tls(Side side, const Key& key) : key_(key), ssl_(nullptr, free_connection) 
   const std::shared_lock lock(setting_up);
   ssl_.reset(SSL_new(shared_context()));
   require(ssl_ != nullptr);
-  SSL_set_bio(ssl_.get(), BIO_new(BIO_s_mem()), BIO_new(BIO_s_mem()));
-  require(SSL_get_rbio(ssl_.get()) != nullptr && SSL_get_wbio(ssl_.get()) != nullptr &&
-          SSL_set_app_data(ssl_.get(), &key_) == 1);
+  BIO* const bio = BIO_new(wire_method());
+  require(bio != nullptr);
+  BIO_set_data(bio, &wire_);
+  BIO_set_init(bio, 1);
+  SSL_set_bio(ssl_.get(), bio, bio);
+  require(SSL_set_app_data(ssl_.get(), &key_) == 1);
   // With no authority to trust, this turns away a server that shows a certificate in place of the key.
   if (side == Side::client) SSL_set_verify(ssl_.get(), SSL_VERIFY_PEER, nullptr);
   side == Side::client ? SSL_set_connect_state(ssl_.get()) : SSL_set_accept_state(ssl_.get());
@@ -192,16 +230,16 @@ void Tls::decrypt(View sealed, Bytes& plain) {
   if (sealed.empty()) return;
   const OpenSslUse use;
   use.require();
-  std::size_t size = 0;
-  BIO* const arrived = SSL_get_rbio(ssl_.get());
-  require(BIO_write_ex(arrived, sealed.data(), sealed.size(), &size) == 1);
+  // After a failure, OpenSSL reads no more.
+  wire_.arrived = sealed;
   if (!ready_) {
     const std::shared_lock lock(setting_up);
     shake_hands();
   }
   std::array<std::byte, SSL3_RT_MAX_PLAIN_LENGTH> record;
-  while (ready_ && BIO_ctrl_pending(arrived) > 0) {
-    ERR_clear_error();
+  for (std::size_t size = 0; ready_ && !wire_.arrived.empty();) {
+    // To clear no error takes longer than to decrypt a short message.
+    if (ERR_peek_error() != 0) ERR_clear_error();
     if (SSL_read_ex(ssl_.get(), record.data(), record.size(), &size) == 1) {
       put_bytes(plain, View(record).first(size));
     } else if (SSL_get_error(ssl_.get(), 0) != SSL_ERROR_WANT_READ) {
@@ -211,16 +249,16 @@ void Tls::decrypt(View sealed, Bytes& plain) {
 }
 
 void Tls::encrypt(View plain, Bytes& sealed) {
+  put_bytes(sealed, std::exchange(unasked_, {}));
+  if (plain.empty()) return;
   const OpenSslUse use;
   use.require();
   std::size_t size = 0;
-  if (!plain.empty() && SSL_write_ex(ssl_.get(), plain.data(), plain.size(), &size) != 1) {
-    // The connection has failed already, or this end is out of memory.
-    fail(Errc::unavailable, "TLS cannot send: ", take_reason());
-  }
-  BIO* const leaving = SSL_get_wbio(ssl_.get());
-  size = BIO_ctrl_pending(leaving);
-  if (size > 0) BIO_read_ex(leaving, extend(sealed, size), size, &size);
+  wire_.leaving = &sealed;
+  const bool written = SSL_write_ex(ssl_.get(), plain.data(), plain.size(), &size) == 1;
+  wire_.leaving = &unasked_;
+  // The connection has failed already, or this end is out of memory.
+  if (!written) fail(Errc::unavailable, "TLS cannot send: ", take_reason());
 }
 
 }  // namespace fablock::detail::word

@@ -28,10 +28,18 @@ class Tls {
   // Appends to `sealed` what the handshake has to say, and then `plain`, which must be empty until ready().
   void encrypt(View plain, Bytes& sealed);
 
+  // OpenSSL reads and writes the caller's own buffers through this, which spares each byte a copy.
+  struct Wire {
+    View arrived;
+    Bytes* leaving;
+  };
+
  private:
   void shake_hands();
 
   Key key_;
+  Bytes unasked_;  // What OpenSSL has written outside encrypt().
+  Wire wire_{{}, &unasked_};
   std::unique_ptr<ssl_st, void (*)(ssl_st*)> ssl_;
   bool ready_ = false;
 };

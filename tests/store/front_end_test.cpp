@@ -184,6 +184,26 @@ TEST_F(Leader, LogsAStewardsWritesWithoutTheirPaddingAndNoiseAsItIs) {
   }
 }
 
+TEST_F(Leader, SeldomTriesToCompressNoiseAndSoonNoticesItsEnd) {
+  const ConnectionId steward = attach(identity(Role::peer, detail::office_seat(1)));
+  std::mt19937_64 chance(1);
+  Bytes noise(2048);
+  for (std::byte& byte : noise) byte = static_cast<std::byte>(chance());
+  std::uint64_t number = 0;
+  const auto is_compressed = [&](const Bytes& bytes) {
+    ++number;
+    say(steward, run(number, {writing(kData, bytes)}, number - 1));
+    const std::size_t logged = consensus.proposed.at(0).payload->size();
+    consensus.commit_all();
+    return logged < bytes.size();
+  };
+  while (number < 300) ASSERT_FALSE(is_compressed(noise));
+  const Bytes plain = filled(noise.size(), 1);
+  while (!is_compressed(plain)) ASSERT_LE(number, 300 + 32);
+  EXPECT_GT(number, 301) << "it went on trying every entry";
+  EXPECT_TRUE(is_compressed(plain));
+}
+
 TEST_F(Leader, LogsARunOnceThoughItIsSentAgainBeforeAndAfterItsCommit) {
   const Bytes request = run(1, {pinned_look, writing(kData, ones)});
   const ConnectionId first = attach(identity(Role::peer)), second = attach(identity(Role::peer));

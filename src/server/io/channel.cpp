@@ -231,7 +231,7 @@ Result<bool> Channel::write_some() {
     if (!callee_screen_) sending_.refill_from(outbox_);
     framed_bytes_ += sending_.bytes();
     lock.unlock();
-    while (const std::optional<View> message = sending_.pop()) framing_.send(*message);
+    framing_.send_framed(sending_.pop_all());
     const View output = open_ ? framing_.output() : View();
     const std::size_t size = output.empty() ? 0 : put_on_wire(output);
     if (size > 0) framing_.sent(size);

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <optional>
+#include <utility>
 
 #include "wire/framing.hpp"
 
@@ -24,6 +25,9 @@ class MessageQueue {
     return message;
   }
 
+  // All of them at once, as Framing::send_framed() takes them.
+  word::View pop_all() { return word::View(buffer_).subspan(std::exchange(popped_, buffer_.size())); }
+
   std::size_t bytes() const { return buffer_.size() - popped_; }
 
   // Drops its own messages, and takes all of the other's.
@@ -38,7 +42,7 @@ class MessageQueue {
   }
 
  private:
-  using Length = std::uint32_t;
+  using Length = word::Framing::Length;
 
   word::Bytes buffer_;
   std::size_t popped_ = 0;
