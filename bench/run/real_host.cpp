@@ -22,6 +22,7 @@ namespace {
 
 constexpr std::uint64_t kWarmAtOnce = 256 << 10;
 constexpr std::uint64_t kWarmBesideLoad = 32 << 10;
+constexpr Duration kWarmingTurn = std::chrono::microseconds(500);
 constexpr std::size_t kMostSpinnersOnACore = 8;
 // A sleeper may wake this late, so the end of a long wait is spun too.
 constexpr Duration kLongestSpin = std::chrono::milliseconds(3);
@@ -119,7 +120,7 @@ class RealHost final : public Host {
     for (std::uint64_t done = 0; done < steps; ++done) {
       const std::uint64_t at = (done + steps * peer_ / settings_.peers) % steps * step;
       populate(entry.extent.address + at, std::min(step, entry.extent.size - at));
-      if (board_.loading()) std::this_thread::yield();
+      if (board_.loading()) end_long_turn();
     }
   }
 
@@ -158,6 +159,14 @@ class RealHost final : public Host {
   Witness witness;
 
  private:
+  // Beside a busy program, a yield after each of thousands of steps would cost a time slice each.
+  void end_long_turn() {
+    thread_local constinit Time turn_began{};
+    if (now() - turn_began < kWarmingTurn) return;
+    platform_.step_aside();
+    turn_began = now();
+  }
+
   void populate(detail::Address address, std::size_t size) const {
     mapped_->file().region(address, size, detail::Intent::write);
   }
