@@ -806,7 +806,6 @@ The first is only partly fixed.
 - [cluster-starts-command-before-leader](cluster-starts-command-before-leader.md)
 - [connection-fenced-for-good-by-flow-control](connection-fenced-for-good-by-flow-control.md)
 - [containers-restore-shuts-out-original](containers-restore-shuts-out-original.md)
-- [crowd-of-waiters-stalls-column](crowd-of-waiters-stalls-column.md)
 - [dead-guard-fences-restored-copy](dead-guard-fences-restored-copy.md)
 - [dead-holder-waits-for-stripe](dead-holder-waits-for-stripe.md)
 - [flipped-plain-byte-passes-check](flipped-plain-byte-passes-check.md)
@@ -984,6 +983,7 @@ The first is only partly fixed.
 - [continued-frozen-job-runs-when-keeper-is-killed](continued-frozen-job-runs-when-keeper-is-killed.md)
 - [copied-record-passes-for-damage](copied-record-passes-for-damage.md)
 - [creation-in-outage-keeps-catalogue](creation-in-outage-keeps-catalogue.md)
+- [crowd-of-waiters-stalls-column](crowd-of-waiters-stalls-column.md)
 - [ctrl-c-just-after-a-look-acts-late](ctrl-c-just-after-a-look-acts-late.md)
 - [cut-off-leader-hangs](cut-off-leader-hangs.md)
 - [cut-off-timekeeper-keeps-old-rows](cut-off-timekeeper-keeps-old-rows.md)

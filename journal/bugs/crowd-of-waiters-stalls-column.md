@@ -1,6 +1,6 @@
 # crowd-of-waiters-stalls-column
 
-State: open. No fix has been tried.
+State: fixed.
 
 Found by a model that tested the core.
 
@@ -8,6 +8,6 @@ Found by a model that tested the core.
 
 **Cause, by reading.** A waiter on memory looks at the record every 30 µs to 1 ms, however many wait. So a long queue takes every core, and each heir waits for one.
 
-**A fix to try.** Let naps grow with the seats ahead of the cursor, as they do over a network. The trap is that a waiter which has rung may be granted the domain out of turn, so a long nap must come only after its ring has gone stale.
+**Fix.** Naps grow with the seats ahead of the cursor, and stewards come once a submitted row has been passed for 100 ms. The naps alone did not carry the load. [waiting-on-memory.md](../waiting-on-memory.md) has the figures.
 
-**Test.** `LongQueue.CrowdOfWaitersStallsColumn`, an expected failure. It shows the supposed cause, and not the stall, since the simulator gives every thread a core.
+**Test.** `LongQueue.WaitersFarFromTheFrontLookSeldom` and `StewardsOnMemory.ComeForAHotColumnAmongColdOnes`. They show the causes, and not the stall, since the simulator gives every thread a core.

@@ -1,4 +1,5 @@
-// A caller's thread is scheduled after a wait as it was before, whatever the kernel makes of the library's calls.
+// A caller's thread is scheduled after a wait as it was before, whatever the kernel makes of the library's
+// calls.
 #include "platform/slice.hpp"
 
 #include <gtest/gtest.h>

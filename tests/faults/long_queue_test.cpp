@@ -1,6 +1,4 @@
 // What a long queue of waiters on memory costs the machine.
-#include <gtest/gtest-spi.h>
-
 #include "tests/faults/trio.hpp"
 
 namespace fablock::test {
@@ -21,11 +19,25 @@ int looks_of_one_among(std::uint32_t waiters) {
   return looks;
 }
 
-TEST(LongQueue, CrowdOfWaitersStallsColumn) {
+TEST(LongQueue, WaitersFarFromTheFrontLookSeldom) {
   if (kSanitized) GTEST_SKIP() << "too slow under a sanitizer";
   const int among_few = looks_of_one_among(4), among_many = looks_of_one_among(130);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(among_many, among_few / 4), "among_many");
-  EXPECT_LT(among_many, 2 * among_few) << "a known issue has become worse";
+  EXPECT_LT(among_many, among_few / 4);
+}
+
+// The seats between it and the cursor are idle, so nobody else will use the domain meanwhile.
+TEST(LongQueue, LoneWaiterInAFarSeatLosesLittleByItsSleep) {
+  Cluster cluster({.seats = 64, .world = kSteady});
+  const std::vector<Peer*> peers = cluster.join_many(64);
+  for (const Duration hold : {1100us, 1500us, 2000us, 3000us, 5000us}) {
+    Guard held = peers.front()->lock();
+    Asking asking = cluster.queue(*peers.back());
+    cluster.world.run_for(hold);
+    const detail::Time released = cluster.world.now();
+    held.unlock().value();
+    const Guard guard = asking.get().value();
+    EXPECT_LT(cluster.world.now() - released, hold / 7);
+  }
 }
 
 }  // namespace

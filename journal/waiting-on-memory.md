@@ -1,0 +1,101 @@
+# Waiting on memory, beside busy programs and in crowds
+
+## The problem
+
+Query workers are busy programs, and they share their cores with the peers. Release 0.5.0 (bdf3a155) collapsed in three ways.
+
+| Load | 0.5.0 |
+|---|---|
+| (a) `lock` beside 32 busy programs, of 400,000 a second | 185,000 to 265,000, with a p99 of 2 to 3.5 s |
+| (b) 200 peers, one column, 8 cores, 10,000 rows a second | 2,000, with a p99 of 7 s, and 6 to 11 healthy peers revoked |
+| (c) 256 peers, 16,384 columns, 400,000 rows a second | 102,000, with a p99 of 5 s |
+
+Rates below are thousands a second, with the p99 in ms in brackets. *Large* figures are from a 32-core virtual machine that ran nothing else, and *small* ones from 6 cores. Runs took 1 to 3 s, and a lone figure is one run.
+[convoys.md](convoys.md) and [short-queues.md](short-queues.md) have the earlier work. The lock's protocol is unchanged.
+
+## Where the time went
+
+A prototype put a clock on each lock.
+
+| For `lock`, an append and an unlock, large | Idle | Beside busy programs | With the prototype's changes |
+|---|---|---|---|
+| Acquiring, µs | 14 | 38 | 9 |
+| Holding | 11.8 | 10.2 | 7.2 |
+| Off the core, after the release | 16 | **194** | 40 |
+| The hottest lock: its holder is off its core | 0.2% | 1.2% | 0.1% |
+| Its heir is off its core | 16% | 14% | 1.5% |
+| It is free | 41% | **63%** | 69% |
+
+By calculation, a call's 11 accesses cost 6.6 µs, and a hot hand-over's 7 cost 4.2, which allows 2.2 M/s. The hold and hand-over as they are allow 1.05 M/s. With no lock at all, the p99 beside busy programs is 6.4 ms.
+
+We had always blamed late heirs for (a). But the lock stood free while peers were seconds behind. Linux 7.3 charges `sched_yield` as the rest of a 2.8 ms slice, and the library yielded after each millisecond. By calculation that leaves a peer 12% of its core, which is just what it needs. Late heirs only tipped it over.
+
+In (b), holds took 90% of the lock's time, and tens of milliseconds each. We infer that the holder waited for its core among 40 pollers. In (b) and (c) no steward came, because a starving column makes no commit that could be late.
+
+## Each change by itself, in the prototype
+
+*Alone* is a small, overloaded load: `--api lock --peers 15 --domains 40 --busy 7 --rate 220000 --steal 1`. The other columns are (a).
+
+| Change | Alone | Added in turn | All but this |
+|---|---|---|---|
+| None | 61-89 | 167-180 (2,055-2,324) | |
+| [Watching the path](watching-the-path.md), which was not kept | 74-101 | 207-330 (583-1,644) | 396-397 (19-50) |
+| *Stepping aside*: on a crowded core, a `SCHED_BATCH` sleep replaces each yield | 113-126 | 318-366 (351-700) | 355-396 (41-272) |
+| A napping waiter has a slice of 100 µs | 87-102 | 396 (10-75) | 382-398 (14-39) |
+| The *jam word* names a stalled lock, whose users then wait after their unlocks | 77-97 | | 397 (25) |
+| Waiters far from the cursor sleep | 74-87 | | |
+| All, and stewards come once others have passed a row for 100 ms | 136-180 | 398 (15-29) | |
+
+| Other loads | Before | One change | All |
+|---|---|---|---|
+| `lock`, 5% stolen | 320 (996) | Without the jam word: 379-389 (116-184) | 394-399 (18-33) |
+| The same beside busy programs | 134 (2,861) | Without the jam word: 301 (778) | 397 (95) |
+| (b), small | 1.5-8.2 (1,430-9,529) | Far sleepers: 7.2-7.6 (1,141-1,518). Stewards: 10 (160-167) | 10 (89-142) |
+| They lock instead, and a holder pauses for 30 ms | 7.0-7.9 (893-1,317), 19-30 revoked | Far sleepers: 10 (56-69) | 10 (73-92), none revoked |
+| (c) | 102 (4,983) | | 398 (5.6), and 398 (5.8) with 65,536 columns |
+
+## What failed in the prototype
+
+- **Always using stewards above 8 waiting columns** cures (c) too. But it fires on the idle headline load, whose median goes from 0.03 to 0.68 ms. An age of 20 ms does the same, and 50 ms fires at 1 M/s.
+- **Dropping the back-off** is best beside busy programs, at 590 in overload. It collapses under steal, to 267-289, and among 200 peers.
+- **Shorter naps, a permanent short slice, and turns of 2 ms** were no better, and often worse.
+- **A real-time priority for waiters** held 398 (22), but needs a privilege.
+
+## What differs from the prototype, and why
+
+| The prototype | Its fault | As built |
+|---|---|---|
+| The short slice lasted from the first nap until after the unlock | The caller's code ran on it, and so would any thread that it started. A guard that moved to another thread never put it back | It lasts for one sleep. The next unlock still gives up the core |
+| The old slice was written back | The kernel then took it for the program's own choice | The kernel's choice is tried first, and remembered |
+| Every crowded thread stepped aside | A lone peer beside a busy program lost 14% | Only one whose peer has met a rival in the last second. Where the policy cannot be changed, it yields as before |
+| A far waiter slept for its whole distance, and took its name out of the bell | The seats ahead may be idle. By calculation, a lone waiter among 256 peers would sleep for 10 ms beside a free lock | It sleeps for at most an eighth of its wait so far, and leaves the bell alone |
+| Every unlock read the jam word | 0.8 µs for each | Only among more than 8 peers, after a rival, and for a thread that locks in quick succession |
+| One use of a domain in the last 32 holds made a thread stay away | With some holds of 4 ms, the usual unlock took 0.23 ms. Among 200 peers the p99 doubled | It takes two, each within 1 ms of the lock before. A caller that only tries never stays |
+
+Two tests that we had not written found faults in the jam word, and both stand unchanged.
+
+- `LeavingTheQueue.AppendAmongShortHoldsIsPassedMoreThanNTimes` saw 57 grants during one append, where it allows 18. Holds of 500 µs kept the queue full for ever, and the appender stayed away for 20 ms after each commit. Our first rule had left a thread's wait out of the time between its locks. Now the wait counts, and a stay that runs out makes the thread forget its habits.
+- `ShortcutOut.AfterContentionTheDomainIsSoonAsCheapAsEver` saw a third access in an unlock among three peers. So few peers cannot form a convoy, so they now neither write the word nor read it.
+
+The word is `catalogue(63)`, which no format has used. Any value is sound, so the fingerprint did not change.
+
+The simulator's `busy_slice` puts a busy program beside each of a program's threads. A yield then costs a slice, and half of all sleeps end late unless the slice is short. There a peer gets 25% of its core by yields, and over 40% by stepping aside. That is a model of what we measured, and no evidence of its own.
+
+## Restarted workers
+
+`scripts/demo` committed 341,000 of its 400,000 rows a second. We suspected the joining, or the opening of 4,096 columns. It was the benchmark itself. A restarted peer faults its pages in before it takes up its load, and it yielded after each of over 4,096 steps, at a slice each.
+It now steps aside once in 0.5 ms. This is one run each, of 8 s with four restarts: 8 peers beside 4 busy programs, on 4 cores of a crowded machine.
+
+| | Joining | Opening the columns | Faulting pages in | Rate, of 20 |
+|---|---|---|---|---|
+| A yield at each step | 14 ms | 133 ms | **5.7 s, and not all had finished** | 14.9 |
+| Stepping aside | 12 ms | 130 ms | 24 ms | 19.8 |
+
+So the demo's gain is none of the library's, and its rate cannot be compared with that of 0.5.0.
+
+## Tests that changed
+
+| Test | Change |
+|---|---|
+| `StewardsOnMemory.DoNotComeForAHotColumnAmongColdOnes` | It was an expected failure, and is now `ComeForAHotColumnAmongColdOnes`, with the same limit of 100 ms. It no longer asks for stewards itself, and checks that each row was committed. Its phases are 0.6 and 0.4 s in place of 1 s each, because the column now fills up sooner than that |
+| `LongQueue.CrowdOfWaitersStallsColumn` | It was an expected failure, and is now `WaitersFarFromTheFrontLookSeldom`, with the same limit |
