@@ -43,6 +43,17 @@ def test_the_real_word_servers_run_in_virtual_time(bench, api):
     assert report["commit_p50_us"] > 1000
 
 
+def test_a_rows_phases_add_up_to_its_wait_and_show_the_round_trips(bench):
+    report = bench.report("--peers 16 --domains 64 --rate 20000 --seconds 0.3 --warm-up 0.3 --api submit "
+                          "--mirrors 3 --round-trip-us 2000")
+    phases = report["phases_at_p50_us"]
+    assert list(phases) == ["queued", "sent", "judged", "committed", "answered"]
+    assert sum(phases.values()) == pytest.approx(report["commit_p50_us"], rel=0.15)
+    assert phases["sent"] == pytest.approx(1000, rel=0.5)
+    assert phases["committed"] > 2000
+    assert report["stripes_p99_us"] == [pytest.approx(report["commit_p99_us"], rel=0.25)]
+
+
 @pytest.mark.parametrize("flags", ["", "--durable"])
 def test_every_fault_of_a_mirror_costs_only_time(bench, flags):
     report = bench.report(f"--peers 4 --domains 8 --rate 500 --seconds 5 --api submit --mirrors 3 {flags} "

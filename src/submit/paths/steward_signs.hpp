@@ -24,6 +24,7 @@ class StewardSigns {
 
   // Empty until a steward has said.
   std::optional<std::uint32_t> senders() const { return senders_; }
+  StewardTimes times() const { return times_; }
   // Whether a sender that gets no verdicts should look at the office. A steward that beats is only slow, and
   // a crowd of watchers would make it slower. When one falls silent, a few senders look at once, and their
   // number doubles until all do.
@@ -40,6 +41,7 @@ class StewardSigns {
   Time look_from_{}, next_read_ = Time::min();
   std::optional<std::uint32_t> senders_;
   RingHoles holes_;
+  StewardTimes times_;
 };
 
 }  // namespace fablock::detail
