@@ -120,12 +120,23 @@ TEST_F(CrowdOfSenders, RowsAndAppendsWaitForTheOfficeThroughAHold) {
   start_sending();
   {
     const Guard guard = scene.owner.table.find("hot")->lock().value();
-    world.run_for(300ms);
+    world.run_for(200ms);
   }
   world.run_for(200ms);
   expect_each_row_once_and_in_order();
   EXPECT_EQ(grants_for_rows, 0);
-  EXPECT_LT(longest, 450ms);
+  EXPECT_LT(longest, 350ms);
+}
+
+TEST_F(CrowdOfSenders, OneSenderGoesToALockThatStandsStill) {
+  start_sending();
+  {
+    const Guard guard = scene.owner.table.find("hot")->lock().value();
+    world.run_for(450ms);
+  }
+  world.run_for(200ms);
+  expect_each_row_once_and_in_order();
+  EXPECT_EQ(grants_for_rows, 1);
 }
 
 TEST_F(CrowdOfSenders, TheOfficeComesBackToAColumnThatIsLockedOften) {
