@@ -28,4 +28,6 @@ It costs one more read for each grant of a column on a disk, and a sync under th
 
 **Older cuts.** The head line has only three cuts, so later deaths hid the one that mattered. The restore now reads the spilled ones too, as far back as none is missing. That keeps the trap above shut: a cut that the restore has forgotten is a missing link. The test has a case with eight later deaths.
 
-**What is left.** A dead writer's rows are not erased, so that no reclaim waits for the disk. They come back unnamed if their cut has left the head line, and the disk also lacks the page to which it was spilled, or the region has no room for one. So can a draft that a truncation has zeroed, with no sync, before the next row. The first is the test's expected failure, and the last was found by reading. Syncing that page before the head line forgets the cut would cure the first, but would put a sync into a reclaim.
+**A spilled cut is synced** before the head line forgets it, or the disk could have that line without the spill. That puts a sync into a reclaim, but only on a disk, and from a column's fourth death on. `DeadWritersRowReturnsOnceItsCutHasLeftTheHeadLine` is the test.
+
+**What is left.** A dead writer's rows are not erased. They come back unnamed if their cut has left the head line, and the region had no room to spill it. The test's expected failure stands for that, by taking the spilled page away. By reading, a draft that a truncation has zeroed, with no sync, can also come back before the next row.

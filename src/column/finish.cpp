@@ -3,6 +3,7 @@
 #include "catalogue/writer.hpp"
 #include "column/owner.hpp"
 #include "column/redo.hpp"
+#include "column/saving.hpp"
 
 namespace fablock::detail {
 
@@ -58,13 +59,16 @@ void Owner::finish_redo(Time deadline) {
   const Redo redo = own_redo();
   const bool committed = is_committed(ring, redo);
   holding_.peer().platform().mark(committed ? "redo.replayed" : "redo.dropped", ring.entry.index);
+  if (committed) save_lines(ring, redo.decider != 0 ? redo.decider : ring.entry.index);  // (R5)
   const Eraser erase = committed ? apply(redo) : nullptr;
+  if (committed) save_domain(ring);
   const auto end = [&] {
     end_redo(redo, committed ? redo.bounds.tail : 0);
     ring.fabric.complete();
   };
   if (redo.decider == 0) end();
   if (redo.decider != 0) with_catalogue(holding_.tenure().locks, deadline, [&](Hold&) { end(); });  // (R4)
+  save_lines(ring, ring.entry.index);
   if (erase) erase();
 }
 

@@ -10,6 +10,9 @@
 //   R3  A record leaves Phase::redo only after the redo has been applied, or is known never to be committed.
 //   R4  After the hold that prepared a domain, it leaves Phase::redo only under the catalogue's lock. So a
 //       promise, which is delivered under that lock, never meets a later owner's write of the same line.
+//   R5  By path on a disk, a transaction that truncates or writes plain bytes keeps that order on the disk
+//   too,
+//       and nothing is done about its commit until the disk has that. See saving.hpp.
 #pragma once
 
 #include "column/promise.hpp"

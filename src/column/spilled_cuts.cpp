@@ -4,6 +4,7 @@
 
 #include "catalogue/redo_space.hpp"
 #include "column/redo.hpp"
+#include "column/saving.hpp"
 #include "fabric/lines.hpp"
 #include "platform/hash.hpp"
 #include "region/checked_word.hpp"
@@ -74,6 +75,9 @@ void spill_cut(const Ring& ring, const SpilledCut& spilled) {
   const Result<> done = attempt([&] {
     Spill(ring).add(spilled);
     ring.fabric.complete();
+    // Or a loss of power could keep the head line that has forgotten the cut, and not this.
+    const AddressRange kept = Spill(ring).in_use();
+    if (ring.pool != nullptr) save_extent(ring, {kept.begin, kept.end - kept.begin});
   });
   if (!done.is(Errc::no_space) && !done.is(Errc::corrupt)) done.value();
 }

@@ -5,6 +5,7 @@
 #include "column/commit.hpp"
 #include "column/erasure.hpp"
 #include "column/redo.hpp"
+#include "column/saving.hpp"
 #include "fabric/order.hpp"
 #include "platform/memory.hpp"
 #include "raw/plain.hpp"
@@ -108,6 +109,9 @@ class Commit {
       if (admit(party)) parties_.push_back(std::move(party));
     }
     if (parties_.size() <= 1 && only_truncates()) return;
+    // Rows alone need no sync, since their links show a restore which part is missing.
+    saves_ =
+        std::ranges::any_of(parties_, [](const Party& one) { return one.has_redo && one.holding->on_disk; });
     choose_decider();
     for (Party& party : parties_) {
       if (!party.share->rows.empty()) columns_.push_back(&party);
@@ -234,10 +238,18 @@ class Commit {
     }
     decider().holding->fabric().fence();
     for (const Party* column : columns_) write_rows(*column);
+    // The disk may still have an earlier transaction's Phase::redo, so this comes before the areas.
+    save(parties_, [](const Party& party) {
+      save_entry(party.owner().ring);
+      save_domain(party.owner().ring);
+    });
     for (Party& party : parties_) {
       if (party.has_redo) write_redo(party);
     }
     decider().holding->fabric().fence();  // (R1)
+    save(parties_, [](const Party& party) {
+      if (party.has_redo) save_extent(party.owner().ring, party.owner().memory.redo_area);
+    });
 
     for (const Party& follower : followers()) {
       const bool is_far = stripe_of(*follower.share->guard) != stripe_of(*decider().share->guard);
@@ -246,6 +258,9 @@ class Commit {
       in_doubt_ = true;
       follower.owner().post_phase(follower.has_redo ? Phase::redo : Phase::writing);  // (R2)
     }
+    save(followers(), [](const Party& follower) {
+      if (follower.has_redo) save_record(follower);
+    });
     decider().catch_up();
   }
 
@@ -262,6 +277,7 @@ class Commit {
     note_first_row();
     receipt_.outcome = Outcome::unknown;
     decider().owner().post_phase(decider().has_redo ? Phase::redo : Phase::none, decider().redo.bounds.tail);
+    if (saves_) save_record(decider());
     // Over a network the rest travels with the commit, and lands only after it.
     if (!decider().holding->tenure().member->pool.costs().network) {
       fabric.complete();
@@ -272,12 +288,21 @@ class Commit {
     for (Party& party : parties_) {
       party.catch_up();
       if (party.has_redo) party.erase = party.owner().apply(party.redo);
+      if (party.has_redo && saves_) save_domain(party.owner().ring);
       party.owner().end_redo(party.redo, party.redo.bounds.tail);
+      if (saves_) save_record(party);
     }
     for (const Party& party : parties_) {
       if (party.erase) party.erase();
     }
   }
+
+  // (R5)
+  void save(std::span<const Party> parties, void (*part)(const Party&)) const {
+    if (saves_) std::ranges::for_each(parties, part);
+  }
+
+  static void save_record(const Party& party) { save_lines(party.owner().ring, party.entry().index); }
 
   void write_rows(const Party& column) const {
     column.catch_up();
@@ -318,6 +343,7 @@ class Commit {
   std::vector<Party> parties_;
   std::vector<Party*> columns_;  // Those that gain rows.
   bool in_doubt_ = false;        // Records have changed, so a failure leaves the rest to the next owners.
+  bool saves_ = false;           // Each step waits for the disk.
   Receipt receipt_;
 };
 

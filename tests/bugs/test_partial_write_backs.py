@@ -5,7 +5,7 @@ import pathlib
 import fablock
 import pytest
 
-from known import known_bug, promised
+from known import promised
 from peers import Peer
 from volumes import BLOCK, Volume, needs_volumes
 
@@ -85,9 +85,7 @@ def test_full_restored_column_overwrites_confirmed_rows(scene):
     promised(found == confirmed and len(found) > 200, f"{len(found)} of {len(confirmed)} rows are there")
 
 
-@known_bug(steady=False)
 def test_power_loss_halves_transaction_unnamed(scene):
-    """It does not show if the kernel writes back more by itself."""
     outage = Outage(scene, """
         table.column("inbox", 65536).append(b"ORDER")
         table.column("done", 65536).append(b"EARLIER")
@@ -98,4 +96,4 @@ def test_power_loss_halves_transaction_unnamed(scene):
     """)
     table = outage.strike(0, min(map(outage.page_of, (b"ORDER", b"EARLIER"))) + BLOCK)
     rows = [bytes(row) for name in ("inbox", "done") for row in table.column(name).read(skip_damage=True)]
-    promised(rows.count(b"ORDER") == 1 or "inbox" in outage.report or "done" in outage.report, rows)
+    promised(rows.count(b"ORDER") == 1, rows)

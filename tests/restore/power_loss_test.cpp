@@ -120,6 +120,32 @@ TEST_F(PowerLossAfterADeath, DeadWritersRowReturnsWhereRecordEndsAPage) {
   });
 }
 
+TEST_F(PowerLossAfterADeath, DeadWritersRowReturnsOnceItsCutHasLeftTheHeadLine) {
+  const auto die_with_a_draft = [&](std::string_view row) {
+    Child writer([&] {
+      Guard guard = column("events").domain().lock().value();
+      const Draft draft(guard, bytes(row));
+      return draft.error() ? 1 : raise(SIGKILL);
+    });
+    ASSERT_EQ(writer.wait(), 128 + SIGKILL);
+    open().domain("events")->lock()->unlock().value();  // This table finds that the writer has died.
+  };
+  column("events").append(bytes("first")).value();
+  ASSERT_FALSE(record_ends_a_page("events"));
+  die_with_a_draft("never");
+  UnsyncedDisk disk(*this);
+  for (int deaths = 0; deaths < 5; ++deaths) {
+    Column(disk.open().domain("events").value()).append(bytes("next!")).value();
+    die_with_a_draft("later");
+  }
+  disk.note_pages();
+  disk.lose_power(100, [&] {
+    std::ignore = restore();
+    const ColumnReader events = ColumnReader::open(path(), "events").value();
+    ASSERT_THAT(texts_of(events, {.skip_damage = true}), testing::Not(testing::Contains("never")));
+  });
+}
+
 TEST_F(PowerLoss, LeavesNoSourceThatOpensAtAnOffsetWhichIsNotListed) {
   column("events", 2 * kPage).append(bytes("first")).value();
   UnsyncedDisk disk(*this, "events");

@@ -28,6 +28,12 @@ class UnsyncedDisk {
     note_pages();
   }
 
+  // Here any page may go back.
+  explicit UnsyncedDisk(const Rig& rig) : rig_(rig) {
+    for (detail::Address at = 0; at < rig.layout.stripe_bytes(); at += Rig::kPage) pages_[at];
+    note_pages();
+  }
+
   // A table whose syncs reach this disk.
   Table open() {
     const auto watched = std::make_shared<Watched>(detail::open_pool(rig_.path(), {}), *this);
@@ -37,11 +43,15 @@ class UnsyncedDisk {
   // The kernel may write any page as it is now, and the power may go.
   void note_pages() {
     const std::scoped_lock lock(mutex_);
+    const Page all = rig_.copy_stripe().second;
     for (auto& [address, versions] : pages_) {
-      versions.push_back(std::make_shared<Page>(rig_.copy(address, Rig::kPage).second));
+      const auto page = all.begin() + static_cast<std::ptrdiff_t>(address);
+      versions.push_back(std::make_shared<Page>(page, page + Rig::kPage));
     }
     moments_.push_back(pages_);
   }
+  // It is called at the start of each sync, and may throw.
+  std::function<void()> before_sync = [] {};
   // The kernel has written every page.
   void write_back() { sync({0, rig_.layout.stripe_bytes()}); }
 
@@ -50,11 +60,12 @@ class UnsyncedDisk {
     const Rig::Copy last = rig_.copy_stripe();
     std::mt19937 chance(times);
     for (int time = 0; time < times && !testing::Test::HasFailure(); ++time) {
-      rig_.put_back(last);
+      Rig::Copy mixture = last;
       for (const auto& [address, versions] : moments_[time * moments_.size() / times]) {
         const std::array<std::size_t, 3> choices{0, versions.size() - 1, chance() % versions.size()};
-        rig_.put_back({address, *versions[choices[chance() % choices.size()]]});
+        std::ranges::copy(*versions[choices[chance() % choices.size()]], &mixture.second[address]);
       }
+      rig_.put_back(mixture);
       SCOPED_TRACE(time);
       judge();
     }
@@ -78,6 +89,7 @@ class UnsyncedDisk {
   void sync(detail::AddressRange range) {
     const std::scoped_lock lock(mutex_);
     note_pages();
+    before_sync();
     for (auto& [address, versions] : pages_) {
       if (address < range.end && range.begin < address + Rig::kPage) versions = {versions.back()};
     }
