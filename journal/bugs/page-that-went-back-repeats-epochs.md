@@ -31,4 +31,7 @@ Found by a model that ran the journal's own list of known losses.
 
 Only a second copy of each record, on another page and written before each grant and receipt, would make those differ. The table has no room for one, and both pages can go back. `test_page_that_went_back_repeats_epochs_of_a_domain_with_no_rows` is the expected failure.
 
-**What is left, and could be told.** A bare lock does not look if the page is from before the column's first row, since that read would take a page of memory for every unused domain. After a restart neither does an append notice such a page, since its grant has skipped to the floor before it looks. For the same reason, a single hold that directly followed an office's is missed then: the slots of a record that an office has let go are not trusted. These two were found by reading. A grant that said which epoch it had skipped from would cure both.
+**Before the first row, and after an office.** Two cases were left that could be told, and both are now fixed.
+
+- A lock did not look past the tail of a domain with no rows, since that read would take a page of memory for every unused domain. On a disk, a life that opens one now asks the file system whether its first line was ever written, and looks if it was. That costs one `lseek`. `test_page_from_before_the_first_row_passes_a_lock` is the test.
+- The slots of a record that an office has let go are not trusted, so after a restart the loss of the next hold was missed. A grant now says which epoch it has skipped from. Rows of that epoch cannot exist yet, so the rule is the same as with no restart, and the look at the slots that is described above has been deleted. `test_page_that_went_back_passes_after_a_restart` covers the new rule, though not after an office.

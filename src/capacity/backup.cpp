@@ -397,7 +397,7 @@ class Backup {
         Owner(holding).repair(deadline_);
       });
       if (!repaired.is(Errc::corrupt)) repaired.value();
-      const auto [epoch, dirty, cargo] = holding.hold().grant();
+      const auto [epoch, dirty, cargo, skipped_from] = holding.hold().grant();
       if (dirty) holding.fabric().complete();
       const DomainEntry& entry = holding.entry();
       if (!repaired || found.value != tail_of(cargo)) return copier_.copy(entry.index, epoch);

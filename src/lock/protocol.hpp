@@ -17,6 +17,7 @@ struct Grant {
   Epoch epoch = 0;
   bool dirty = false;
   Cargo cargo{};
+  Epoch skipped_from = 0;  // If it skipped to Call::floor, the epoch that it would have had.
 };
 
 // A visitor that only looks goes away once this many grants have passed it.

@@ -30,12 +30,11 @@ Holding::Holding(std::shared_ptr<Peer> peer, std::shared_ptr<Tenure> tenure, Dom
   head_is_current_in = record.holder_epoch();
   note_annex(head_at_open);
   adopt_clock_floor(tenure_->locks);
-  if (tail_of(record.cargo) == entry_.origin) return;
-  first_sound_epoch_ = lost_commits().first_sound_epoch(record);
-  // A grant that skips to the floor would pass for a sound one, so the slots must tell.
-  if (first_sound_epoch_ != 0 && first_sound_epoch_ <= tenure_->locks.floor() &&
-      lost_commits().went_back(record))
-    first_sound_epoch_ = std::numeric_limits<Epoch>::max();
+  // A read of an unused domain would take a page of memory, so there the file system is asked first.
+  const AddressRange start{entry_.extent.address, entry_.extent.address + kLineBytes};
+  const auto was_written = [&] { return tenure_->member->pool.next_written(start).begin < start.end; };
+  if (tail_of(record.cargo) != entry_.origin || (on_disk && entry_.extent.size != 0 && was_written()))
+    first_sound_epoch_ = lost_commits().first_sound_epoch(record);
 }
 
 bool Holding::acquire(Time deadline) { return visit({.deadline = deadline}).grant.has_value(); }
@@ -91,12 +90,13 @@ bool Holding::keep(Hold hold, Time deadline) {
 
 // A read past the tail of a domain with no rows would take a page of memory for every unused one.
 bool Holding::record_went_back(const Grant& grant) {
-  if (grant.epoch < first_sound_epoch_) return true;
+  const Epoch entered_in = grant.skipped_from != 0 ? grant.skipped_from : grant.epoch;
+  if (entered_in < first_sound_epoch_) return true;
   if (!on_disk) return false;
   first_sound_epoch_ = grant.epoch + 1;
   const std::uint64_t tail = tail_of(grant.cargo);
   if (tail == entry_.origin) return false;
-  if (lost_commits().has_rows_past(tail, 0)) return lost_commits().has_rows_past(tail, grant.epoch);
+  if (lost_commits().has_rows_past(tail, 0)) return lost_commits().has_rows_past(tail, entered_in);
   nothing_past_tail_in = grant.epoch;
   return false;
 }

@@ -66,6 +66,25 @@ def test_page_that_went_back_passes_after_a_restart(scene, later_holds):
     assert rows_of(region) == confirmed
 
 
+@pytest.mark.parametrize("restarted", [False, True])
+@pytest.mark.parametrize("later_holds", [1, 5])
+def test_page_from_before_the_first_row_passes_a_lock(scene, later_holds, restarted):
+    region = scene.region(domains=256, size="64M")
+    writer = Peer(scene, region)
+    assert writer.can_lock("events")
+    table = peek(region, TABLE, 1 << 20)
+    page = record_of(region, writer.holding("events")) // PAGE * PAGE
+    writer.run(f"guard.unlock(); [table.column('events').append(b'row') for _ in range({later_holds - 1})]")
+    writer.run("table.close()")
+    overwrite(region, page, table[page - TABLE:][:PAGE])
+    if restarted:
+        empty_the_memory(region)
+    status, said = scene.attempt("run", region, "events", "--", "true")
+    promised(status == 65 and "older than its rows" in said, f"a lock gave {status}: {said}")
+    scene.restore_with_loss(region)
+    assert rows_of(region) == [b"row"] * (later_holds + 1)
+
+
 @pytest.mark.parametrize("later_holds, rows", [(1, "1 row"), (5, "5 rows")])
 def test_check_passes_page_that_went_back(scene, later_holds, rows):
     region, _, _ = region_whose_page_went_back(scene, later_holds)
@@ -159,7 +178,8 @@ def test_offset_stored_ahead_of_a_drop_stays_too_high(scene):
 @pytest.mark.parametrize("later_deaths, loses_cuts",
                          [(0, False), (8, False), (0, True), pytest.param(8, True, marks=known_bug())])
 def test_power_loss_brings_back_dead_writers_row(scene, later_deaths, loses_cuts):
-    """The older cuts lie between the lock table and the rows."""
+    """The older cuts lie between the lock table and the rows. They are synced, so a region lacks them only if it
+    had no room for them."""
     region = scene.region(domains=4, size="16M")
     writer = Peer(scene, region).holding("events")
     record = record_of(region, writer)
