@@ -9,28 +9,44 @@
 #include <cstdlib>
 #include <limits>
 
-// No call says that a thread is being unwound. But glibc notes it in the thread's control block, and
-// publishes the field's place for debuggers: its bits, a count and its offset. Only a static link resolves
-// this name.
-// NOLINTNEXTLINE(bugprone-reserved-identifier,readability-identifier-naming,modernize-avoid-c-arrays)
-extern "C" [[gnu::weak, gnu::visibility("hidden")]] const std::uint32_t _thread_db_pthread_cancelhandling[];
-
 namespace fablock::detail {
 namespace {
 
-constexpr int kExiting = 0x10;
+// No call says that a thread is being unwound. But glibc notes it in a word of the thread's control block.
+constexpr int kCancelDisabled = 0x01, kExiting = 0x10;
 
-const auto* const cancel_handling =
-    _thread_db_pthread_cancelhandling != nullptr
-        ? _thread_db_pthread_cancelhandling
-        : static_cast<const std::uint32_t*>(dlsym(RTLD_DEFAULT, "_thread_db_pthread_cancelhandling"));
-
-bool thread_is_exiting() {
-  if (cancel_handling == nullptr) return false;
+int word_of_this_thread(std::size_t offset) {
   // NOLINTNEXTLINE(performance-no-int-to-ptr): a pthread_t is the block's address.
-  const auto* const field = reinterpret_cast<const int*>(pthread_self() + cancel_handling[2]);
-  return (__atomic_load_n(field, __ATOMIC_RELAXED) & kExiting) != 0;
+  return __atomic_load_n(reinterpret_cast<const int*>(pthread_self() + offset), __ATOMIC_RELAXED);
 }
+
+// The word is the one whose lowest bit follows pthread_setcancelstate(). Gives 0 if none does.
+std::size_t probe_for_cancel_word() {
+  constexpr std::size_t kBytesToSearch = 1024;  // The block is larger on every processor.
+  int state = 0;
+  pthread_setcancelstate(PTHREAD_CANCEL_DISABLE, &state);
+  const auto follows = [](std::size_t offset) {
+    pthread_setcancelstate(PTHREAD_CANCEL_ENABLE, nullptr);
+    const int enabled = word_of_this_thread(offset);
+    pthread_setcancelstate(PTHREAD_CANCEL_DISABLE, nullptr);
+    return (enabled ^ word_of_this_thread(offset)) == kCancelDisabled;
+  };
+  std::size_t offset = 0;
+  while (offset < kBytesToSearch && !follows(offset)) offset += sizeof(int);
+  pthread_setcancelstate(state, nullptr);
+  return offset % kBytesToSearch;
+}
+
+// glibc publishes the word's place for debuggers: its bits, a count and its offset. A static program cannot
+// look that up, and no reference to the private symbol suits every linker.
+std::size_t find_cancel_word() {
+  const void* const published = dlsym(RTLD_DEFAULT, "_thread_db_pthread_cancelhandling");
+  return published != nullptr ? static_cast<const std::uint32_t*>(published)[2] : probe_for_cancel_word();
+}
+
+const std::size_t cancel_word = find_cancel_word();
+
+bool thread_is_exiting() { return cancel_word != 0 && (word_of_this_thread(cancel_word) & kExiting) != 0; }
 
 // What the last walk of this thread's callers has found.
 struct Callers {

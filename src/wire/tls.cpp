@@ -1,5 +1,7 @@
 #include "wire/tls.hpp"
 
+#include <dlfcn.h>
+#include <link.h>
 #include <openssl/err.h>
 #include <openssl/hmac.h>
 #include <openssl/ssl.h>
@@ -116,12 +118,26 @@ int find_key(SSL* ssl, const unsigned char* /*identity*/, std::size_t /*size*/, 
   return session_with_key(ssl, session);
 }
 
+// OpenSSL cannot give back a function that it is to call at the exit. So if this code is in a shared library,
+// dlclose() must leave that loaded.
+[[maybe_unused]] void stay_loaded() {
+  Dl_info place{};
+  void* found = nullptr;
+  if (dladdr1(&setting_up, &place, &found, RTLD_DL_LINKMAP) == 0 || found == nullptr) return;
+  const char* const name =
+      static_cast<const link_map*>(found)->l_name;  // It is empty for the program itself.
+  if (*name != '\0') dlopen(name, RTLD_LAZY | RTLD_NOLOAD | RTLD_NODELETE);
+}
+
 // A table in a static is closed, and a peer's threads still run, while the process exits. So OpenSSL must not
 // be freed then, which only its first caller can ask. If a library was sooner still, it is freed after the
-// statics that are made from here on.
+// statics that are made from here on. OpenSSL 4 frees nothing at the exit.
 [[gnu::constructor(101)]] void keep_openssl_at_exit() {
+#if OPENSSL_VERSION_MAJOR < 4
   OPENSSL_init_crypto(OPENSSL_INIT_NO_ATEXIT, nullptr);
+  stay_loaded();
   OPENSSL_atexit(OpenSslUse::end_all);
+#endif
 }
 
 // Never freed either.
