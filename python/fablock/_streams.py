@@ -75,8 +75,17 @@ class _ExportedIndexes:
                 raise _differing_index(name)
 
 
+def _refuse_objects(frame: Any) -> None:
+    """Polars exports a column of Python objects as their addresses, which pass for binary values."""
+    for name, kind in getattr(frame, "schema", {}).items():
+        if str(kind) == "Object":
+            raise InvalidArgument(f"the Polars column '{name}' holds Python objects: convert them first")
+
+
 def with_index(source: Any) -> object:
     """pandas exports no values for an evenly spaced index, and no name for one that is named as a column."""
+    if "polars" in _makers(source):
+        _refuse_objects(source)
     if "pyarrow" in _makers(source) and hasattr(source, "column"):
         indexes = _ExportedIndexes()
         indexes.add(source)

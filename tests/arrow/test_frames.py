@@ -224,3 +224,13 @@ def test_series_of_structs_loses_its_index(table):
         sales.append(series.set_axis(pandas.Index([1, 7, 3], name="order")))
     sales.append(series)
     assert stored(sales) == {"order": [None] * 3, "cents": [5, 9, 2]}
+
+
+@pytest.mark.parametrize("type_of_column", [pa.binary(), pa.binary(8)])
+def test_polars_objects_are_stored_as_pointers(table, type_of_column):
+    things = table.dataset("things", pa.schema({"thing": type_of_column}))
+    frame = polars.DataFrame({"thing": polars.Series([object(), object()], dtype=polars.Object)})
+    for send in things.append, things.submit:
+        with pytest.raises(errors.InvalidArgument, match="'thing' holds Python objects"):
+            send(frame)
+    assert stored(things) == {"thing": []}
