@@ -5,6 +5,7 @@
 #include <cmath>
 #include <numeric>
 
+#include "column/frame.hpp"
 #include "fablock/column.hpp"
 #include "fabric/direct/host_board.hpp"
 #include "load/mix.hpp"
@@ -68,7 +69,8 @@ void Plan::generate() {
   weights.resize(settings_.domains);
   const std::vector<Requested> mixed = survey_requests();
 
-  const auto row = static_cast<double>(Column::footprint(settings_.bytes));
+  const std::size_t stamp_bytes = settings_.sources ? sizeof(detail::SourceStamp) : 0;
+  const auto row = static_cast<double>(Column::footprint(settings_.bytes + stamp_bytes));
   // A backlog that ends in a burst would overflow a short column, so these are recycled only in a long run.
   const bool all_fit = !settings_.consume && settings_.rate * seconds * row <= settings_.room_bytes;
   for (std::uint32_t domain = 0; domain < settings_.domains; ++domain) {

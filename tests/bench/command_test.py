@@ -209,6 +209,12 @@ def test_submitted_rows_are_verified_through_faults_and_truncations(bench):
     assert report["revocations"] > 0
 
 
+def test_sources_go_on_when_their_columns_fill(bench):
+    report = bench.report("--peers 4 --domains 16 --rate 100000 --seconds 0.1 --servers 1 --api submit --sources",
+                          "--column-bytes", "16384")
+    assert report["appends_verified"] == report["appends"] == report["requests"] > 1000
+
+
 def test_the_history_has_every_call(bench, tmp_path):
     report = bench.report(SMALL, "--history", tmp_path / "history")
     events = [json.loads(line) for line in (tmp_path / "history").read_text().splitlines()]
