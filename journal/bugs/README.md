@@ -827,8 +827,6 @@ The first is only partly fixed.
 - [offset-stored-ahead-of-a-drop-stays-too-high](offset-stored-ahead-of-a-drop-stays-too-high.md)
 - [paused-writer-keeps-column-for-leaders-lease](paused-writer-keeps-column-for-leaders-lease.md)
 - [peek-calls-revoked-holders-domain-clean-after-a-rival](peek-calls-revoked-holders-domain-clean-after-a-rival.md)
-- [peer-with-no-descriptor-has-no-witness](peer-with-no-descriptor-has-no-witness.md)
-- [power-loss-halves-transaction-unnamed](power-loss-halves-transaction-unnamed.md)
 - [power-loss-rewinds-offset-past-dropped-rows](power-loss-rewinds-offset-past-dropped-rows.md)
 - [refused-dataset-leaves-its-name](refused-dataset-leaves-its-name.md)
 - [refused-unused-file-is-changed](refused-unused-file-is-changed.md)
@@ -909,6 +907,7 @@ The first is only partly fixed.
 ### Neither open nor fixed
 
 - [append-under-guard-refused-behind-others-joint-row](append-under-guard-refused-behind-others-joint-row.md)
+- [dataset-numbers-jump-with-no-restore](dataset-numbers-jump-with-no-restore.md)
 - [flush-fails-for-good-after-ended-threads-loss](flush-fails-for-good-after-ended-threads-loss.md)
 - [keep-reports-limit-above-domains-size](keep-reports-limit-above-domains-size.md)
 - [polars-misreads-narrow-decimals](polars-misreads-narrow-decimals.md)
@@ -946,6 +945,7 @@ The first is only partly fixed.
 - [backup-with-no-locks-omits-a-long-holder](backup-with-no-locks-omits-a-long-holder.md)
 - [bare-locks-task-refused-for-good](bare-locks-task-refused-for-good.md)
 - [batch-begun-under-guard-lands-after-takeover](batch-begun-under-guard-lands-after-takeover.md)
+- [benchmark-stalls-on-full-sources](benchmark-stalls-on-full-sources.md)
 - [better-backup-passes-lost-cursor](better-backup-passes-lost-cursor.md)
 - [bindings-lose-results-without-memory](bindings-lose-results-without-memory.md)
 - [bound-append-passes-earlier-submission](bound-append-passes-earlier-submission.md)
@@ -1016,6 +1016,7 @@ The first is only partly fixed.
 - [errors-name-false-causes](errors-name-false-causes.md)
 - [every-visit-locks-dev-shm](every-visit-locks-dev-shm.md)
 - [expiry-after-restore-fails-caught-up-reader](expiry-after-restore-fails-caught-up-reader.md)
+- [failed-allocation-hides-lost-row](failed-allocation-hides-lost-row.md)
 - [failed-allocation-leaves-dead-submitter](failed-allocation-leaves-dead-submitter.md)
 - [failed-allocation-wedges-catalogue](failed-allocation-wedges-catalogue.md)
 - [failed-commit-spoils-next-token](failed-commit-spoils-next-token.md)
@@ -1038,6 +1039,7 @@ The first is only partly fixed.
 - [full-disks-refusal-drops-kept-rows](full-disks-refusal-drops-kept-rows.md)
 - [full-restored-column-overwrites-confirmed-rows](full-restored-column-overwrites-confirmed-rows.md)
 - [garbled-first-sector-keeps-mirror-down](garbled-first-sector-keeps-mirror-down.md)
+- [gold-and-mold-refuse-library](gold-and-mold-refuse-library.md)
 - [growth-past-flipped-name-loses-row](growth-past-flipped-name-loses-row.md)
 - [guarded-appenders-keep-steward-out](guarded-appenders-keep-steward-out.md)
 - [guards-row-outlives-failed-unlock](guards-row-outlives-failed-unlock.md)
@@ -1079,6 +1081,7 @@ The first is only partly fixed.
 - [late-hold-says-unavailable](late-hold-says-unavailable.md)
 - [late-release-ends-anothers-hold](late-release-ends-anothers-hold.md)
 - [later-block-hides-logs-synced-rows](later-block-hides-logs-synced-rows.md)
+- [lease-fails-opening](lease-fails-opening.md)
 - [leeway-of-one-second-lasts-many](leeway-of-one-second-lasts-many.md)
 - [library-doubles-submitted-row](library-doubles-submitted-row.md)
 - [listing-races-past-1024-domains](listing-races-past-1024-domains.md)
@@ -1125,13 +1128,16 @@ The first is only partly fixed.
 - [paused-revoke-writes-into-next-table](paused-revoke-writes-into-next-table.md)
 - [paused-steward-after-late-beat-stops-rows](paused-steward-after-late-beat-stops-rows.md)
 - [peek-frees-deposed-leaders-thread](peek-frees-deposed-leaders-thread.md)
+- [peer-with-no-descriptor-has-no-witness](peer-with-no-descriptor-has-no-witness.md)
 - [periodic-writer-outgrows-limit](periodic-writer-outgrows-limit.md)
 - [pipeline-example-loses-sales-at-rotation](pipeline-example-loses-sales-at-rotation.md)
 - [pipeline-example-misreads-log](pipeline-example-misreads-log.md)
 - [pipeline-example-skips-rotated-log](pipeline-example-skips-rotated-log.md)
+- [polars-objects-are-stored-as-pointers](polars-objects-are-stored-as-pointers.md)
 - [polling-standby-delays-reclaim-by-seconds](polling-standby-delays-reclaim-by-seconds.md)
 - [pool-threads-flush-confirms-lost-row](pool-threads-flush-confirms-lost-row.md)
 - [power-loss-gives-new-domain-deleted-bytes](power-loss-gives-new-domain-deleted-bytes.md)
+- [power-loss-halves-transaction-unnamed](power-loss-halves-transaction-unnamed.md)
 - [power-loss-rewinds-first-dropped-offset](power-loss-rewinds-first-dropped-offset.md)
 - [power-loss-rewinds-offset-in-half-dropped-block](power-loss-rewinds-offset-in-half-dropped-block.md)
 - [power-loss-rewinds-offset-of-dropped-rows](power-loss-rewinds-offset-of-dropped-rows.md)
@@ -1273,6 +1279,7 @@ The first is only partly fixed.
 - [two-moves-strand-running-peers](two-moves-strand-running-peers.md)
 - [two-pauses-drop-submitted-row](two-pauses-drop-submitted-row.md)
 - [unfilled-old-machine-ousts-moved-mirror](unfilled-old-machine-ousts-moved-mirror.md)
+- [unloaded-plug-in-crashes-exit](unloaded-plug-in-crashes-exit.md)
 - [unlock-deadlocks-with-loss-callback](unlock-deadlocks-with-loss-callback.md)
 - [unlock-forgets-append-that-times-out-meanwhile](unlock-forgets-append-that-times-out-meanwhile.md)
 - [unlock-keeps-lock-beside-silent-stripe](unlock-keeps-lock-beside-silent-stripe.md)

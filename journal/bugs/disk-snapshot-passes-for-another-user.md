@@ -18,4 +18,6 @@ A restart empties the memory. So a file that its group or others may write has a
 
 **What is left.** If `/var/tmp` goes back too, is cleaned, or is not shared, only the first user's state folder remembers after a restart, and the second user may not read that. All that the second can read is then as in a history where the first user never came back after the snapshot, and that one must go on.
 
-A file that only its owner may write has no lasting twin, so the owner and root do not hear each other after a restart. `test_disk_snapshot_of_a_private_region_passes_for_root` is an expected failure. A twin for every file would mend that, but would make every region on a disk wait for `/var/tmp`, wherever its user has put the state folder. That was not tried.
+The case with a cleaned `/var/tmp` of `test_disk_snapshot_of_a_private_region_passes_for_root` is an expected failure.
+
+**Root and the owner.** Root may write any file, so every file of another user has a lasting twin too. If only its owner may write it, that twin gets the visits but not the counts of writes: each receipt waits for those, and a second write would slow every private region. So after a kill, up to half a second of writes can still go back unnoticed by the other of the two. Joins and closes of such a file now list `/var/tmp`, and wait for its disk. The other case of that test shows the fix.

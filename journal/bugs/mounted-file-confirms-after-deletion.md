@@ -14,4 +14,8 @@ State: partly fixed.
 
 **Cost.** None.
 
-**What is left.** If the host only moves the file aside, it keeps its link and its place in the container. That case of the test is an expected failure. `/proc/self/mountinfo` would show the move, but reading it for every receipt costs far more than the receipt. A periodic reading would bound the loss, and was not tried.
+**A move.** If the host only moves the file aside, it keeps its link and its place in the container. But `/proc/self/mountinfo` has its name on the host, which then changes. That list costs far more than a receipt. So only a file that is mounted by itself reads it, and only if the time of change, which the look at the path has anyway, has moved. A rename moves that time, and so does the first write to a page. For a move of its folder, the list is also read four times a second.
+
+The case "moved" of the test shows it, and so does `test_a_mounted_file_notices_that_its_folder_has_moved`. Every other file pays one `statx` when it is opened. The cost for a mounted file was not timed.
+
+**What is left.** After a move of its folder, rows are confirmed for up to 250 ms. So they can be after a rename within the same tick as a write, on a kernel whose file times are coarse. With no `/proc`, nothing shows the move.

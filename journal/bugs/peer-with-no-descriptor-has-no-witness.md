@@ -1,6 +1,6 @@
 # peer-with-no-descriptor-has-no-witness
 
-State: open.
+State: fixed.
 
 **Who found it.** A model that tested the operator's tools.
 
@@ -8,6 +8,8 @@ State: open.
 
 **Cause.** `Visits::tell_state_folder_of_writes` opens the mark by its path at each round, and takes a failure for a missing mark.
 
-**Why it is open.** It was found too late to test a fix, and no attempt was made. The descriptor could be kept from the join, and renewed at each visit that can open the mark.
+**Fix.** A peer opens those marks as it joins, and keeps them open. Each round still tries the path, so that a mark which has been made anew takes over.
 
-**Test.** `test_peer_with_no_descriptor_has_no_witness` is an expected failure, for the rights. The lack of descriptors has none.
+**Test.** `test_peer_with_no_descriptor_has_no_witness`, for the rights and for the descriptors.
+
+**Cost.** One descriptor for each table on a disk, or two if the file is shared. A round makes the same opening as before.

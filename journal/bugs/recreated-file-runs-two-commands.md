@@ -16,7 +16,10 @@ The proposal was to refuse the format while the old lock is held. A program that
 
 **Cost.** Such a format takes up to a second longer. Each user of `fablock run` has one empty file in `/dev/shm`.
 
-**What is left.** An old command of another user or mount namespace is covered only by the format's wait. It can still overlap if its keeper is over a second late, the folder was deleted too, or a file was moved in. `test_recreated_file_overlaps_other_users_paused_run` is an expected failure for another user's paused run.
+**Other users and containers.** A keeper also holds a byte of the writers' lock beside the region, which stands for its file. No reader can open that lock. A format used to replace the lock, and now leaves it while such a byte is held, so the next `run` sees the old one.
+
+Our first version stopped there, and failed its test: root formatted the new file, whose runs then rightly distrusted a lock that belonged to a user who could not write it. Adopting that lock would let any stranger who had planted one shut out every writer later. So in that case the format fails with `busy`. A stranger gains nothing by that, since an empty file of the region's name already stops a format. `test_recreated_file_overlaps_other_users_paused_run` has both cases.
+
+**What is left.** The lock beside the file may be deleted too, or be one that the formatter may not open. An old command of another user or mount namespace then overlaps if its keeper is late, which is that test's expected failure.
 
 If the folder was deleted too, and the old `run` is in a container with a `/dev/shm` and processes of its own, no fix is possible. The new `run` can then see nothing that it would not see on a machine where no `run` ever was, and there it must start.
-For another user beside the same folder there is a fix to try, which was not built: a keeper could hold a byte of the writers' lock, which no reader can open.

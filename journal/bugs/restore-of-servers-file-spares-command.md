@@ -20,6 +20,8 @@ State: partly fixed.
 
 **A file that went back by itself.** A snapshot of a volume has the file and the mark beside it from one moment. So if that very mark has counted further than the file, on the same device, the file is the original, and its jobs are ended. A condemned mark does not count, since a client may have condemned a snapshot's. `test_restore_of_file_that_went_back_spares_command` is the test. It costs one more read of the log, for an old file only. A copy of a volume that was not made at one moment can pass for the original, and then only its keeper's answer spares a command.
 
-**What is left.** A file that went back with the mark beside it, or on which a restore was cut short, may be a copy. And no older file names a job that began after it. So, as by URL, a command whose keeper lives is left to that keeper, and can go on for its lease if that one is paused or cut off. `test_restore_of_disk_that_went_back_spares_command` is an expected failure.
+**A file that went back with its mark.** Take a served file whose disk is put back to a snapshot, and a snapshot of it that is mounted in its place while the original is served from another mount. Both have the same inode, birth time and bytes, and the marks are the same. Only the volume differs. So a lone server that accepts a file now stamps it with a hash of the file, its volume and the boot id. An old file whose stamp still fits is the original, and its jobs are ended.
 
-**Why.** Take a served file whose disk is put back to a snapshot, and a snapshot of it that is mounted in its place while the original is served from another mount. Both have the same inode, birth time and bytes, the marks are the same, and a paused keeper shows nothing. Only the volume differs, which no ledger records. A restore must kill the command in the first case and spare it in the second, so a fix needs a new field in the ledger. For a restore that was cut short, the same field would have to keep the old home.
+We had thought that this needed a field in the ledger. But the word need not outlast a restart, which ends every job, so the file's first page will do. A server that refuses a snapshot must not stamp it. `test_restore_of_disk_that_went_back_spares_command` is the test.
+
+**What is left.** No older file names a job that began after it, so nothing there can find that job. And a file on which a restore was cut short may be a copy. So, as by URL, such a command is left to its keeper, and can go on for its lease if that one is paused or cut off. `test_restore_of_file_from_before_the_run_spares_command` is an expected failure.

@@ -159,7 +159,9 @@ class StripeServer::Parts {
 
   std::unique_ptr<server::Consensus> make_lone(const server::StoreOptions& store) {
     const server::LoneOptions lone{.seed = system_platform().random(), .report = options_.report};
-    return std::make_unique<server::Lone>(loop_, file_->disk(), store, lone);
+    auto made = std::make_unique<server::Lone>(loop_, file_->disk(), store, lone);
+    if (options_.stripe == 0 && !made->refuses()) stamp_served_here(file_->medium());
+    return made;
   }
 
   const ServerOptions options_;

@@ -9,6 +9,7 @@ import pytest
 
 from files import peek
 from known import known_bug, promised
+from peers import Peer
 from scene import eventually
 from servers import Server
 from volumes import Volume, needs_volumes, run
@@ -173,6 +174,27 @@ def test_other_programs_sync_hides_failed_write_back(scene, last_peer):
 
 @needs_volumes
 @needs_sysfs
+def test_failed_allocation_hides_lost_row(scene):
+    """ext4 finds its map of free blocks damaged only as it writes back. It drops the pages, with no warning."""
+    volume = Volume(scene)
+    region = scene.region(**SMALL)
+    for _ in range(2):
+        scene.fablock("append", region, "events", stdin="first")
+    run("umount", volume.folder)
+    run("debugfs", "-w", "-R", "zap_block -p 0 -o 1 -l 1 " + volume.first_map_of_blocks(), volume.device)
+    run("mount", "-o", "errors=continue,no_prefetch_block_bitmaps", volume.device, volume.folder)
+    peer = Peer(scene, region)
+    peer.run(f"table.column('events').append({ROW.encode()})")
+    peer.process.end()
+    with open(region, "rb") as file, contextlib.suppress(OSError):
+        os.fsync(file.fileno())
+    assert pathlib.Path("/sys/fs/ext4", os.path.basename(volume.device), "warning_count").read_text() == "0\n"
+    status, said = scene.attempt("run", region, "other", "--", "true")
+    promised(status != 0 and "fablock restore" in said, f"it goes on: {said}")
+
+
+@needs_volumes
+@needs_sysfs
 def test_a_server_takes_over_no_file_whose_failed_write_back_was_hidden(scene):
     volume, region = region_on_a_failing_disk(scene, "killed")
     sync_as_another_program(volume, region)
@@ -210,7 +232,7 @@ def test_another_files_failed_write_back_costs_no_restore(scene, last_peer):
     region = scene.region(**SMALL)
     holder = scene.python(HOLDER, region)
     highest = int(holder.hear())
-    stamped = peek(region, WARNINGS_AT, 8)
+    stamped = peek(region, WARNINGS_AT, 4)
     run("fallocate", "--length", os.path.getsize(region), region)
     other = volume.folder / "other"
     other.touch()
@@ -222,8 +244,8 @@ def test_another_files_failed_write_back_costs_no_restore(scene, last_peer):
     volume.mend()
     if last_peer == "killed":
         count = pathlib.Path("/sys/fs/ext4", os.path.basename(volume.device), "warning_count")
-        assert stamped != (heard := (int(count.read_text()) + 1).to_bytes(8, "little"))
-        eventually(lambda: peek(region, WARNINGS_AT, 8) == heard)
+        assert stamped != (heard := (int(count.read_text()) + 1).to_bytes(4, "little"))
+        eventually(lambda: peek(region, WARNINGS_AT, 4) == heard)
     holder.end() if last_peer == "killed" else holder.finish(stdin=b"\n")
     assert scene.grant(region, "events")[0] > highest
 

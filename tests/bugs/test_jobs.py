@@ -217,11 +217,23 @@ def test_restore_of_file_that_went_back_spares_command(scene, tool):
     promised(job_after_restore_of_older_state(scene, tool, "region").gone(), "the command goes on")
 
 
-@known_bug
 @ACCEPTING_TOOLS
 def test_restore_of_disk_that_went_back_spares_command(scene, tool):
-    """Only distant marks remember later state, as for a snapshot whose original is still in use."""
+    """Only distant marks remember later state, but the file is on the volume that it was served from."""
     promised(job_after_restore_of_older_state(scene, tool, "region*").gone(), "the command goes on")
+
+
+@known_bug
+def test_restore_of_file_from_before_the_run_spares_command(scene):
+    server = Server(scene, region := scene.region()).start()
+    server.process.end(signal.SIGTERM)
+    copy(region, earlier := scene.folder / "earlier")
+    job = Job(scene, server.start().url)
+    job.stop_guardians()
+    server.process.end(signal.SIGTERM)
+    copy(earlier, region)
+    scene.fablock("restore", "--accept-loss", "--above", 2**32, region)
+    promised(job.gone(), "the command goes on")
 
 
 @ACCEPTING_TOOLS

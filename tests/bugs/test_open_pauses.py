@@ -3,16 +3,19 @@ import os
 import signal
 import time
 
+import pytest
+
 from known import known_bug, needs_root, promised, promised_outcome
 from peers import STUCK, Peer
 from scene import within
-from test_job_proofs import name_of, shared_region, users_run, watched
+from test_job_proofs import USER, name_of, shared_region, users_run, watched
 from test_wrapped_jobs import family, state_of
 
 
-@known_bug(steady=False)
 @needs_root
-def test_recreated_file_overlaps_other_users_paused_run(scene):
+@pytest.mark.parametrize("deleted, new_owner", [
+    ("region", 0), ("region", USER), pytest.param("region*", 0, marks=known_bug(steady=False))])
+def test_recreated_file_overlaps_other_users_paused_run(scene, deleted, new_owner):
     """The old command is a `cat`, which answers only if it still runs."""
     region = shared_region(scene)
     old = users_run(scene, region, "job", "--", "cat")
@@ -23,8 +26,14 @@ def test_recreated_file_overlaps_other_users_paused_run(scene):
     for keeper in keepers:
         os.kill(keeper, signal.SIGSTOP)
     within(STUCK, lambda: all(state_of(keeper) == "T" for keeper in keepers))
-    os.unlink(region)
-    new = scene.spawn("run", scene.region(), "job", "--", "cat")
+    for file in scene.folder.glob(deleted):
+        file.unlink()
+    init = scene.shared_build() / "bin/fablock", "init", region, "--size", "16M", "--domains", 8
+    status, said = scene.start(*init, user=new_owner).finish()
+    if status != 0:
+        assert new_owner == 0 and "still has a command" in said, said
+        return
+    new = scene.spawn("run", region, "job", "--", "cat")
     new.say("running")
     overlapped = new.hear(2 * STUCK) == "running" and "still here" in old.finish(1, b"still here\n")[1]
     assert new.poll() is None, new.finish()

@@ -28,3 +28,17 @@ def test_open_waits_for_a_server_that_starts_late(scene):
     server.start()
     status, said = peer.finish()
     promised(status == 0, said)
+
+
+def test_lease_fails_opening(scene):
+    """A file server holds such a lease on a file that it has read, and gives it up when it is asked."""
+    holder = scene.python("""
+        import fcntl
+        file = os.open(sys.argv[1], os.O_RDONLY)
+        signal.signal(signal.SIGIO, lambda *_: fcntl.fcntl(file, fcntl.F_SETLEASE, fcntl.F_UNLCK))
+        fcntl.fcntl(file, fcntl.F_SETLEASE, fcntl.F_RDLCK)
+        print("leased")
+        sys.stdin.read()
+    """, region := scene.region())
+    holder.expect("leased")
+    promised((ending := scene.attempt("append", region, "events", stdin="row")) == (0, ""), ending)

@@ -190,7 +190,7 @@ def expect_no_receipt(peer):
 
 
 @needs_namespaces
-@pytest.mark.parametrize("way", ["deleted", "replaced", pytest.param("moved", marks=known_bug())])
+@pytest.mark.parametrize("way", ["deleted", "replaced", "moved"])
 def test_mounted_file_confirms_after_deletion(scene, way):
     region, other = scene.region(), scene.region(name="other")
     peer = in_a_container_with_the_file_mounted(scene, region)
@@ -237,3 +237,11 @@ def test_second_move_ends_rejoin_for_good(scene, opening):
     eventually(refuses)
     aside.rename(live)
     promised(within(PATIENCE, lambda: peer.can_lock("job")), peer.value)
+
+
+@needs_namespaces
+def test_a_mounted_file_notices_that_its_folder_has_moved(scene):
+    (live := scene.folder / "live").mkdir()
+    peer = in_a_container_with_the_file_mounted(scene, scene.region(**SMALL))
+    live.rename(scene.folder / "old")
+    promised(within(PATIENCE, lambda: not peer.can_lock("job")), "it goes on")

@@ -118,8 +118,8 @@ def test_disk_snapshot_passes_for_another_user(scene, restarted):
 
 
 @needs_root
-@known_bug
-def test_disk_snapshot_of_a_private_region_passes_for_root(scene):
+@pytest.mark.parametrize("var_tmp", ["kept", pytest.param("cleaned", marks=known_bug())])
+def test_disk_snapshot_of_a_private_region_passes_for_root(scene, var_tmp):
     disk = Machine(scene)
     region = scene.region(name="machine/region", **SMALL)
     for file in disk.folder.iterdir():
@@ -128,6 +128,8 @@ def test_disk_snapshot_of_a_private_region_passes_for_root(scene):
         assert append_as_member(scene, region, FIRST) == (0, "")
         step()
     empty_the_memory(region, FIRST)
+    for twin in twins_of(region, FIRST, within="/var/tmp") * (var_tmp == "cleaned"):
+        twin.unlink()
     expect_refused(append_as_member(scene, region, 0))
 
 
@@ -323,12 +325,13 @@ def test_status_vouches_for_mark_with_no_inode(scene, monkeypatch):
 
 
 @needs_root
-@known_bug
-def test_peer_with_no_descriptor_has_no_witness(scene):
-    """It cannot open its mark because it has given up its rights."""
+@pytest.mark.parametrize("confined", [f"os.setuid({FIRST})", "resource.setrlimit(resource.RLIMIT_NOFILE, (3, 3))"],
+                         ids=["rights", "descriptors"])
+def test_peer_with_no_descriptor_has_no_witness(scene, confined):
+    """It can no longer open its mark."""
     disk = Machine(scene)
     peer = Peer(scene, region := scene.region(name="machine/region", **SMALL), lease=600)
-    peer.run(f"events = table.column('events'); events.append(b'kept'); os.setuid({FIRST})")
+    peer.run(f"import resource; events = table.column('events'); events.append(b'kept'); {confined}")
     peer.process.pause()
     disk.snapshot()
     peer.process.resume()

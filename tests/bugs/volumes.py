@@ -76,6 +76,10 @@ class Volume:
         with open(self.store / "filler", "wb") as filler:
             os.posix_fallocate(filler.fileno(), 0, os.statvfs(self.store).f_bavail * BLOCK)
 
+    def first_map_of_blocks(self):
+        """The number of its block. A volume this small has no other."""
+        return re.search(r"Block bitmap at (\d+)", run("dumpe2fs", self.device))[1]
+
     def mend(self):
         os.unlink(self.store / "filler")
 

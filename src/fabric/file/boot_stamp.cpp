@@ -38,6 +38,9 @@ enum Word : std::uint8_t {
 
   // This is 0 in a stamp of format 4.
   kWholeFile,  // As kFile, if the file had every write when its last restore began.
+
+  // This is 0 in a stamp of format 5.
+  kServedAt,
 };
 
 constexpr std::uint64_t kNoBoot = 0;
@@ -84,6 +87,11 @@ void stamp(const Medium& medium, std::uint64_t boot) {
 
 // Some containers make up a boot id of their own, and they can still share a file in memory.
 std::uint64_t boot_for(const Medium& medium) { return medium.in_memory() ? 1 : this_boot(); }
+
+std::uint64_t site_of(const Medium& medium) {
+  const std::array words{medium.identity(), medium.volume(), this_boot()};
+  return hash(std::span(words)) | 1;
+}
 
 }  // namespace
 
@@ -221,6 +229,12 @@ void stamp_restored_to(const Medium& medium, const RestoredTo& floors) {
 std::uint64_t stamped_table_id(const Medium& medium) { return get(medium, kTableId); }
 
 void stamp_table_id(const Medium& medium, std::uint64_t id) { put(medium, kTableId, id); }
+
+bool was_served_here(const Medium& medium) { return get(medium, kServedAt) == site_of(medium); }
+
+void stamp_served_here(const Medium& medium) {
+  if (!medium.is_device() && !was_served_here(medium)) put(medium, kServedAt, site_of(medium));
+}
 
 std::uint64_t stamped_losses_name(const Medium& medium) { return get(medium, kLossesName); }
 

@@ -76,6 +76,10 @@ void stamp_restored_to(const Medium& medium, const RestoredTo& floors);
 // served or restored.
 std::uint64_t stamped_table_id(const Medium& medium);
 void stamp_table_id(const Medium& medium, std::uint64_t id);
+// Whether a lone server has served this very file on this volume since the machine started. That stays so if
+// the disk goes back, but a snapshot that is mounted beside it or in its place has another volume.
+bool was_served_here(const Medium& medium);
+void stamp_served_here(const Medium& medium);
 // What a backup was taken through, until its first restore.
 enum class BackupSource : std::uint64_t { path, mirrors, lone_servers };
 BackupSource backup_source(const Medium& medium);

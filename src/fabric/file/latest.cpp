@@ -225,16 +225,17 @@ Testimony Marks::read(Reach reach) const {
 }
 
 // With an access list, the group's bits are its mask.
-bool Marks::has_lasting_twin() const {
+bool Marks::is_shared() const {
   return (medium_.status().st_mode & (S_IWGRP | S_IWOTH)) != 0 && !medium_.in_memory();
 }
 
-std::vector<Descriptor> Marks::open_of_file() const {
-  std::vector<Descriptor> files;
-  files.push_back(of_file().open());
-  if (has_lasting_twin()) files.push_back(of_file().lasting(medium_.access()).open());
-  std::erase_if(files, [](const Descriptor& file) { return !file; });
-  return files;
+// Root may write any file, and so shares it with its owner.
+bool Marks::has_lasting_twin() const {
+  return is_shared() || (medium_.status().st_uid != 0 && !medium_.in_memory());
+}
+
+std::array<Descriptor, 2> Marks::open_of_file() const {
+  return {of_file().open(), is_shared() ? of_file().lasting(medium_.access()).open() : Descriptor()};
 }
 
 std::optional<DistantMark> Marks::of_path(std::string_view user) const {

@@ -26,8 +26,8 @@
 //   - their twins in memory, which outlast a state folder that is on the file's disk, and in which peers
 //   count
 //     their writes without waiting for a disk. The file's twin speaks to the machine's other users too;
-//   - the file's lasting twin, in /var/tmp, which speaks to them after a restart. Only a file that its group
-//     or others may write has one;
+//   - the file's lasting twin, in /var/tmp, which speaks to them after a restart. A file that only root may
+//     write has none, and it counts single writes only if the file's group or others may write;
 //   - the path's, in the state folder too, which outlasts the file and its folder, and is never cleared
 //     away. It has a table's restore number and floors, and a server's count.
 //
@@ -142,8 +142,8 @@ class Marks {
   OpenMarks write(const Mark& mark, Sync sync, Reach reach = Reach::all) const;
   // Those on other disks alone, as far as they can be written.
   OpenMarks write_distant(const Mark& mark) const;
-  // Those of them that go by the file itself, unless they are missing.
-  std::vector<Descriptor> open_of_file() const;
+  // Those of them that go by the file itself. One that cannot be opened is empty.
+  std::array<Descriptor, 2> open_of_file() const;
   // The path's alone. A format gives the file that it has replaced its own rank here.
   void mark_path(const Mark& mark) const;
 
@@ -153,6 +153,7 @@ class Marks {
   std::optional<DistantMark> of_path(std::string_view user) const;
   std::optional<DistantMark> own_of_path() const;
   std::vector<DistantMark> of_path_to_hear() const;
+  bool is_shared() const;
   bool has_lasting_twin() const;
   DistantMark of_place() const { return {state_folder_, path_, place_, DistantMark::Of::place}; }
   DistantMark of_file() const { return {state_folder_, path_, file_, DistantMark::Of::file}; }

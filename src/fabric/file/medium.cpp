@@ -17,6 +17,7 @@
 #include <limits>
 
 #include "fabric/file/mapping.hpp"
+#include "fabric/file/mounted_file.hpp"
 #include "fabric/processor.hpp"
 #include "platform/fail.hpp"
 #include "platform/hash.hpp"
@@ -36,10 +37,20 @@ bool same_file(const struct stat& one, const struct stat& other) {
   return one.st_dev == other.st_dev && one.st_ino == other.st_ino;
 }
 
+// A FIFO must not block the opening. But O_NONBLOCK also fails it while another program has a lease on the
+// file, which the kernel then asks that program to give up.
 Descriptor open_medium(const std::string& path, Intent intent, int flags) {
   flags |= intent == Intent::write ? O_RDWR : O_RDONLY;
   reserve_standard_streams();
-  return Descriptor(open(path.c_str(), O_CLOEXEC | O_NOCTTY | O_NONBLOCK | flags, kNewFileMode));
+  int opened = -1;
+  const auto meets_no_lease = [&] {
+    opened = open(path.c_str(), O_CLOEXEC | O_NOCTTY | O_NONBLOCK | flags, kNewFileMode);
+    return opened >= 0 || errno != EWOULDBLOCK;
+  };
+  if (!meets_no_lease() && !try_for(ByteLock::kPatience, meets_no_lease))
+    fail(Errc::timeout, "another program has a lease on ", path,
+         " and does not give it up: it may be stopped");
+  return Descriptor(opened);
 }
 
 using FileSystems = std::initializer_list<std::uint32_t>;
@@ -133,7 +144,10 @@ Medium::Medium(std::string path, Intent intent, int flags)
   kernels_name_ = kernels_name(descriptor());
   const struct stat found = descriptor_ ? status() : (struct stat){};
   node_ = {found.st_dev, found.st_ino};
-  if (S_ISREG(found.st_mode)) return;
+  if (S_ISREG(found.st_mode)) {
+    mounted_ = MountedFile::of(descriptor());
+    return;
+  }
   if (S_ISCHR(found.st_mode)) {
     dax_ = read_dax_geometry("/sys/dev/char/" + std::to_string(major(found.st_rdev)) + ":" +
                              std::to_string(minor(found.st_rdev)));
@@ -202,21 +216,27 @@ std::optional<std::uint16_t> Medium::mount_count() const {
   return parameters[kMountCountAt];
 }
 
+// A page that the disk refuses is a warning. One for which ext4 finds no block, or whose extent it cannot
+// mark as written, is only a message.
 std::uint64_t Medium::warnings() const {
-  std::ifstream file("/sys/fs/ext4/" + disk_name(status().st_dev) + "/warning_count");
-  std::uint32_t count = 0;
-  return file >> count ? std::uint64_t{count} + 1 : 0;
+  const std::string folder = "/sys/fs/ext4/" + disk_name(status().st_dev);
+  const auto one_above = [&](const char* name) -> std::uint64_t {
+    std::uint32_t count = 0;
+    return std::ifstream(folder + name) >> count ? count + 1 : 0;
+  };
+  const std::uint64_t warnings = one_above("/warning_count");
+  return warnings == 0 ? 0 : one_above("/msg_count") << 32 | warnings;
 }
 
-// A file that is mounted by itself is found there even after its deletion. A program that may not search the
-// path can still ask what the kernel calls the file. One that has changed its root can only tell whether the
-// file has any name.
+// A file that is mounted by itself is found there even after its deletion or move. A program that may not
+// search the path can still ask what the kernel calls the file. One that has changed its root can only tell
+// whether the file has any name.
 bool Medium::still_named() const {
   struct stat named {};
   const bool found = stat(absolute_path_.c_str(), &named) == 0;
   // Every receipt comes this way, so the usual answer takes one system call.
   if (found && (std::pair(named.st_dev, named.st_ino) == node_ || same_file(named, status())))
-    return named.st_nlink != 0;
+    return named.st_nlink != 0 && (!mounted_ || mounted_->stays(named));
   const bool path_tells = found || errno == ENOENT || errno == ENOTDIR;
   if (status().st_nlink == 0) return false;
   if (root_folder() != root_) return true;

@@ -6,6 +6,7 @@
 #include <cstdint>
 #include <filesystem>
 #include <functional>
+#include <memory>
 #include <optional>
 #include <span>
 #include <string>
@@ -29,6 +30,8 @@ DaxGeometry read_dax_geometry(const std::filesystem::path& folder);
 void reserve_standard_streams();
 
 enum class Intent : std::uint8_t { read, write };
+
+class MountedFile;
 
 class Medium {
  public:
@@ -58,7 +61,7 @@ class Medium {
   // How often its file system has been mounted, which needs no sysfs. A check of the disk resets it.
   std::optional<std::uint16_t> mount_count() const;
   // Grows, within one mounting, with each write that its disk refuses, and with the rare other troubles that
-  // the file system warns of. 0 if that cannot be told.
+  // the file system tells of. Each half is a count of its own. 0 if that cannot be told.
   std::uint64_t warnings() const;
   // Whether the path that was opened still leads to this file, as far as this process can see.
   bool still_named() const;
@@ -85,10 +88,11 @@ class Medium {
 
  private:
   std::string path_;
-  std::string absolute_path_;       // The program may change its folder.
-  std::pair<dev_t, ino_t> node_;    // What it led to when it was opened.
-  std::pair<dev_t, ino_t> root_;    // The folder in which that path starts.
-  std::uint64_t kernels_name_ = 0;  // Of the file, when it was opened.
+  std::string absolute_path_;                   // The program may change its folder.
+  std::pair<dev_t, ino_t> node_;                // What it led to when it was opened.
+  std::pair<dev_t, ino_t> root_;                // The folder in which that path starts.
+  std::uint64_t kernels_name_ = 0;              // Of the file, when it was opened.
+  std::shared_ptr<const MountedFile> mounted_;  // Null unless it is mounted by itself.
   Intent intent_;
   Descriptor descriptor_;
   DaxGeometry dax_{.size = 0, .alignment = 1};

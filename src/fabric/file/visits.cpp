@@ -159,9 +159,18 @@ void Visits::tell_state_folder() const {
   marks_.write_distant(mark_after(testimony_for_latest(Vouched::yes, Marks::Reach::joined)));
 }
 
+void Visits::reach_state_folder() const {
+  std::array<Descriptor, 2> opened = marks_.open_of_file();
+  for (std::size_t i = 0; i < opened.size(); ++i) {
+    if (opened[i]) distant_[i] = std::move(opened[i]);
+  }
+}
+
 void Visits::tell_state_folder_of_writes() const {
-  for (const Descriptor& file : marks_.open_of_file())
-    put_write_counts(file, {.pool_id = label_.id, .rank = {restore_number(medium_)}}, counts_);
+  std::ignore = attempt([&] { reach_state_folder(); });
+  for (const Descriptor& file : distant_) {
+    if (file) put_write_counts(file, {.pool_id = label_.id, .rank = {restore_number(medium_)}}, counts_);
+  }
 }
 
 void Visits::hand_over() const { marks_.write(mark_after(marks_.read()), Marks::Sync::yes); }

@@ -37,6 +37,9 @@ class Visits {
   void tell_state_folder() const;
   // The same for the counts of writes, which a container's twins do not outlast.
   void tell_state_folder_of_writes() const;
+  // Opens the marks that take those counts, and keeps them open: a peer may give up its rights, or run out of
+  // descriptors. Only one thread at a time may be in these two calls.
+  void reach_state_folder() const;
   // Fails if this user may not write the mark beside the file.
   void require_writable() const { marks_.require_writable(); }
   // Tells the mark of the file without counting a visit, for a server that takes it over.
@@ -69,6 +72,7 @@ class Visits {
   const Marks marks_;
   const CountPage counts_;
   mutable MarkedWrites beside_, twin_;
+  mutable std::array<Descriptor, 2> distant_;
 };
 
 }  // namespace fablock::detail

@@ -37,6 +37,15 @@ bool lock_own_byte(std::optional<LockDescriptor>& descriptor, const Medium& medi
   return locked && *locked;
 }
 
+// Whether the keeper of a `fablock run` has its byte of the lock beside that region.
+bool shows_a_run(const Medium& medium) {
+  const Result<bool> locked = attempt([&] {
+    const Medium lock(WritersLock::path_for(medium.path()), Intent::read, O_NOFOLLOW);
+    return locked_from(lock, WritersLock::kFirstByteOfRuns, 0, ByteLock::Mode::shared);
+  });
+  return locked && *locked;
+}
+
 }  // namespace
 
 void fail_restored(const Medium& medium, Errc code) {
@@ -86,11 +95,17 @@ void WritersLock::outwait_forerunner(const Medium& medium) {
     const Medium lock(path_for(medium.path()), Intent::read, O_NOFOLLOW);
     try_for(std::chrono::seconds(1), [&] { return !locked_from(lock, 0, 1, ByteLock::Mode::shared); });
   });
+  // The new region's runs would not heed the lock of a user who may not write it.
+  if (shows_a_run(medium) && !attempt([&] { open_file(medium); })) {
+    fail(Errc::busy, "another user's `fablock run` still has a command under an earlier file of the name ",
+         medium.path(), ": end it, or remove ", path_for(medium.path()));
+  }
 }
 
-// The peers of the region that it replaces may still hold the old one.
+// The peers of the region that it replaces may still hold the old one. But while a `fablock run` does, that
+// file is what shows its command to the next.
 void WritersLock::make_file(const Medium& medium) {
-  unlink(path_for(medium.path()).c_str());
+  if (!shows_a_run(medium)) unlink(path_for(medium.path()).c_str());
   std::ignore = attempt([&] { open_file(medium); });
 }
 

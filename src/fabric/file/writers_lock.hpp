@@ -34,9 +34,12 @@ class WritersLock {
   WritersLock(const WritersLock&) = delete;
 
   static std::string path_for(const std::string& file);
-  // It is made if it is missing. Its first byte is the lock, and the others are for claimed_byte.hpp.
+  // It is made if it is missing. Its first byte is the lock, and the next are for claimed_byte.hpp.
+  // Those from kFirstByteOfRuns on are for path_lock.hpp.
+  static constexpr std::int64_t kFirstByteOfRuns = std::int64_t{1} << 48;
   static Descriptor open_file(const Medium& medium);
-  // For a new region: gives the writers of a deleted one of the same name the time to notice and leave.
+  // For a new region: gives the writers of a deleted one of the same name the time to notice and leave. It
+  // fails with Errc::busy if one of their commands could run beside the new region's.
   static void outwait_forerunner(const Medium& medium);
   // For a new region, as far as it can be done.
   static void make_file(const Medium& medium);

@@ -20,6 +20,9 @@ class Lone : public Consensus, private Committer, private Store::Listener {
   // Reads the disk and replays the log, which blocks and may throw.
   Lone(EventLoop& loop, Disk& disk, const StoreOptions& store, LoneOptions options = {});
 
+  // Whether it will serve nothing until its file is restored.
+  bool refuses() const { return fault_.has_value(); }
+
   void start(Consensus::Listener& listener) override;
   void stop(std::function<void(Result<>)> done) override;
 

@@ -64,7 +64,8 @@ bool went_back_alone(StripeFile& file, const Testimony& marks) {
 
 bool may_be_a_copy(StripeFile& file, const std::optional<Fault>& fault, const Testimony& marks) {
   return fault && (fault->kind == Fault::Kind::copied ||
-                   (fault->kind == Fault::Kind::old_disk && !went_back_alone(file, marks)));
+                   (fault->kind == Fault::Kind::old_disk && !was_served_here(file.medium()) &&
+                    !went_back_alone(file, marks)));
 }
 
 }  // namespace
