@@ -210,8 +210,8 @@ def test_submitted_rows_are_verified_through_faults_and_truncations(bench):
 
 
 def test_sources_go_on_when_their_columns_fill(bench):
-    report = bench.report("--peers 4 --domains 16 --rate 100000 --seconds 0.1 --servers 1 --api submit --sources",
-                          "--column-bytes", "16384")
+    report = bench.report("--peers 4 --domains 16 --rate 100000 --seconds 0.1 --servers 1 --api submit",
+                          "--sources", "--column-bytes", "16384")
     assert report["appends_verified"] == report["appends"] == report["requests"] > 1000
 
 

@@ -175,7 +175,7 @@ def test_other_programs_sync_hides_failed_write_back(scene, last_peer):
 @needs_volumes
 @needs_sysfs
 def test_failed_allocation_hides_lost_row(scene):
-    """ext4 finds its map of free blocks damaged only as it writes back. It drops the pages, with no warning."""
+    """ext4 finds its map of free blocks damaged as it writes back, and drops the pages with no warning."""
     volume = Volume(scene)
     region = scene.region(**SMALL)
     for _ in range(2):

@@ -178,8 +178,8 @@ def test_offset_stored_ahead_of_a_drop_stays_too_high(scene):
 @pytest.mark.parametrize("later_deaths, loses_cuts",
                          [(0, False), (8, False), (0, True), pytest.param(8, True, marks=known_bug())])
 def test_power_loss_brings_back_dead_writers_row(scene, later_deaths, loses_cuts):
-    """The older cuts lie between the lock table and the rows. They are synced, so a region lacks them only if it
-    had no room for them."""
+    """The older cuts lie between the lock table and the rows. They are synced, so a region lacks them
+    only if it had no room for them."""
     region = scene.region(domains=4, size="16M")
     writer = Peer(scene, region).holding("events")
     record = record_of(region, writer)

@@ -325,13 +325,13 @@ def test_status_vouches_for_mark_with_no_inode(scene, monkeypatch):
 
 
 @needs_root
-@pytest.mark.parametrize("confined", [f"os.setuid({FIRST})", "resource.setrlimit(resource.RLIMIT_NOFILE, (3, 3))"],
-                         ids=["rights", "descriptors"])
+@pytest.mark.parametrize("confined", ids=["rights", "descriptors"],
+                         argvalues=[f"os.setuid({FIRST})", "r.setrlimit(r.RLIMIT_NOFILE, (3, 3))"])
 def test_peer_with_no_descriptor_has_no_witness(scene, confined):
     """It can no longer open its mark."""
     disk = Machine(scene)
     peer = Peer(scene, region := scene.region(name="machine/region", **SMALL), lease=600)
-    peer.run(f"import resource; events = table.column('events'); events.append(b'kept'); {confined}")
+    peer.run(f"import resource as r; events = table.column('events'); events.append(b'kept'); {confined}")
     peer.process.pause()
     disk.snapshot()
     peer.process.resume()
