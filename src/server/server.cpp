@@ -99,7 +99,7 @@ class StripeServer::Parts {
         loop_, sockets_, *consensus_,
         server::FrontEndOptions{file_->label().spec, options_.stripe, options_.max_connections, note_keeper(),
                                 options_.has_steward, static_cast<std::uint32_t>(store.home) | 1,
-                                store.describe_access});
+                                store.describe_access, &page_memory_});
     keep_trimming_heap();
     loop_.start();
     running_ = true;

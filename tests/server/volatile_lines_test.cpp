@@ -28,5 +28,21 @@ TEST(VolatileLines, DropTheLeastLatelyUsedPageAtTheirLimitAndAllOnceIdle) {
   EXPECT_EQ(lines.bytes(), 0);
 }
 
+TEST(VolatileLines, ShowNothingOfADroppedPageInTheOneThatTakesItsMemory) {
+  VolatileLines lines(kPageBytes);
+  lines.write(0, Bytes(kPageBytes, std::byte{1}));
+  lines.write(kPageBytes, Bytes(1, std::byte{2}));
+  EXPECT_EQ(byte_at(lines, kPageBytes + 1), 0);
+}
+
+TEST(VolatileLines, KeepAPageThatIsInUseHoweverManyOthersComeAndGo) {
+  VolatileLines lines(16 * kPageBytes);
+  lines.write(0, Bytes(1, std::byte{1}));
+  for (Address page = 1; page <= 200; ++page) {
+    lines.write(page * kPageBytes, Bytes(1, std::byte{2}));
+    ASSERT_TRUE(page % 10 != 0 || byte_at(lines, 0) == 1) << page;
+  }
+}
+
 }  // namespace
 }  // namespace fablock::detail::server

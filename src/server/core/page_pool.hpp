@@ -15,9 +15,7 @@ class PagePool {
 
   explicit PagePool(std::pmr::memory_resource& memory) : memory_(memory) {}
   PagePool(const PagePool&) = delete;
-  ~PagePool() {
-    for (Page* const chunk : chunks_) memory_.deallocate(chunk, kChunkBytes, kChunkBytes);
-  }
+  ~PagePool() { release(); }
 
   // It may hold anything.
   Page* take() {
@@ -27,6 +25,12 @@ class PagePool {
     return page;
   }
   void give_back(Page* page) { free_.push_back(page); }
+  // No page that it has given may be used again.
+  void release() {
+    for (Page* const chunk : chunks_) memory_.deallocate(chunk, kChunkBytes, kChunkBytes);
+    chunks_.clear();
+    free_.clear();
+  }
 
  private:
   void grow() {
