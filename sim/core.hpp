@@ -28,6 +28,8 @@ struct ServerOptions {
   Duration sync_time = std::chrono::microseconds(500);
   bool judged = false;       // Keep every write, to check that the answers are linearizable.
   bool has_steward = false;  // They say so. The caller must start one.
+  // What a server's core spends on each message in or out, and on each connection that it accepts.
+  Duration message_time = std::chrono::microseconds(2), handshake_time{};
 };
 
 struct WorldOptions {

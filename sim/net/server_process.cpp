@@ -8,7 +8,7 @@ using detail::server::Worker;
 using detail::word::Side;
 
 // What its core spends.
-constexpr Duration kStepTime = 200ns, kMessageTime = 2us, kByteTime = 2ns;
+constexpr Duration kStepTime = 200ns, kByteTime = 2ns;
 constexpr Duration kUnsyncedWriteTime = 10us;
 constexpr int kSyncsInACheckpoint = 5;
 // What a connection takes without pushing back.
@@ -80,8 +80,11 @@ void ServerProcess::offload(Worker worker, Step job, Step done) {
 }
 
 void ServerProcess::listen(Handler& handler) {
-  wires_.listen(address_, machine_,
-                [this, &handler](std::shared_ptr<End> end) { add(std::move(end), Side::server, handler); });
+  wires_.listen(address_, machine_, [this, &handler](std::shared_ptr<End> end) {
+    if (const Duration cost = core_.options.servers->handshake_time; cost > 0ns)
+      post([this, cost] { busy_until_ += cost; });
+    add(std::move(end), Side::server, handler);
+  });
 }
 
 ServerProcess::ConnectionId ServerProcess::connect(const std::string& address, Handler& handler) {
@@ -97,7 +100,7 @@ void ServerProcess::send(ConnectionId connection, View head, View body) {
   if (found == nullptr) return;
   found->framing.send(head, body);
   const View output = found->framing.output();
-  busy_until_ += kMessageTime + kByteTime * static_cast<Duration::rep>(output.size());
+  busy_until_ += core_.options.servers->message_time + kByteTime * static_cast<Duration::rep>(output.size());
   found->end->send(output);
   found->framing.sent(output.size());
   found->backed_up |= unsent_bytes(connection) > 0;
@@ -148,7 +151,8 @@ void ServerProcess::look(ConnectionId connection) {
     found->handler->on_drained(connection);
   while ((found = find(connection)) != nullptr && !found->paused) {
     if (const std::optional<View> message = found->framing.take_message()) {
-      busy_until_ += kMessageTime + kByteTime * static_cast<Duration::rep>(message->size());
+      busy_until_ +=
+          core_.options.servers->message_time + kByteTime * static_cast<Duration::rep>(message->size());
       found->handler->on_message(connection, *message);
       continue;
     }

@@ -15,7 +15,7 @@ constexpr Duration kTimeToExecute = 5ms;
 }  // namespace
 
 BusyStripe::BusyStripe(const Load& load)
-    : world({.seed = load.seed, .servers = {{.round_trip = 2ms, .mirrors = 3}}}),
+    : world({.seed = load.seed, .servers = load.servers}),
       held_back_(load.held_back),
       columns_(load.columns) {
   world.format({.peers = load.senders + 2, .domains = columns_, .size = 4ULL << 30, .dead_after = 500ms});

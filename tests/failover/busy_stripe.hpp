@@ -16,6 +16,7 @@ class BusyStripe {
     std::uint32_t columns = 16;                                    // Each sender goes round them.
     std::uint64_t seed = 1;
     bool held_back = false;  // The senders join, and send nothing before send_first_rows().
+    sim::ServerOptions servers{.round_trip = std::chrono::milliseconds(2), .mirrors = 3};
   };
 
   // Returns once the leader's steward serves.

@@ -258,5 +258,29 @@ TEST_F(CrowdedFailover, ThatIsPlannedCostsEachLinkOneCall) {
   EXPECT_LE(calls() - before, kLinksOfASender * kSenders);
 }
 
+// Most of a real hand-over's work is its clients' handshakes.
+TEST(CrowdedHandOver, WaitsForTheHandshakesAndCausesNoMore) {
+  constexpr std::uint32_t kSenders = 48;
+  BusyStripe stripe(
+      {.senders = kSenders,
+       .between_rows = 20ms,
+       .columns = 4,
+       .servers = {.round_trip = 2ms, .mirrors = 3, .has_steward = true, .handshake_time = 900us}});
+  const auto calls = [&] {
+    std::uint64_t all = 0;
+    for (std::uint32_t sender = 0; sender < kSenders; ++sender)
+      all += stripe.world.servers().wires().calls(stripe.sender(sender).number());
+    return all;
+  };
+  stripe.longest_wait_after(1s);
+  const std::uint64_t before = calls();
+  stripe.stop(0);
+  EXPECT_LT(stripe.longest_wait_after(200ms), 100);
+  constexpr std::uint32_t kBusyLinksOfASender = 4;
+  EXPECT_LE(calls() - before, kBusyLinksOfASender * kSenders + kSenders / 4);
+  EXPECT_EQ(stripe.peers_revoked, 0);
+  EXPECT_TRUE(stripe.has_every_row());
+}
+
 }  // namespace
 }  // namespace fablock::test

@@ -56,13 +56,14 @@ struct Tuning {
   Duration settling = std::chrono::seconds(4);
 
   // Before a planned hand-over, clients get this long to connect to the successor, and a tick more for each
-  // so many of them.
+  // so many of them. A successor that is still shaking hands is slow to stand, and then slow to lead.
   Ticks notice = 3;
-  std::size_t handshakes_in_a_tick = 40;
+  std::size_t handshakes_in_a_tick = 10;
   Ticks longest_notice = 100;
   // The office follows the lead this much later, so that no row waits for both moves.
   Ticks office_follows = 10;
-  Ticks office_is_left = 30;  // By then the successor's steward has taken it.
+  // By then the successor's steward has taken it. A crowd's move takes longer, so its notice is added.
+  Ticks office_is_left = 30;
   Ticks longest_leave = 200;  // A mirror that is told to stop waits no longer for the others.
 
   // A mirror pledges once another's port has refused it for so long, or that one has been silent for so long.
