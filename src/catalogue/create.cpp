@@ -1,4 +1,5 @@
 #include "catalogue/column_lines.hpp"
+#include "catalogue/foreign_jumps.hpp"
 #include "catalogue/gathering_fabric.hpp"
 #include "catalogue/offer_space.hpp"
 #include "catalogue/offices.hpp"
@@ -18,6 +19,14 @@ constexpr int kWritesToOutlastDamage = 2;
 
 // A stale handle has an old index's lock only for a moment, unless its peer is paused.
 constexpr std::chrono::milliseconds kPatienceForAnIndex{20};
+
+// Behind servers every byte of a row crosses networks and disks. On memory, rows that shared a line would
+// make each writer fetch it first. See journal/dense-rows.md.
+RowFraming framing_for(const Member& member, const DomainEntry& entry) {
+  constexpr RowFraming kDense{.dense = true};
+  const bool leaves_room_for_gaps = kDense.units_in(member.layout.stripe_bytes()) <= kGapGrid / 2;
+  return member.pool.costs().network && !entry.dataset && leaves_room_for_gaps ? kDense : RowFraming{};
+}
 
 // Gives `entry` an index and an extent, from the first stripe that has both.
 std::optional<Error> place(const Member& member, Plan& plan, DomainEntry& entry,
@@ -159,6 +168,7 @@ class Creator {
       fail(Errc::exhausted, "catalogue entry ", entry.index, " has been reused too many times");
     }
     entry.origin = plan.root.position_floor;
+    entry.framing = framing_for(member_, entry);
     added_.push_back(entry);
     return {};
   }

@@ -40,7 +40,7 @@ inline std::pair<std::uint64_t, std::uint64_t> numbers_in(const Column& column) 
 
 inline std::uint64_t bytes_in(const Column& column) {
   const Bounds bounds = column.bounds().value();
-  return (bounds.tail - bounds.head) * detail::kLineBytes;
+  return framing_of(column).bytes(bounds.tail - bounds.head);
 }
 
 inline detail::RetentionLines lines_of(sim::World& world, std::string_view name) {

@@ -3,6 +3,7 @@
 #include "submit/submitter.hpp"
 #include "tests/retention/scene.hpp"
 #include "tests/steward/steward_scene.hpp"
+#include "tests/support/dense.hpp"
 
 namespace fablock::test {
 namespace {
@@ -27,6 +28,7 @@ class StewardsDrops : public OnEachBackEnd {
   const detail::DomainEntry entry = scene.column("events", 64 * kPage);
   const Column column = scene.owner.column("events");
   PlainSender& sender = scene.add_sender();
+  const std::string row_of_a_line = pattern(entry.framing.dense ? 48 : 32);  // Its frame takes 64 bytes.
 };
 
 // What a reader sees at any moment is what the writer's death would leave. Each submission takes a line.
@@ -37,22 +39,23 @@ void StewardsDrops::expect_backlog_spares_rows(std::uint64_t size, std::uint64_t
     const detail::DomainEntry tight = scene.column(name, size);
     const Column theirs = scene.owner.column(name);
     theirs.keep({.bytes = limit}).value();
-    for (std::uint64_t row = 0; row < rows; ++row) theirs.append(bytes("old")).value();
+    for (std::uint64_t row = 0; row < rows; ++row) theirs.append(bytes(row_of_a_line)).value();
     if (by_steward) scene.start_steward();
     const Table table = scene.world.start_process().open().value();
     if (by_steward) detail::Submitter::of(detail::Access::peer(table)).offices.use_for_every_row();
     const Column mine(table.find(name).value());
 
     Guard obstacle = theirs.domain().lock().value();
-    for (std::uint64_t row = 0; row < 3 * rows; ++row) mine.submit(bytes("new")).value();
-    const Submission last = mine.submit(bytes("last")).value();
+    for (std::uint64_t row = 0; row < 3 * rows; ++row) mine.submit(bytes(row_of_a_line)).value();
+    const Submission last = mine.submit(bytes(row_of_a_line)).value();
     auto unlocked = scene.owner.process.async([&] { return obstacle.unlock(); });
     const detail::Ring ring{scene.world.memory(), scene.world.layout(), tight};
     std::uint64_t fewest = rows;
     ASSERT_TRUE(scene.world.run_until([&] {
       std::ignore = detail::attempt([&] {  // A line may be in the middle of a write.
         const Position head = ring.read_head();
-        fewest = std::min(fewest, tail_of(scene.record(tight).cargo) - head);
+        fewest = std::min(
+            fewest, (tail_of(scene.record(tight).cargo) - head) / theirs.positions_for(row_of_a_line.size()));
       });
       return last.done();
     }));
@@ -65,9 +68,9 @@ void StewardsDrops::expect_backlog_spares_rows(std::uint64_t size, std::uint64_t
 
 TEST_P(StewardsDrops, StewardDropsRowsWithinLimit) {
   scene.start_steward();
-  send(Texts(250, "batch"));
+  send(Texts(250, row_of_a_line));
   for (int row = 0; row < 100; ++row) {
-    send({"single"});
+    send({row_of_a_line});
     expect_near_limit();
   }
 }
@@ -137,8 +140,24 @@ TEST_P(StewardsDrops, TakeLittleMoreThanTheLimitNeedsOfRowsOfAnySizeOnEitherPath
     const auto first = starts.find(head);
     ASSERT_NE(first, starts.end());
     ASSERT_TRUE(bytes_in(column) <= kLimit || head == *starts.rbegin()) << "at row " << number;
-    ASSERT_TRUE(first == starts.begin() || (tail - *std::prev(first)) * detail::kLineBytes > kLimit / 6 * 5)
+    ASSERT_TRUE(first == starts.begin() || entry.framing.bytes(tail - *std::prev(first)) > kLimit / 6 * 5)
         << "at row " << number;
+  }
+}
+
+TEST_P(StewardsDrops, TakeNoFalseFrameOfAnEarlierHoldForAHead) {
+  if (!entry.framing.dense) return;  // Only a short frame's checksum is weak enough to be met by chance.
+  const detail::FrameHome home = home_of(scene.world.layout(), entry);
+  std::set<Position> starts;
+  for (int row = 0; row < 60; ++row) {
+    starts.insert(column.append(bytes(pattern(row))).position);
+    const Position tail = column.bounds()->tail;
+    starts.insert(column.append(bytes(row_with_a_false_frame(home, tail))).position);
+  }
+  scene.start_steward();
+  while (column.bounds()->head < *starts.rbegin() - entry.framing.units_in(kLimit / 4) && !HasFailure()) {
+    send({pattern(500)});
+    EXPECT_TRUE(starts.contains(column.bounds()->head));
   }
 }
 

@@ -26,6 +26,24 @@ std::size_t rows_in(const Table& table, const std::string& name) {
   return Column(table.find(name).value()).read()->rows.size();
 }
 
+TEST(Restore, ABackupKeepsShortFramesByPathAndWhenItIsServedAgain) {
+  Served served(small_table(), {});
+  for (int row = 0; row < 3; ++row) append(served.table(), "x");
+  const std::string backup = served.path() + ".copy";
+  Command command({"backup", served.url(), backup});
+  command.read_all();
+  ASSERT_EQ(command.child().wait(), 0);
+  const auto append_and_expect = [](const Table& table, std::size_t rows) {
+    append(table, "x");
+    EXPECT_EQ(rows_in(table, "x"), rows);
+    EXPECT_EQ(Column(table.find("x").value()).positions_for(64), 10U);
+  };
+  restore(backup, "--above=1000000");
+  append_and_expect(Table::open(backup).value(), 4);
+  served.start(0, backup);
+  append_and_expect(served.table(), 5);
+}
+
 TEST(Restore, RevokesEveryLifeRaisesEveryEpochAndMarksEveryDomainDirty) {
   Served served(small_table(), {});
   append(served.table(), "kept");

@@ -32,7 +32,8 @@ class CutTruncation {
     if (!guards) return false;
     if (call_ == Call::under_a_guard) return truncate(guards->front()) && guards->front().unlock();
     Transaction transaction;
-    for (Guard& guard : *guards) transaction.truncate(guard, /*position=*/1);
+    for (Guard& guard : *guards)
+      transaction.truncate(guard, columns_.front().positions_for(std::strlen("secret")));
     return transaction.commit() && guards->front().unlock() && guards->back().unlock();
   }
 

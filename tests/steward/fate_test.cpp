@@ -47,7 +47,7 @@ TEST_P(Fates, AnUndecidedRowIsWaitedForAndThenFoundWithNoLock) {
   for (const Table& table : {scene.owner.table, scene.sender.table})
     EXPECT_TRUE(settle(table, token, 10ms).is(Errc::timeout));
   scene.steward.process.resume();
-  EXPECT_EQ(detail::locate(scene.sender.table, token, 1s)->value().row.position, scene.x.origin + 1);
+  EXPECT_EQ(detail::locate(scene.sender.table, token, 1s)->value().row.position, after_one_word(scene.x));
   EXPECT_TRUE(scene.record(scene.x).delegated());
 }
 

@@ -13,7 +13,7 @@ class Reign : public FateScene {
     return heir.process.async([this, domain = heir.table.find("leader").value()] {
       const Guard next = domain.lock(5s).value();
       succeeded_at = world.now();
-      return tail_of(record(x).cargo) > x.origin + 1;
+      return tail_of(record(x).cargo) > after_one_word(x);
     });
   }
   void let_every_steward_finish() {

@@ -25,6 +25,7 @@ class FullColumn : public testing::Test {
     return Column(join_as_sender(process).table.find("small").value());
   }
 
+  const std::string line_ = pattern(48);  // A row whose frame takes 64 bytes.
   int visits = 0;
   StewardScene scene{{.servers = {{.round_trip = 2ms, .sync_time = 4ms}}},
                      {.peers = kSenders + 1, .domains = 4, .size = 1 << 30, .dead_after = 20s}};
@@ -38,7 +39,7 @@ TEST_F(FullColumn, SendersQueueForItsLock) {
   const auto send = [&](sim::Process& process) {
     const Column column = column_of(process);
     for (std::deque<std::pair<Time, Submission>> sent; sending || !sent.empty(); process.sleep_for(5ms)) {
-      if (sending) sent.emplace_back(scene.world.now(), column.submit(bytes("row")).value());
+      if (sending) sent.emplace_back(scene.world.now(), column.submit(bytes(line_)).value());
       longest = std::max(longest, scene.world.now() - sent.front().first);
       for (; !sent.empty() && sent.front().second.done(); sent.pop_front()) {
         const Receipt receipt = sent.front().second.wait().value();
@@ -95,7 +96,7 @@ TEST_F(FullColumn, RefusesABacklogInAFewRoundTrips) {
   const Time began = scene.world.now();
   std::vector<Submission> sent;
   // One of its rows would fit.
-  const std::vector<Bytes> batch(4, bytes("row"));
+  const std::vector<Bytes> batch(4, bytes(line_));
   while (sent.size() < 1000) sent.push_back(column.submit(batch).value());
   for (const Submission& submission : sent) ASSERT_TRUE(submission.wait()->is(Errc::column_full));
   EXPECT_LT(scene.world.now() - began, 100ms);

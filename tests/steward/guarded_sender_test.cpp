@@ -110,7 +110,7 @@ TEST_P(GuardedSender, UnlocksOnlyAfterAnAppendThatEndedInDoubt) {
     const Receipt receipt = (tied ? scene.bound.under(scene.guard) : scene.bound).append(bytes("row"), 45ms);
     EXPECT_EQ(receipt.outcome, Outcome::unknown);
     EXPECT_TRUE(scene.guard.unlock());
-    EXPECT_GT(tail_of(scene.record(scene.x).cargo), scene.x.origin + 1);
+    EXPECT_GT(tail_of(scene.record(scene.x).cargo), after_one_word(scene.x));
   }
 }
 
@@ -147,7 +147,7 @@ TEST_P(GuardedSender, KeepsTheVerdictOfAnAppendThatEndedInDoubt) {
   truncate(held).value();
   held.unlock().value();
   for (const Table& table : {scene.leader.table, scene.owner.table})
-    EXPECT_EQ(detail::locate(table, receipt.token, 1s)->value().row.position, scene.x.origin + 1);
+    EXPECT_EQ(detail::locate(table, receipt.token, 1s)->value().row.position, after_one_word(scene.x));
 }
 
 }  // namespace

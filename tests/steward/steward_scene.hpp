@@ -12,6 +12,11 @@ namespace fablock::test {
 
 using detail::RunVerdict;
 
+// Where the second row of a column starts, if its first is one of these tests' short words.
+inline Position after_one_word(const detail::DomainEntry& column) {
+  return column.origin + column.framing.row_units(sizeof(std::uint64_t));
+}
+
 // A process that takes the office whenever it can, and serves.
 class TestSteward {
  public:

@@ -11,9 +11,10 @@ struct Model {
     bool before_gap = false;  // It was the last when the region was restored.
   };
 
-  static std::uint64_t footprint_of(const std::string& row, std::uint64_t its_offset) {
+  std::uint64_t footprint_of(const std::string& row, std::uint64_t its_offset) const {
     constexpr std::size_t kStampBytes = 16;
-    return Column::footprint(row.size() + (its_offset != 0 ? kStampBytes : 0));
+    const std::size_t size = row.size() + (its_offset != 0 ? kStampBytes : 0);
+    return is_dense ? (size + (size <= 240 ? 16 : 32) + 7) / 8 * 8 : Column::footprint(size);
   }
 
   bool is_full_for(const std::string& row, std::uint64_t its_offset) const {
@@ -53,6 +54,7 @@ struct Model {
   static constexpr Position kUnknown = ~Position{0};  // Of a row whose append ended in doubt.
 
   bool is_dataset = false, has_steward = false, wide = false;
+  bool is_dense = false;
   std::deque<Row> rows{};
   std::optional<std::uint64_t> limit{};
   std::uint64_t offset = 0;

@@ -50,6 +50,7 @@ class History {
   };
 
   void begin_stage(const std::string& backup) {
+    model_.is_dense = route_.network && !model_.is_dataset;
     at_.emplace(route_, seed_, backup, model_.is_dataset);
     if (model_.wide) add_column();
     reopen_source();
@@ -78,7 +79,7 @@ class History {
     const auto [primer, receipt] =
         at_->stage.carry([&] { return at_->helper.submit(first, 0).value(); }, call, stalled);
     judge(first, 0, primer.wait().value(), /*stalled=*/false);
-    const bool drops = model_.limit && model_.used() + Model::footprint_of(row, offset) > *model_.limit;
+    const bool drops = model_.limit && model_.used() + model_.footprint_of(row, offset) > *model_.limit;
     if (!judge(row, offset, receipt, stalled)) return;
 
     const bool took_route = !receipt || at_->stage.carried() > before;
