@@ -242,6 +242,26 @@ TEST_F(LightRows, CarryASourcesOffsets) {
   EXPECT_EQ(rows("x"), sent["x"]);
 }
 
+// The steward judges both runs in one pass, and only the second fits.
+TEST(LightRowsOfASource, NeverLandBehindARunThatDidNotFit) {
+  for (const std::size_t first_size : {detail::LightRow::kMostBytes, detail::LightRow::kMostBytes + 1}) {
+    LightScene scene;
+    const Column::Source source = scene.column("x", kPage).source("s").value();
+    const std::string filler = pattern(kPage - 800);
+    source.append(bytes(filler), 1).value();
+    scene.bob->process.pause();
+    const Submission first = source.submit(bytes(pattern(first_size)), 2).value();
+    scene.world.run_for(4 * kRoundTrip);
+    const Submission second = source.submit(bytes("small"), 3).value();
+    scene.world.run_for(4 * kRoundTrip);
+    ASSERT_TRUE(is_light(second));
+    scene.bob->process.resume();
+    EXPECT_TRUE(flush(scene.ann->table).is(Errc::column_full));
+    EXPECT_TRUE(second.wait()->is(Errc::source_closed));
+    EXPECT_THAT(scene.rows("x"), ElementsAre(filler));
+  }
+}
+
 class LightRowsUnderAGuard : public LightRows {
  protected:
   // The first row that a guard binds is a job, which declares the life's fenced rows.

@@ -133,13 +133,12 @@ void RowQueue::promote(Lock& lock, LightColumn& light) {
 }
 
 void RowQueue::promote_rows_for(Lock& lock, const OpenDomain& open) {
-  if (LightColumn* const column = light_.empty() ? nullptr : light_.find(open)) promote(lock, *column);
+  if (LightColumn* const column = light_.size() == 0 ? nullptr : light_.find(open)) promote(lock, *column);
 }
 
 bool RowQueue::has_unfinished_rows(const ColumnQueue& column) {
-  Lock lock(context_.mutex);
-  promote_rows_for(lock, *column.open);
-  return column.unfinished != 0;
+  const Lock lock(context_.mutex);
+  return column.unfinished != 0 || light_.find(*column.open) != nullptr;
 }
 
 std::shared_ptr<Job> RowQueue::job_of(LightRow& row) {

@@ -30,14 +30,14 @@ std::vector<LightColumn*> LightStore::all() {
   return all;
 }
 
-void LightStore::resize(std::size_t buckets) {
-  std::vector<Columns::bucket_type> resized(buckets);
-  columns_.rehash({resized.data(), resized.size()});
-  buckets_.swap(resized);
+void LightStore::use_buckets(Buckets more) {
+  Buckets& used = more.empty() ? first_buckets_ : more;
+  columns_.rehash({used.data(), used.size()});
+  more_buckets_.swap(more);
 }
 
 LightColumn& LightStore::spare_column() {
-  if (2 * columns_.size() >= buckets_.size()) resize(2 * buckets_.size());
+  if (2 * size() >= columns_.bucket_count()) use_buckets(Buckets(2 * columns_.bucket_count()));
   if (spare_columns_.size() == 0) spare_columns_.push(std::make_unique<LightColumn>());
   return *spare_columns_.front();
 }
@@ -52,7 +52,7 @@ void LightStore::remove(LightColumn& column) {
   column.ahead = nullptr;
   column.last_position = 0;
   (column.kept ? keepers_ : spare_columns_).push(std::unique_ptr<LightColumn>(&column));
-  while (spare_columns_.size() > kSparesWhenIdle + columns_.size()) spare_columns_.pop();
+  while (spare_columns_.size() > kMostSpares + columns_.size()) spare_columns_.pop();
 }
 
 LightStore::Chain LightStore::take_keepers() { return std::move(keepers_); }
@@ -72,8 +72,9 @@ std::shared_ptr<LightRow> LightStore::new_row() {
 }
 
 void LightStore::keep(Lock& lock, std::shared_ptr<LightRow> row, std::size_t on_their_way) {
-  row->packed.clear();
-  row->packed.shrink_to_fit();
+  // shrink_to_fit() would give up the room within the row too.
+  std::destroy_at(&row->packed);
+  std::construct_at(&row->packed);
   row->step = {};
   // A fence would keep the records of the guards' lives.
   if (row.use_count() != 1 || row->job || row->fence.has_guards()) {
@@ -83,10 +84,12 @@ void LightStore::keep(Lock& lock, std::shared_ptr<LightRow> row, std::size_t on_
     spare_rows_ = std::move(row);
     ++spare_row_count_;
   }
-  while (spare_row_count_ > kSparesWhenIdle + on_their_way) lock.free_later(take_spare_row());
+  while (spare_row_count_ > kMostSpares + on_their_way) lock.free_later(take_spare_row());
 }
 
-void LightStore::close(Lock& lock) {
+void LightStore::drop_spares(Lock& lock) {
+  if (size() == 0 && !more_buckets_.empty()) use_buckets({});
+  while (spare_columns_.size() != 0) spare_columns_.pop();
   while (spare_rows_) lock.free_later(take_spare_row());
 }
 

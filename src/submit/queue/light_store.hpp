@@ -11,14 +11,14 @@ namespace fablock::detail {
 // The queue's mutex guards it.
 class LightStore {
  public:
-  // It keeps so many more spares of each kind than are in use.
-  static constexpr std::size_t kSparesWhenIdle = 64;
+  // It keeps so many more spares of each kind than are in use, since a tick's rows all end at once.
+  static constexpr std::size_t kMostSpares = 4096;
 
   LightStore() = default;
   LightStore(const LightStore&) = delete;
   ~LightStore();
 
-  bool empty() const { return columns_.empty(); }
+  std::size_t size() const { return columns_.size(); }
   LightColumn* find(const OpenDomain& open);
   std::vector<LightColumn*> all();
 
@@ -36,8 +36,8 @@ class LightStore {
   std::shared_ptr<LightRow> new_row();
   // Takes a row that has left its column.
   void keep(Lock& lock, std::shared_ptr<LightRow> row, std::size_t on_their_way);
-  // Lets go of the spare rows, or they would keep the submitter for ever.
-  void close(Lock& lock);
+  // For a peer whose rows have stopped. At its close the spare rows would keep the submitter for ever.
+  void drop_spares(Lock& lock);
 
   // Columns that own each other. It frees them one by one, since a long chain would overflow the stack.
   class Chain {
@@ -73,13 +73,15 @@ class LightStore {
   using Columns =
       boost::intrusive::unordered_set<LightColumn, boost::intrusive::key_of_value<Key>,
                                       boost::intrusive::hash<Hash>, boost::intrusive::power_2_buckets<true>>;
-  static constexpr std::size_t kLeastBuckets = 256;
+  using Buckets = std::vector<Columns::bucket_type>;
+  static constexpr std::size_t kLeastBuckets = 2048;
 
-  void resize(std::size_t buckets);
+  // With none, it goes back to `first_buckets_`.
+  void use_buckets(Buckets more);
   std::shared_ptr<LightRow> take_spare_row();
 
-  std::vector<Columns::bucket_type> buckets_{kLeastBuckets};
-  Columns columns_{Columns::bucket_traits(buckets_.data(), buckets_.size())};  // It owns them.
+  Buckets first_buckets_{kLeastBuckets}, more_buckets_;
+  Columns columns_{Columns::bucket_traits(first_buckets_.data(), kLeastBuckets)};  // It owns them.
   Chain spare_columns_, keepers_;
   std::shared_ptr<LightRow> spare_rows_;  // The latest, which is likeliest to be in the cache, is first.
   std::size_t spare_row_count_ = 0;
