@@ -1,6 +1,7 @@
 // A lock that has stalled must not collect every peer, and the hint that sees to that must do no harm.
 #include "lock/jam.hpp"
 
+#include "table/open_domain.hpp"
 #include "tests/faults/trio.hpp"
 
 namespace fablock::test {
@@ -51,6 +52,23 @@ TEST_F(AJam, KeepsAUserOfItsDomainAwayUntilTheQueueHasEmptied) {
   EXPECT_GT(took, 4900us);
   EXPECT_LT(took, 5200us);
   release.get();
+}
+
+// Each of Bob's calls takes 2 ms. Behind many grants that is a convoy, and behind one it is a long hold.
+TEST_F(AJam, KeepsAMemberOfAConvoyAwayButNotOneThatWaitsForLongHolds) {
+  detail::Member& life = *detail::Access::holding(other.lock().value())->tenure().member;
+  stall();
+  const auto stay_after_two_calls_behind = [&](detail::Epoch grants) {
+    detail::Time ended;
+    for (int call = 0; call < 2; ++call) {
+      world.run_for(2ms);
+      ended = world.now();
+      keep_clear_of_jam(life, {kDomainIndex, ended, grants});
+    }
+    return world.now() - ended;
+  };
+  EXPECT_LT(stay_after_two_calls_behind(1), kPrompt);
+  EXPECT_GT(stay_after_two_calls_behind(40), 19ms);
 }
 
 TEST_F(AJam, ThatNeverEndsCostsAThreadOneStay) {
