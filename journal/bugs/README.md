@@ -805,6 +805,7 @@ The first is only partly fixed.
 - [appends-keep-steward-from-hot-column](appends-keep-steward-from-hot-column.md)
 - [cluster-starts-command-before-leader](cluster-starts-command-before-leader.md)
 - [connection-fenced-for-good-by-flow-control](connection-fenced-for-good-by-flow-control.md)
+- [containers-restore-is-hidden-from-hosts-note](containers-restore-is-hidden-from-hosts-note.md)
 - [containers-restore-shuts-out-original](containers-restore-shuts-out-original.md)
 - [dead-guard-fences-restored-copy](dead-guard-fences-restored-copy.md)
 - [dead-holder-waits-for-stripe](dead-holder-waits-for-stripe.md)
@@ -907,7 +908,9 @@ The first is only partly fixed.
 ### Neither open nor fixed
 
 - [append-under-guard-refused-behind-others-joint-row](append-under-guard-refused-behind-others-joint-row.md)
+- [backups-run-out-of-time-under-load](backups-run-out-of-time-under-load.md)
 - [dataset-numbers-jump-with-no-restore](dataset-numbers-jump-with-no-restore.md)
+- [dropped-rows-once-not-erased](dropped-rows-once-not-erased.md)
 - [flush-fails-for-good-after-ended-threads-loss](flush-fails-for-good-after-ended-threads-loss.md)
 - [keep-reports-limit-above-domains-size](keep-reports-limit-above-domains-size.md)
 - [polars-misreads-narrow-decimals](polars-misreads-narrow-decimals.md)

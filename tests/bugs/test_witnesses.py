@@ -373,3 +373,25 @@ def test_containers_restore_shuts_out_original(scene, monkeypatch):
     status, said = run_in("first", "append", region, "events")
     assert status == 0 or "older copy" in said, said
     promised(status == 0, said)
+
+
+@needs_namespaces
+@pytest.mark.parametrize("state_folder", ["state", pytest.param("containers-state", marks=known_bug())])
+def test_containers_restore_is_hidden_from_hosts_note(scene, state_folder):
+    def in_a_container(*arguments):
+        script = f'mount -t tmpfs memory /dev/shm && mount --bind {region} {inner} && exec "$@"'
+        own = os.environ | {"XDG_STATE_HOME": str(scene.folder / state_folder)}
+        child = scene.start("unshare", "--mount", "sh", "-c", script, "sh", FABLOCK, *arguments, env=own)
+        status, said = child.finish()
+        assert status == 0, said
+        return said
+
+    scene.grant(region := scene.region(**SMALL), "job")
+    scene.fablock("backup", region, backup := scene.folder / "backup")
+    (scene.folder / "container").mkdir()
+    (inner := scene.folder / "container/region").touch()
+    in_a_container("restore", "--accept-loss", "--above", 2**32, inner)
+    highest = int(in_a_container("run", inner, "job", "--", "printenv", "FABLOCK_EPOCH"))
+    backup.rename(region)
+    scene.fablock("restore", "--accept-loss", region)
+    promised(scene.grant(region, "job")[0] > highest, "the epochs fell")
