@@ -128,6 +128,12 @@ std::int64_t BusyStripe::longest_wait_after(Duration length) {
   return std::exchange(longest_, {}) / 1ms;
 }
 
+std::uint64_t BusyStripe::calls_of_senders() {
+  std::uint64_t all = 0;
+  for (const Sender& sender : senders_) all += world.servers().wires().calls(sender.process.number());
+  return all;
+}
+
 bool BusyStripe::has_every_row() {
   sending_ = false;
   world.run_for(200ms);

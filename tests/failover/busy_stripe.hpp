@@ -38,6 +38,8 @@ class BusyStripe {
   // Runs for that long. Gives the longest wait in milliseconds since the last call, of committed rows and
   // others.
   std::int64_t longest_wait_after(detail::Duration length);
+  // The connections that they have opened so far.
+  std::uint64_t calls_of_senders();
   // Ends the load, and says whether each column has each sender's rows once and in order.
   bool has_every_row();
 

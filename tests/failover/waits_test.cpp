@@ -232,13 +232,6 @@ class CrowdedFailover : public testing::Test {
  protected:
   static constexpr std::uint32_t kSenders = 20, kLinksOfASender = 5;
 
-  std::uint64_t calls() {
-    std::uint64_t all = 0;
-    for (std::uint32_t sender = 0; sender < kSenders; ++sender)
-      all += stripe.world.servers().wires().calls(stripe.sender(sender).number());
-    return all;
-  }
-
   BusyStripe stripe{{.senders = kSenders, .between_rows = 10ms}};
 };
 
@@ -252,32 +245,25 @@ TEST_F(CrowdedFailover, AfterHalfOfThePeersHaveDiedTakesLittleLongerAndCostsNoOt
 }
 
 TEST_F(CrowdedFailover, ThatIsPlannedCostsEachLinkOneCall) {
-  const std::uint64_t before = calls();
+  const std::uint64_t before = stripe.calls_of_senders();
   stripe.stop(0);
   EXPECT_LT(stripe.longest_wait_after(100ms), 80);
-  EXPECT_LE(calls() - before, kLinksOfASender * kSenders);
+  EXPECT_LE(stripe.calls_of_senders() - before, kLinksOfASender * kSenders);
 }
 
-// Most of a real hand-over's work is its clients' handshakes.
+// Most of a real hand-over's work is its clients' handshakes. Slower ones stand in for more senders.
 TEST(CrowdedHandOver, WaitsForTheHandshakesAndCausesNoMore) {
-  constexpr std::uint32_t kSenders = 48;
+  constexpr std::uint32_t kSenders = 16, kBusyLinksOfASender = 4;
   BusyStripe stripe(
       {.senders = kSenders,
        .between_rows = 20ms,
        .columns = 4,
-       .servers = {.round_trip = 2ms, .mirrors = 3, .has_steward = true, .handshake_time = 900us}});
-  const auto calls = [&] {
-    std::uint64_t all = 0;
-    for (std::uint32_t sender = 0; sender < kSenders; ++sender)
-      all += stripe.world.servers().wires().calls(stripe.sender(sender).number());
-    return all;
-  };
+       .servers = {.round_trip = 2ms, .mirrors = 3, .has_steward = true, .handshake_time = 5ms}});
   stripe.longest_wait_after(1s);
-  const std::uint64_t before = calls();
+  const std::uint64_t before = stripe.calls_of_senders();
   stripe.stop(0);
   EXPECT_LT(stripe.longest_wait_after(200ms), 100);
-  constexpr std::uint32_t kBusyLinksOfASender = 4;
-  EXPECT_LE(calls() - before, kBusyLinksOfASender * kSenders + kSenders / 4);
+  EXPECT_LE(stripe.calls_of_senders() - before, kBusyLinksOfASender * kSenders + kSenders / 4);
   EXPECT_EQ(stripe.peers_revoked, 0);
   EXPECT_TRUE(stripe.has_every_row());
 }

@@ -60,6 +60,7 @@ struct Tuning {
   Ticks notice = 3;
   std::size_t handshakes_in_a_tick = 10;
   Ticks longest_notice = 100;
+  Ticks notice_for_a_late_successor = 150;  // At most. Clients wait no longer than 2 s for it.
   // The office follows the lead this much later, so that no row waits for both moves.
   Ticks office_follows = 10;
   // By then the successor's steward has taken it. A crowd's move takes longer, so its notice is added.
