@@ -60,6 +60,7 @@ class StewardPass {
   RunVerdict::Kind obstacle(ServedColumn& column, Seat sender, const RunHeader& run, PackedRows rows,
                             Epoch floor, Time now);
   RunVerdict place(ServedColumn& column, const RunHeader& run, PackedRows rows, OfferName name, Time now);
+  void prefetch_after(std::size_t place) const;
   void write_frames(AccessBatch& batch, const GrownColumn& grown, Position end);
   void follow_journal(AccessBatch& batch);
   void finish(StewardCounts& counts);
