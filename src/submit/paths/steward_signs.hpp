@@ -31,7 +31,7 @@ class StewardSigns {
   bool call_for_a_look(Time now) const { return now >= look_from_; }
   // What the steward has made of that sender's ring.
   RingReport report_for(Seat sender) const;
-  // The bytes that a sender may have undecided, if its oldest parcel has waited that long.
+  // The bytes that a sender may have undecided, if its parcels wait that long.
   std::size_t credit(Duration waited) const;
 
  private:
