@@ -52,9 +52,10 @@ TEST_F(SlowMachines, AThrottledLeaderHandsOverSoonAndLeadsAgainOnlyOnceItIsWell)
   EXPECT_THAT(stall({0}, kThrottled, 2500ms), ElementsAre(2));
   EXPECT_THAT(stall({0}, kThrottled, 33s), IsEmpty());
   EXPECT_THAT(calm(3s), ElementsAre(0));
-  EXPECT_THAT(stripe.server(0).news,
-              testing::Contains(testing::ContainsRegex(
-                  R"(hands over to mirror 2, since its machine is slow\. Slowness: [78][0-9] .* here, 0 )")));
+  EXPECT_THAT(
+      stripe.server(0).news,
+      testing::Contains(testing::ContainsRegex(
+          R"(hands over to mirror 2, since its machine is slow\. Slowness here: [78][0-9] .*mirror 2: 0 )")));
 }
 
 TEST_F(SlowMachines, ALeaderChoosesTheFasterFollower) {
@@ -103,13 +104,15 @@ TEST(SlowFollower, DoesNotKeepThePreferredMirrorFromItsLead) {
   EXPECT_TRUE(stripe.has_every_row());
 }
 
-// Machines of four cores, on which a lead takes one. The first two figures are in cores.
+// Machines of four cores, on which a lead takes 1.5. The first two figures are in cores.
 struct Machine {
   double busy, stolen;
   double stalled = 0;  // A share of the time.
 };
+constexpr Machine kWithNoLead{1.4, 0.1, 0.02}, kWithALead{2.9, 0.2, 0.05}, kWithTwoLeads{3.3, 0.3, 0.14};
+constexpr double kNever = 0;
 
-bool would_hand_over(const Machine& leader, const Machine& follower) {
+double seconds_to_hand_over(const Machine& leader, const Machine& follower, unsigned rank = 0) {
   using namespace detail::server::mirror;
   const Tuning tuning;
   RecentLoad own(tuning), other(tuning);
@@ -119,27 +122,38 @@ bool would_hand_over(const Machine& leader, const Machine& follower) {
                                .stolen = times(machine.stolen),
                                .busy = times(machine.busy),
                                .idle = times(4 - machine.busy - machine.stolen),
-                               .own = at});
+                               .own = times(0.75)});
   };
   sample(own, leader, 0s);
-  Comparison comparison(own, tuning, /*was_invited=*/false);
-  bool would = false;
-  for (Duration at = tuning.sample; at < 4s; at += tuning.sample) {
+  sample(other, follower, 0s);
+  Comparison comparison(own, tuning, rank, /*was_invited=*/false);
+  for (Duration at = tuning.sample; at < 60s; at += tuning.sample) {
     sample(own, leader, at);
     sample(other, follower, at);
     comparison.hear(1, other.usual());
-    would |= comparison.favours(1);
+    if (comparison.favours(1)) return at / 1.0s;
   }
-  return would;
+  return kNever;
 }
 
 TEST(FullMachines, ALeadGoesOnlyWhereItWouldBeClearlyBetterOff) {
-  constexpr Machine kHalfIdle{1.6, 0.1}, kWithALead{3.1, 0.2};
-  EXPECT_FALSE(would_hand_over({3.3, 0.2, 0.1}, kHalfIdle));
-  EXPECT_TRUE(would_hand_over({2.9, 1.0}, kHalfIdle));
-  EXPECT_FALSE(would_hand_over({2.9, 1.0}, kWithALead));
-  EXPECT_TRUE(would_hand_over({1.6, 2.4}, kWithALead));
-  EXPECT_TRUE(would_hand_over({3.9, 0.1, 0.1}, kHalfIdle)) << "it has two leads";
+  EXPECT_EQ(seconds_to_hand_over(kWithALead, kWithNoLead), kNever);
+  EXPECT_EQ(seconds_to_hand_over(kWithTwoLeads, kWithALead), kNever);
+  constexpr Machine kRobbed{2.1, 1.6, 0.14}, kRobbedOfMost{1.0, 2.8, 0.18};
+  EXPECT_DOUBLE_EQ(seconds_to_hand_over(kRobbed, kWithNoLead), 2);
+  EXPECT_EQ(seconds_to_hand_over(kRobbed, kWithALead), kNever);
+  EXPECT_GT(seconds_to_hand_over(kRobbedOfMost, kWithALead), kNever);
+}
+
+TEST(FullMachines, StripesLeaveOneAtATimeAndThePreferredLast) {
+  const auto seconds = [](unsigned rank) { return seconds_to_hand_over(kWithTwoLeads, kWithNoLead, rank); };
+  EXPECT_THAT(seconds(1), testing::AllOf(testing::Gt(2), testing::Lt(5)));
+  EXPECT_GT(seconds(2), seconds(1) + 2.5);
+  EXPECT_GT(seconds(0), seconds(2) + 2.5);
+}
+
+TEST(IdleMachines, ALittleStolenTimeMovesNothing) {
+  EXPECT_EQ(seconds_to_hand_over({0.8, 0.6, 0.04}, {0.6, 0, 0.01}), kNever);
 }
 
 }  // namespace

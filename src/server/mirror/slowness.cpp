@@ -7,7 +7,7 @@ namespace fablock::detail::server::mirror {
 namespace {
 
 // Threads begin to queue for cores well before a machine has no idle time left.
-constexpr unsigned kFullPercent = 85;
+constexpr unsigned kFullPercent = 80;
 
 std::uint16_t percent(Duration part, Duration whole) {
   if (whole <= Duration::zero()) return 0;
@@ -18,17 +18,31 @@ unsigned fullness_of(const MachineLoad& load, unsigned added) {
   return load.cores == 0 ? 0 : 100 * (load.wanted + added) / load.cores;
 }
 
-}  // namespace
+// Only time that is wanted can be stolen. But the few wake-ups of a nearly idle machine say little, so
+// MachineLoad::stolen takes at least this much as wanted.
+constexpr unsigned kLeastWantedPercent = 50;
+
+// Of the whole machine.
+unsigned stolen_of(const MachineLoad& load, unsigned added) {
+  return load.stolen * std::clamp(fullness_of(load, added), kLeastWantedPercent, 100U) / 100;
+}
 
 // A stall is often stolen time too, so the two are not added up.
+unsigned loss_of(const MachineLoad& load, unsigned added = 0) {
+  return std::max<unsigned>(load.stalled, stolen_of(load, added));
+}
+
+bool is_slower_by(unsigned margin, unsigned one, unsigned other) { return one > other + other / 2 + margin; }
+
+}  // namespace
+
 unsigned slowness_of(const MachineLoad& load, unsigned added) {
-  return std::max(load.stalled, load.stolen) + std::max(fullness_of(load, added), kFullPercent) -
-         kFullPercent;
+  return loss_of(load, added) + std::max(fullness_of(load, added), kFullPercent) - kFullPercent;
 }
 
 std::string describe(const MachineLoad& load, unsigned added) {
-  return text(slowness_of(load, added), " (", load.stalled, "% stalled, ", load.stolen, "% stolen, ",
-              fullness_of(load, added), "% full)");
+  return text(slowness_of(load, added), " (", load.stalled, "% stalled, ", stolen_of(load, added),
+              "% stolen, ", fullness_of(load, added), "% full)");
 }
 
 void RecentLoad::add_sample(Time now, const MachineTimes& times) {
@@ -43,42 +57,43 @@ MachineLoad RecentLoad::between(const Sample& first, const Sample& last) {
   const auto gain = [&](Duration MachineTimes::*total) { return last.times.*total - first.times.*total; };
   const Duration length = last.at - first.at, stolen = gain(&MachineTimes::stolen);
   const Duration wanted = gain(&MachineTimes::busy) + stolen, all = wanted + gain(&MachineTimes::idle);
-  // Only time that is wanted can be stolen. But the few wake-ups of a nearly idle machine say little.
   return {.stalled = percent(gain(&MachineTimes::stalled), length),
-          .stolen = percent(stolen, std::max(wanted, all / 2)),
+          .stolen = percent(stolen, std::max(wanted, all * kLeastWantedPercent / 100)),
           .cores = percent(all, length),
           .wanted = percent(wanted, length),
           .own = percent(gain(&MachineTimes::own), length)};
-}
-
-bool Comparison::is_clearly_slower(unsigned one, unsigned other) const {
-  return one > other + other / 2 + tuning_.clearly_slower;
 }
 
 bool Comparison::is_about_as_fast(Number follower) const {
   return slowness(follower) <= slowness_of(own_.usual()) + tuning_.about_as_fast;
 }
 
+Duration Comparison::patience(unsigned theirs) const {
+  // Slowness that came with the lead would probably go along with it again.
+  if (was_invited_ && *slower_since_ < began_ + tuning_.settling &&
+      is_slower_by(tuning_.clearly_slower, slowness_of(own_.usual()), slowness_as_follower_))
+    return tuning_.rest;
+  if (is_slower_by(tuning_.far_slower, loss_of(own_.usual()), theirs)) return tuning_.far_slower_for;
+  return tuning_.slower_for + turns_ * tuning_.turn;
+}
+
 bool Comparison::favours(std::optional<Number> fastest) {
-  const unsigned usual = slowness_of(own_.usual());
-  if (!fastest || !is_clearly_slower(usual, slowness(*fastest))) {
+  const auto is_slower = [&](const MachineLoad& own) {
+    return fastest && is_slower_by(tuning_.clearly_slower, slowness_of(own), slowness(*fastest));
+  };
+  if (!is_slower(own_.usual())) {
     slower_since_.reset();
     return false;
   }
   if (!slower_since_) slower_since_ = own_.sampled_at();
-  // Slowness that came with the lead would probably go along with it again.
-  const bool came_with_the_lead = was_invited_ && *slower_since_ < began_ + tuning_.settling &&
-                                  is_clearly_slower(usual, slowness_as_follower_);
-  const Duration needed = came_with_the_lead ? tuning_.rest : tuning_.slower_for;
   // One pause stays in the usual figure for a while, but is soon gone from the latest.
-  return own_.sampled_at() >= *slower_since_ + needed &&
-         is_clearly_slower(slowness_of(own_.latest()), slowness(*fastest));
+  return own_.sampled_at() >= *slower_since_ + patience(slowness(*fastest)) && is_slower(own_.latest());
 }
 
 std::string Comparison::describe(Number self) const {
-  std::string all = "Slowness: " + mirror::describe(own_.usual(), 0) + " here";
+  std::string all = "Slowness here: " + mirror::describe(own_.usual(), 0);
   for (const Number other : others(self))
-    all += text(", ", mirror::describe(followers_[other], own_.usual().own), " at mirror ", other);
+    all += text("; at mirror ", other, ": ", mirror::describe(followers_[other], work_of_leading()));
   return all;
 }
 

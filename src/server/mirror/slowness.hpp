@@ -3,6 +3,10 @@
 //
 // A machine's slowness is the percentage of time that it loses, plus the percentage by which it is too full.
 // A follower is judged as it would be with the leader's work added to its own.
+//
+// Stripes that share machines know nothing of each other, and would all move to the same one. So unless the
+// matter is urgent they take turns, in which each sees what the last move has done. Their mirrors on one
+// machine mostly have different ranks, and the preferred one goes last.
 #pragma once
 
 #include <deque>
@@ -53,11 +57,11 @@ class RecentLoad {
 // Compares a leader's machine with its followers', during one term.
 class Comparison {
  public:
-  Comparison(const RecentLoad& own, const Tuning& tuning, bool was_invited)
-      : own_(own), tuning_(tuning), was_invited_(was_invited) {}
+  Comparison(const RecentLoad& own, const Tuning& tuning, unsigned rank, bool was_invited)
+      : own_(own), tuning_(tuning), turns_((rank + kMirrors - 1) % kMirrors), was_invited_(was_invited) {}
 
   void hear(Number follower, const MachineLoad& load) { followers_[follower] = load; }
-  unsigned slowness(Number follower) const { return slowness_of(followers_[follower], own_.usual().own); }
+  unsigned slowness(Number follower) const { return slowness_of(followers_[follower], work_of_leading()); }
   bool is_about_as_fast(Number follower) const;
   // The leader calls this at each tick, with the fastest follower that could take over. It is true if that
   // one should.
@@ -66,10 +70,13 @@ class Comparison {
   std::string describe(Number self) const;
 
  private:
-  bool is_clearly_slower(unsigned one, unsigned other) const;
+  // The steward and the kernel's work for the packets take about as much again as the mirror's process.
+  unsigned work_of_leading() const { return 2 * own_.usual().own; }
+  Duration patience(unsigned theirs) const;
 
   const RecentLoad& own_;
   const Tuning& tuning_;
+  const unsigned turns_;  // Of others, ahead of its own.
   const bool was_invited_;
   const Time began_ = own_.sampled_at();
   const unsigned slowness_as_follower_ = slowness_of(own_.usual());

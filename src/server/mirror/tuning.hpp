@@ -47,9 +47,12 @@ struct Tuning {
   // A machine's slowness is measured over so many samples. slowness.hpp has the rules.
   Duration sample = std::chrono::milliseconds(400);
   std::size_t samples = 5;
-  unsigned clearly_slower = 12;  // Beyond one and a half times the other's slowness.
+  // Beyond one and a half times the other's slowness. The second counts only the time that a machine loses.
+  unsigned clearly_slower = 15, far_slower = 27;
   unsigned about_as_fast = 5;
-  Duration slower_for = std::chrono::milliseconds(1600);  // Before a leader hands over.
+  // Before a leader hands over. One that is not far slower waits for its turn too.
+  Duration far_slower_for = std::chrono::milliseconds(1600), slower_for = std::chrono::seconds(4);
+  Duration turn = std::chrono::seconds(3);
   // After such a hand-over, the old leader does not ask for the lead for so long. Nor does the new one pass
   // it on, if it became slow itself within `settling`.
   Duration rest = std::chrono::seconds(30);
