@@ -303,6 +303,42 @@ TEST_P(MailboxFormat, OnlyANewServerMakesASenderRepeatAFullRing) {
   EXPECT_EQ(parcels_written(later, 2), OfficeMap::kWindow);
 }
 
+TEST_P(MailboxFormat, ABeatingStewardGetsParcelsAgainOnlyForAHole) {
+  const OfficeMap large(layout, {.start = 8 << 20, .ring_bytes = 1 << 20, .offices = 1}, costs);
+  OfficeOutbox outbox(large, kSender, kLife, 0, costs);
+  for (int parcel = 0; parcel < 3; ++parcel) {
+    outbox.begin_run({});
+    outbox.add_row(Buffer(10'000));
+    outbox.cut({});
+  }
+  const auto writes_at = [&](int milliseconds, RingReport report) {
+    batch.clear();
+    outbox.resend_if_due(Time{std::chrono::milliseconds(milliseconds)}, 1, {}, report);
+    outbox.add_writes(batch);
+    return batch.items().size();
+  };
+  constexpr std::size_t kTheHead = 1, kAll = 4;
+  EXPECT_EQ(writes_at(0, RingReport::none), kAll);
+  EXPECT_EQ(writes_at(400, RingReport::whole_in_a_crowd), 0U);
+  EXPECT_EQ(writes_at(400, RingReport::whole), kTheHead);
+  EXPECT_EQ(writes_at(600, RingReport::hole), kAll);
+}
+
+TEST_P(MailboxFormat, ASenderKeepsToItsCreditButCanAlwaysSendTheLargestRun) {
+  const OfficeMap large(layout, {.start = 8 << 20, .ring_bytes = 1 << 20, .offices = 1}, costs);
+  OfficeOutbox outbox(large, kSender, kLife, 0, costs);
+  outbox.set_credit(1);
+  EXPECT_EQ(outbox.room(), outbox.largest_run());
+  outbox.set_credit(100'000);
+  int rows = 0;
+  for (; outbox.room() > 30'000; ++rows) {
+    outbox.begin_run({});
+    outbox.add_row(Buffer(30'000));
+    outbox.cut({});
+  }
+  EXPECT_EQ(rows, 3);
+}
+
 TEST(SenderCursor, GoesOnWhenTheNumbersWrap) {
   const SenderCursor cursor{16, 2};
   EXPECT_TRUE(cursor.has_passed(16, ~ParcelNumber{0}));

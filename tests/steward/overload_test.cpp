@@ -98,6 +98,28 @@ TEST(OverloadedSender, ANewConnectionToTheSameServerRepeatsNoRing) {
   wide.expect_every_row();
 }
 
+// A leader drops volatile pages when it has too many.
+TEST(OverloadedSender, ARingThatTheLeaderHasLostIsSentAgainAtOnce) {
+  WideSender wide;
+  sim::World& world = wide.scene.world;
+  sim::Process& steward = wide.scene.stewards.front().process;
+  const std::shared_ptr<detail::Tenure> other =
+      detail::Access::peer(wide.scene.owner.table).tenure(detail::kNever);
+  detail::AccessBatch blank(other->member->pool.spec(), 0);
+  blank.write_volatile(wide.scene.map.ring(wide.sender.table.identity().seat),
+                       std::vector<std::byte>(200'000));
+
+  steward.pause();
+  wide.send_to_all(std::string(100, 'x'));
+  world.run_for(5ms);
+  ASSERT_EQ(open_stream(other->member->fabric, 0)->post(blank).wait({}), detail::WaitEnd::done);
+  steward.resume();
+  world.run_for(20ms);
+  ASSERT_EQ(append_counts(wide.sender.table).rows, WideSender::kColumns);
+  world.run_for(80ms);
+  EXPECT_EQ(append_counts(wide.sender.table).rows, 2 * WideSender::kColumns);
+}
+
 TEST(OverloadedSender, ResendsDoNotPileUpBehindASilentServer) {
   int resends = 0;
   BackloggedSender wide;
