@@ -1,11 +1,10 @@
 // An OfficeSender's part in light rows. See light_row.hpp.
 #include "submit/paths/office_sender.hpp"
-#include "submit/queue/column_queue.hpp"
 
 namespace fablock::detail {
 
 bool OfficeSender::carries(const LightRow& row) const {
-  return carries(row.fence) && !(row.step && row.step.source->refuses(row.step));
+  return !row.is_bound || (carries(row.fence) && !(row.step && row.step.source->refuses(row.step)));
 }
 
 bool OfficeSender::take_turn(Lock& lock, LightColumn& column) {
@@ -31,22 +30,23 @@ void OfficeSender::pack_run(LightColumn& column) {
                    .generation = column.route.generation,
                    .origin = column.route.origin,
                    .fresh = run.fresh,
-                   .stamped = bool(first->step)};
+                   .stamped = first->is_stamped()};
   std::size_t room = outbox.room();
   std::uint64_t units = 0;
   // A run is committed whole, so it must fit in its column even if retention has to drop every other row.
   const auto joins = [&](const LightRow& row) {
-    return row.packed.size() <= room && bool(row.step) == header.stamped && carries(row) &&
+    return row.packed.size() <= room && row.is_stamped() == header.stamped && carries(row) &&
            units + row.units <= column.open->entry().ring_units();
   };
   LightRow* end = first;
   do {
+    LightRow::prefetch(end->next.get());
     end->run = number;
     ++run.light_rows;
     room -= end->packed.size();
     units += end->units;
     header.marks_clean |= end->marks_clean;
-    if (end->fence.has_guards()) {
+    if (end->has_guards()) {
       run.sending = fenced.sending();  // [light-run-keeps-guards]
       fenced.note_packed(end->fence);
     }

@@ -1,6 +1,5 @@
 // The queue's part in a light row: its admission, its receipt, and its promotion. See light_row.hpp.
 #include "submit/queue/queue.hpp"
-#include "submit/submitter.hpp"
 
 namespace fablock::detail {
 namespace {
@@ -42,15 +41,15 @@ std::shared_ptr<LightRow> RowQueue::submit_light(OpenDomain& open, const Route& 
   const std::size_t size = packed_size(made.contents, made.step);
   if (carrier == nullptr || size > carrier->largest_run()) return nullptr;
   LightColumn* column = light_.find(open);
-  ColumnQueue* const ahead = column != nullptr ? column->ahead : queue_in_use(open, route.index);
+  ColumnQueue* const ahead =
+      column != nullptr ? static_cast<ColumnQueue*>(column->ahead) : queue_in_use(open, route.index);
   if (column == nullptr && ahead != nullptr && !has_sent_every_job(*ahead, paths_.light_path()))
     return nullptr;
   const std::size_t in_column =
       (column != nullptr ? column->charged : 0) + (ahead != nullptr ? ahead->charged : 0);
   if (!backlog.has_room(lock, route.index, in_column, size)) return nullptr;
 
-  std::shared_ptr<LightRow> row = light_.new_row();
-  if (!row->submitter) row->submitter = made.submitter.shared_from_this();
+  std::shared_ptr<LightRow> row = light_.new_row(made.submitter);
   pack_row(row->packed, made.contents, made.step, /*last=*/true);
   backlog.losses(lock).meet(sender);
   if (call.receipts != nullptr) call.receipts->make_room();
@@ -71,8 +70,11 @@ std::shared_ptr<LightRow> RowQueue::submit_light(OpenDomain& open, const Route& 
   row->call = call;
   row->units = RowFraming{route.dense}.row_units(size - sizeof(RowSize));
   row->marks_clean = made.marks_clean;
-  row->step = std::move(made.step);
-  row->fence = std::move(made.fence);
+  row->is_bound = made.step || made.fence.has_guards();
+  if (row->is_bound) {
+    row->step = std::move(made.step);
+    row->fence = std::move(made.fence);
+  }
   row->state.store(LightRow::kOnItsWay, std::memory_order_relaxed);
   backlog.add(lock, *row);
   (column->first ? column->last->next : column->first) = row;
@@ -85,10 +87,13 @@ void RowQueue::commit_light(Lock& lock, LightColumn& column, std::uint32_t rows,
   column.last_position = token.position;
   for (; rows != 0; --rows) {
     std::shared_ptr<LightRow> row = std::exchange(column.first, std::move(column.first->next));
-    row->token = token;
-    row->dirty = dirty;
+    if (rows > 1) LightRow::prefetch(column.first.get());
+    if (row.use_count() != 1) {
+      row->token = token;
+      row->dirty = dirty;
+    }
+    backlog.commit(lock, *row, LightRow::receipt_for(token, dirty));
     token.position += row->units;
-    backlog.commit(lock, *row);
     light_.keep(lock, std::move(row), backlog.pending(lock));
   }
   forget_if_done(lock, column);

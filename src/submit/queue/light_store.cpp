@@ -62,12 +62,16 @@ std::shared_ptr<LightRow> LightStore::take_spare_row() {
   return std::exchange(spare_rows_, std::move(spare_rows_->next));
 }
 
-std::shared_ptr<LightRow> LightStore::new_row() {
-  if (!spare_rows_) return std::make_shared<LightRow>();
+std::shared_ptr<LightRow> LightStore::new_row(std::enable_shared_from_this<Submitter>& submitter) {
+  if (!spare_rows_) {
+    auto made = std::make_shared<LightRow>();
+    made->submitter = submitter.shared_from_this();
+    return made;
+  }
   // A copy orders the last reads of the row's other owners before its next use, as use_count() does not.
   std::shared_ptr<LightRow> row = spare_rows_;
   take_spare_row();
-  if (spare_rows_) prefetch(*spare_rows_);
+  LightRow::prefetch(spare_rows_.get());
   return row;
 }
 
@@ -75,9 +79,9 @@ void LightStore::keep(Lock& lock, std::shared_ptr<LightRow> row, std::size_t on_
   // shrink_to_fit() would give up the room within the row too.
   std::destroy_at(&row->packed);
   std::construct_at(&row->packed);
-  row->step = {};
+  if (row->is_bound) row->step = {};
   // A fence would keep the records of the guards' lives.
-  if (row.use_count() != 1 || row->job || row->fence.has_guards()) {
+  if (row.use_count() != 1 || row->state != LightRow::kCommitted || row->has_guards()) {
     lock.free_later(std::move(row));
   } else {
     row->next = std::move(spare_rows_);

@@ -33,7 +33,7 @@ class LightStore {
   Chain take_keepers();
 
   // A row that nothing else owns.
-  std::shared_ptr<LightRow> new_row();
+  std::shared_ptr<LightRow> new_row(std::enable_shared_from_this<Submitter>& submitter);
   // Takes a row that has left its column.
   void keep(Lock& lock, std::shared_ptr<LightRow> row, std::size_t on_their_way);
   // For a peer whose rows have stopped. At its close the spare rows would keep the submitter for ever.
