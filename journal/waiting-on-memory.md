@@ -65,21 +65,47 @@ In (b), holds took 90% of the lock's time, and tens of milliseconds each. We inf
 
 | The prototype | Its fault | As built |
 |---|---|---|
-| The short slice lasted from the first nap until after the unlock | The caller's code ran on it, and so would any thread that it started. A guard that moved to another thread never put it back | It lasts for one sleep. The next unlock still gives up the core |
+| The short slice lasted from the first nap until after the unlock | The caller's code ran on it, and so would any thread that it started. A guard that moved to another thread never put it back | It lasts for one sleep |
 | The old slice was written back | The kernel then took it for the program's own choice | The kernel's choice is tried first, and remembered |
 | Every crowded thread stepped aside | A lone peer beside a busy program lost 14% | Only one whose peer has met a rival in the last second. Where the policy cannot be changed, it yields as before |
-| A far waiter slept for its whole distance, and took its name out of the bell | The seats ahead may be idle. By calculation, a lone waiter among 256 peers would sleep for 10 ms beside a free lock | It sleeps for at most an eighth of its wait so far, and leaves the bell alone |
+| A far waiter slept for its whole distance, and took its name out of the bell | The seats ahead may be idle. By calculation, a lone waiter among 256 peers would sleep for 10 ms beside a free lock | It sleeps for at most an eighth of its wait so far, and 0.2 ms for each grant that it has seen. It leaves the bell alone |
 | Every unlock read the jam word | 0.8 µs for each | Only among more than 8 peers, after a rival, and for a thread that locks in quick succession |
-| One use of a domain in the last 32 holds made a thread stay away | With some holds of 4 ms, the usual unlock took 0.23 ms. Among 200 peers the p99 doubled | It takes two, each within 1 ms of the lock before. A caller that only tries never stays |
+| One use of a domain in the last 32 holds made a thread stay away | With some holds of 4 ms, the usual unlock took 0.23 ms. Among 200 peers the p99 doubled | It takes two, each within 1 ms of the lock before, and 0.25 ms more for each grant that it waited for. A caller that only tries never stays |
 
 Two tests that we had not written found faults in the jam word, and both stand unchanged.
 
-- `LeavingTheQueue.AppendAmongShortHoldsIsPassedMoreThanNTimes` saw 57 grants during one append, where it allows 18. Holds of 500 µs kept the queue full for ever, and the appender stayed away for 20 ms after each commit. Our first rule had left a thread's wait out of the time between its locks. Now the wait counts, and a stay that runs out makes the thread forget its habits.
+- `LeavingTheQueue.AppendAmongShortHoldsIsPassedMoreThanNTimes` saw 57 grants during one append, where it allows 18. Holds of 500 µs kept the queue full for ever, and the appender stayed away for 20 ms after each commit. Our first rule had left a thread's wait out of the time between its locks. Now a wait for long holds counts, and a stay that runs out makes the thread forget its habits.
 - `ShortcutOut.AfterContentionTheDomainIsSoonAsCheapAsEver` saw a third access in an unlock among three peers. So few peers cannot form a convoy, so they now neither write the word nor read it.
 
 The word is `catalogue(63)`, which no format has used. Any value is sound, so the fingerprint did not change.
 
 The simulator's `busy_slice` puts a busy program beside each of a program's threads. A yield then costs a slice, and half of all sleeps end late unless the slice is short. There a peer gets 25% of its core by yields, and over 40% by stepping aside. That is a model of what we measured, and no evidence of its own.
+
+## The first timing
+
+These are three runs each on the large machine, in turn with 0.5.0. The build had an eighth of the wait as a far waiter's longest sleep, and counted every wait against a thread's habits.
+
+| Load | 0.5.0 | That build | With one thing changed |
+|---|---|---|---|
+| `lock` beside 32 busy programs | 189-222 (1,388-1,900) | **395-396 (18-29)** | No short slice: 330-397 (46-495). No jam word: 396-397 (15-204). No yield after a nap: 397-398 (14-34) |
+| `append`; `submit`, the same | | 397 (10-14); a p99 of 8.3-9.5 | |
+| `lock`, idle | 401 (1.2-4.6) | 400 (0.78-23) | |
+| `lock`, 5% stolen | 288-320 (1,078-1,212) | **311-340 (786-887): not cured** | No jam word: 306-333 (881-1,216) |
+| The same beside busy programs | | 260-302 (514-935) | |
+| (b) | | 10 (96-161) | |
+| They lock, and a holder pauses | 7.3-9.0 (279-984), up to 11 revoked | 7.8-9.9 (124-529), none revoked | Sleeps of half the wait: 9.9 (39-86) |
+| *The prototype's costs* | | | |
+| A lone peer beside a busy program | 33.9-39.3 | 34.4-38.8 | It steps aside: 32.7-39.1. It gives way only once in 40 ms: 36.3-38.6 |
+| 10 peers on 6 cores, where one hold in 1,000 takes 4 ms: p99 | 3.7-4.0 | 3.9-4.1 | One use makes a habit: 4.0-4.7 |
+| 200 peers on 5 cores submit 80,000 a second to 8,192 columns | 22.1-23.9 (4,119-4,731), with a median of 27-53 ms | **19.3-22.0 (5,050-5,721), with a median of 1.5 s** | |
+
+Three changes followed.
+
+- The yield after a nap gained nothing, and is gone.
+- Far waiters sleep longer once many grants have shown a crowd.
+- Under steal the jam word did nothing. By reading, that was our own mending: a convoy's members wait for over 1 ms, so they lost their habit just when it was needed. A wait behind many grants now counts as quick.
+
+The simulator could not stand in for that timing. With pauses for steal it held 400 with holds of 6 µs, and with 10 µs it held 308 to 340 under every setting, since the hot lock was then full.
 
 ## Restarted workers
 
@@ -92,6 +118,14 @@ It now steps aside once in 0.5 ms. This is one run each, of 8 s with four restar
 | Stepping aside | 12 ms | 130 ms | 24 ms | 19.8 |
 
 So the demo's gain is none of the library's, and its rate cannot be compared with that of 0.5.0.
+
+## What is left
+
+- **Steal.** The last two changes above have not been timed. The prototype also had the watch on the path, which took two system calls out of each hold, and may be what it needed.
+- **Forty peers to a core** commit a tenth less than before, and their median is far worse. Both versions are far behind that load. We suspect the stewards, which now come sooner and cost every sender its polls. The load is `--api submit --peers 200 --domains 8192 --rate 80000` on 5 cores.
+- **256 writers of one dataset** on four cores still commit a third of their 32,000 rows a second, and 128 commit all. That was one run of `fablock-dataset-rate --domains 1` each, built with `-O1`, on a crowded machine. It has no expected failure, since the simulator gives every thread a core.
+- A peer's demand for stewards lapses a second after its column last starved. So a light load on a crowded column probably starves again every few seconds, which would explain a p99 of over 100 ms in (b).
+- Under a filter of system calls, or before Linux 6.12, some of these changes do nothing. That is tested, but its speed was not measured.
 
 ## Tests that changed
 

@@ -1,4 +1,5 @@
-// When a peer's threads give up their cores. journal/short-queues.md has the measurements.
+// When a peer's threads give up their cores. journal/short-queues.md and
+// journal/waiting-on-memory.md have the measurements.
 //
 // A lock handed to a thread that is off its core stands still until that thread runs. So a thread should lose
 // its core between its locks, when nobody can be waiting for it, and a queue that has grown long must be left
@@ -33,11 +34,11 @@ class YieldPolicy {
   // Each is for a thread that has just unlocked, and holds no other lock.
   void between_locks(Duration waited);
   void back_off(const Convoy& convoy, Time deadline, const std::function<bool()>& queue_stands);
-  // Leaves the core to others until then, or until an interruption.
-  void rest_until(Time end);
 
  private:
   static constexpr std::chrono::seconds kRivalsFor{1};
+
+  void rest_until(Time end);
 
   Platform& platform_;
   std::atomic<std::uint16_t> slow_yields_{0};  // A bit for each of the last 16.
@@ -45,7 +46,6 @@ class YieldPolicy {
   std::atomic<Time> shared_until_{};
   std::atomic<Time> crowded_until_{};
   std::atomic<Time> rivals_until_{};
-  std::atomic<bool> napped_{false};  // Since the last yield, and so with a short slice.
   std::atomic<Time> last_unlock_{};
   std::atomic<Time> turn_began_{};
   std::atomic<Duration> backoff_{};
