@@ -66,7 +66,7 @@ TEST_F(SlowMirrors, FirstRowsOfACrowdWaitForSeconds) {
   stripe.expect_recovery();
 }
 
-// A pass writes a record and a part of its journal for each column, so scattered rows cost the log far more.
+// A pass writes to a record and to its journal for each column, so scattered rows cost the log more.
 // Slow links stand in for mirrors whose cores cannot take that much.
 Milliseconds longest_wait_among(std::uint32_t columns) {
   BusyStripe stripe({.senders = 4, .between_rows = 500us, .columns = columns});
@@ -82,11 +82,9 @@ Milliseconds longest_wait_among(std::uint32_t columns) {
   return longest;
 }
 
-// The wait lasts as long as the load, and so has no ceiling.
 TEST_F(SlowMirrors, RowsForManyColumnsFallBehind) {
-  ASSERT_LT(longest_wait_among(1).count(), 500);
-  const Milliseconds scattered = longest_wait_among(2048);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(scattered.count(), 500), "scattered");
+  EXPECT_LT(longest_wait_among(1).count(), 500);
+  EXPECT_LT(longest_wait_among(2048).count(), 500);
 }
 
 // The senders keep the cores, and the steward gets one for 10 ms in each 300.
