@@ -17,6 +17,8 @@ These were weighed on paper; each costs the same one access, so there was nothin
 | Name a grant by the epoch that the waiter saw, to save the request's bits | A stale grant can land between a waiter's read and its announcement, and then a repairer and the waiter both think it theirs |
 | **Two halves, with a new tag on all eight words** | Chosen. Every word changes at every write, so "all tags agree" means that nothing is still to land |
 
+Since format 6 a half has [a second form](dense-passes.md#the-record), in which a steward moves a tail with one word.
+
 ## Two holes that the plain scheme left
 
 *Tags wrap.* Seven bits of sequence are all that fit. A reader stalled in mid-line for exactly 128 writes could take an

@@ -60,7 +60,7 @@ A simulation of hundreds of senders takes minutes, so these slow the mirrors dow
 | Known issue | Expected failure | What it shows | What it does not |
 |---|---|---|---|
 | Hundreds of senders overload their mirrors | `SlowMirrors.CrowdOfSendersOverloadsItsMirrors` | Mirrors that commit 640 rows a second from 4 senders within half a second leave the same rows from 32 waiting for as long as the load lasts | No leader fell and no peer was revoked, nor with 16 senders and mirrors four times slower |
-| The first rows of 1,024 peers | `SlowMirrors.FirstRowsOfACrowdWaitForSeconds` | The first rows of 32 senders wait 5.9 s, and later ones 0.8. A healthy steward is revoked meanwhile | No peer was revoked |
+| The first rows of 1,024 peers | `SlowMirrors.FirstRowsOfACrowdWaitForSeconds` | The first rows of 32 senders wait 5.9 s, and later ones 0.8. A healthy steward is revoked meanwhile | No peer was revoked. The test passes since [dense passes](../dense-passes.md) |
 | 256 peers and 65,536 columns, through servers | `SlowMirrors.RowsForManyColumnsFallBehind` | Over slow links, 8,000 rows a second wait 0.15 s if they go to one column, and ever longer if they go to 2,048. A steward is sometimes revoked as the backlog drains | The real leaders fell under [handshakes, checkpoints and stolen time](../stewards-on-machines.md#the-last-sitting). The test has a part of that load's cost, but nothing shows that it is the part that matters. No peer was revoked |
 | Senders, stewards and servers on one overloaded machine | `SlowMirrors.StewardOnACrowdedMachineIsRevoked` | A healthy steward that gets a core for 10 ms in each 300 is revoked again and again | The fall of the rate. The simulator gives every thread a core, so a sender's polls take nothing from a server. With every process paused at random for up to 400 ms, and running for 10 ms in between, rows were slow but nobody was revoked |
 | 256 peers by path | [Since fixed, but for the dataset](../waiting-on-memory.md) | [The cause that was traced](../not-landed/crowds-on-memory.md): if each holder of a hot column loses its core, its rows wait half a second, and no steward comes. With stewards they wait 2 ms | The cores that looks and yields take, and the dataset's 256 writers |
