@@ -2,7 +2,7 @@
 
 ## The problem
 
-Besides its frames, a pass wrote 64 bytes of record and 16 of journal for each column, and 16 of verdict for each run. Most rows of the large load are alone in their run and their column's pass.
+Besides its frames, a pass wrote 64 bytes of record and 16 of journal for each column, and 16 of verdict for each run. On the large load, a pass has only about two rows for each of its columns.
 A first trial counted a log entry's bytes for a row on one stripe of that load, before compression:
 
 | | Frames | Records | Verdicts | Journal | Seals and cursors | Addresses | All |
@@ -56,7 +56,9 @@ A run that got more processor time made more passes, and so has the higher figur
 | Before | 195, 208 | 131, 142 |
 | A tail moves with five bytes | 164, 174 | 118, 124 |
 | Dense verdicts and journal | 148, 155 | 116, 122 |
-| With short frames of 80 bytes, and the other changes of the same hour | @A@ | @B@ |
+
+With short frames of 80 bytes, a follower got 114 bytes for a row in a run whose median wait was 16 ms, and 135 in two on a quiet machine, at 4 ms. Parcels there have one to three rows, and each costs about 85 bytes.
+The large load's have about 15, for which the sum is 80 of frame, 10 for the column, 3 of verdict and 6 for the parcel. **So a row takes about 100 in the log, by calculation, where the aim was 90.** The difference is mostly the frame's second word.
 
 Compression had hidden most of the verdicts' and the journal's waste from the followers. It is seldom tried once frames are short.
 The disks' bytes varied too much with the checkpoints to tell the last two steps apart: 242 to 309 before, and 166 to 214 after, with frames of 128 bytes.

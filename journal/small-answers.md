@@ -50,6 +50,7 @@ I had hoped that one rule would do. Each fails in the other's case.
 |---|---|---|
 | Mirrors on disk, with a median wait of 32 to 86 ms | 51 to 65 | 11.3 to 15.9 |
 | Mirrors in memory, 17 to 49 ms | 63 to 71 | 19.3 and 20.6 |
+| On a quiet machine, 4 ms, with one or two rows a parcel | | 28 and 29 |
 | Overloaded, one run each: 6 s before, and 1 s after at 60,000 a second | 222 | 10.9 |
 
 **So 15 bytes is missed where parcels are small.** Among 32 peers a step is 2 ms and a parcel has about three rows, so each packet's own bytes count for more. The large load's parcels have about 15.
