@@ -73,7 +73,8 @@ class Run {
     const auto appends = static_cast<double>(all.commit.count() - all.missed);
     const double seconds =
         std::max(settings_.seconds, std::chrono::duration<double>(all.last - plan_.warm_up()).count());
-    return {{"appends_per_s", std::round(appends / seconds)},
+    return {{"seconds", settings_.seconds},
+            {"appends_per_s", std::round(appends / seconds)},
             {"grants_per_s", std::round(all.grants / (settings_.warm_up + seconds))},
             {"timeouts", all.missed},
             {"commit_p50_us", all.commit.quantile(0.5) / 1e3},
