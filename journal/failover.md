@@ -64,5 +64,7 @@ One simulated run with 256 senders lost its leader's machine with a wait of 300 
 
 ## What is left
 
+These figures charge nothing for a handshake. [In a crowd](hand-overs-in-a-crowd.md) those are most of the cost.
+
 - The aims for a lost machine and a planned stop are missed. The election takes 145 ms of the first. The second is a chain of about 15 round trips, and then one more turn for the runs that a new term bounces.
 - A steward that is paused, and not dead, costs about 270 ms. A sender revokes it after 110, gives a successor 30, and then takes the office from twice as far away.

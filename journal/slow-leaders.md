@@ -17,19 +17,32 @@ The old rule added up gaps of 60 ms or more between a leader's ticks, in which i
 |---|---|---|
 | A thread that only naps measures stalls | A leader's own loop is late because it has work, and a follower's is not, so the two cannot be compared | The lateness of ticks, which needs no thread |
 | The higher of stalled and stolen time counts | Long stolen slices show as stalls too, and short ones only in the kernel's count | A weighted sum |
-| Stolen time is a share of what is wanted, or of half the machine | An idle follower has little to steal from, and would look better than it is | A share of the whole machine |
-| Fullness above 85% counts, and a follower gets the leader's own processor time added | At the large load every leader's machine is 65 to 85% busy, so a second lead fills it | Counting each machine's leads, with a weight for the second and the third |
-| The leader must be clearly slower for 1.6 s, and in its latest sample too | One pause, or an overload of 1.5 s, moves nothing | Leaving out the worst sample, and a price that doubles |
+| Stolen time is a share of the whole machine. A follower's is scaled up to the work that it would have | Steal harms a leader only as far as it has work. But an idle follower has little to steal from, and would look better than it is | A share of the time that is wanted, which [moved idle leaders about](#on-44-machines) |
+| Fullness above 80% counts, and a follower gets twice the leader's own processor time added | At the large load one lead takes a machine from 36 to 76% full, and a second fills it | Counting each machine's leads, with a weight for the second and the third |
+| Unless it is far slower, a leader waits for 4, 7 or 10 s, by its rank | Stripes on the same machines otherwise move together | A random wait, which two stripes would often share; messages between stripes |
+| The leader must be far slower for 1.6 s, and in its latest sample too | One pause, or an overload of 1.5 s, moves nothing | Leaving out the worst sample, and a price that doubles |
 | A successor that becomes slow within 4 s waits for 30 s | Slowness that follows the lead moves it once in that time, and a successor that falls sick later still leaves in 2 s | A fading memory of each mirror's last lead, sent to the others |
 | The figures ride at the end of an `Ack` | Only the leader needs them, and format 5 passes over what follows a `Space`. A report has no free bit to announce a new message | A new kind of message, which format 5 refuses |
 
-The bound of 1.5 times plus 12, and the 85%, were chosen by calculation from [the table of where the time goes](where-the-time-goes.md), and not by trial. `FullMachines` has those cases.
+The bounds were chosen by calculation from the run below. `FullMachines` has these cases.
 
-| The leader's machine, in cores | The follower is half idle | It has a lead already |
+| The leader's machine | The follower has no lead | It has one |
 |---|---|---|
-| 3.3 busy, 0.2 stolen | Stays | Stays |
-| 2.9 busy, 1.0 stolen | Moves | Stays |
-| 1.6 busy, 2.4 stolen | Moves | Moves |
+| One lead, and little stolen | Stays | Stays |
+| Two leads | Moves in its turn | Stays |
+| One lead, and 1.6 of 4 cores stolen | Moves in 2 s | Stays |
+| One lead, and 2.8 stolen | Moves in 2 s | Moves |
+
+## On 44 machines
+
+The first form of this rule counted stolen time as a share of what was wanted, and fullness from 85%. It added the leader's own processor time once, had a margin of 12, and always moved after 2 s. Its bounds came from earlier tables, and it passed every test in the simulator.
+At 3 M rows a second on 12 stripes it made 62 hand-overs in about two minutes, and the load was not held. Those hand-overs also still had [too short a notice](hand-overs-in-a-crowd.md). The logs showed three wrong guesses.
+
+- **Most moves came while the servers were nearly idle.** A machine that was 30% full had a third of that stolen, and stalled for only 3%. Those moves gained nothing, and the load then began with two or three leads on some machines.
+- **Stripes moved as a herd.** Stripes 0, 4 and 8 shared three machines. All three left one that was 97% full for one that was 31% full, and all three left another together later.
+- **A lead costs twice what its process uses.** The steward and the tunnel are the rest. And a machine was saturated at about 90% full, with ten threads waiting for a core.
+
+Stolen time did tell something: a machine that lost half of what it wanted mostly went on doing so for 10 to 40 s.
 
 ## The first attempt
 
@@ -46,7 +59,7 @@ A throttled server runs for 5 ms in 30. Cells give the settled p50 / p99 in ms.
 | Three stripes, two slow machines | 11 / 81 | 7 / 26 | 2.3 s |
 
 On 44 machines it took the headline's p99 from 100 to 59 ms in one pair of runs. But it made the large load worse: at 2 M rows a second, rows waited 1.3 s after one hand-over and 5.5 s after another, and at 4 M/s it committed 2.85 M/s on 12 stripes, where fixed leaders on 8 had committed 3.55.
-Stalls that followed the lead moved it four times in 38 s. Stolen time alone also misled once: 35% was stolen, with a p99 of 8 ms. The rule above may move a lead in that case, which costs one hand-over.
+Stalls that followed the lead moved it four times in 38 s. Stolen time alone also misled once: 35% was stolen, with a p99 of 8 ms.
 
 ## Changed tests
 
