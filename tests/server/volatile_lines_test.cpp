@@ -36,11 +36,11 @@ TEST(VolatileLines, ShowNothingOfADroppedPageInTheOneThatTakesItsMemory) {
 }
 
 TEST(VolatileLines, KeepAPageThatIsInUseHoweverManyOthersComeAndGo) {
-  VolatileLines lines(16 * kPageBytes);
+  VolatileLines lines(256 * kPageBytes);
   lines.write(0, Bytes(1, std::byte{1}));
-  for (Address page = 1; page <= 200; ++page) {
+  for (Address page = 1; page <= 2000; ++page) {
     lines.write(page * kPageBytes, Bytes(1, std::byte{2}));
-    ASSERT_TRUE(page % 10 != 0 || byte_at(lines, 0) == 1) << page;
+    ASSERT_TRUE(page % 2 != 0 || byte_at(lines, 0) == 1) << page;
   }
 }
 
