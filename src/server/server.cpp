@@ -7,6 +7,7 @@
 
 #include "fabric/file/boot_stamp.hpp"
 #include "platform/system.hpp"
+#include "server/core/checkpoint_pace.hpp"
 #include "server/core/front_end.hpp"
 #include "server/core/lone.hpp"
 #include "server/io/file_marks.hpp"
@@ -35,6 +36,15 @@ tcp::endpoint allowed_address(const ServerOptions& options, const Secret& secret
          " needs mirrors (fablock init --mirrors 3), or --unmirrored to take that risk");
   }
   return address;
+}
+
+// A stripe that is made for many busy columns fills its cache, and gathers changed pages until its first
+// checkpoint. Any other is given memory only as it grows.
+std::size_t expected_page_bytes(const PoolSpec& spec, std::size_t cache_bytes) {
+  const std::size_t log_bytes = server::longest_log_bytes(spec);
+  if (log_bytes <= server::kLogBytesInArea) return 0;
+  return cache_bytes +
+         static_cast<std::size_t>(server::CheckpointPace::kFirstLoad * static_cast<double>(log_bytes));
 }
 
 unsigned usual_socket_threads() {
@@ -75,12 +85,14 @@ class StripeServer::Parts {
 
   void start() {
     require_fit(options_);
-    file_.emplace(options_.region, options_.stripe, options_.moved, options_.log_bytes);
+    file_.emplace(options_.region, options_.stripe, options_.moved, options_.log_bytes,
+                  options_.stripes_here);
     if (options_.table_id_in) file_->note_table(options_.table_id_in);
     server::StoreOptions store = file_->store_options();
     store.memory = options_.memory;
     store.cache_bytes = options_.cache_bytes;
     store.page_memory = &page_memory_;
+    page_memory_.expect(expected_page_bytes(file_->label().spec, options_.cache_bytes));
     store.marks =
         &marks_.emplace(*file_, options_.stripe, options_.mirror, [this] { return table_floors(); });
     if (options_.restores_a_copy) marks_->stage();
@@ -204,6 +216,16 @@ Result<> StripeServer::stop() { return parts_->stop(); }
 
 std::uint32_t count_stripes(const std::string& region) {
   return read_ready_label(Medium(region)).spec.stripes;
+}
+
+std::uint32_t count_stripes_beside(const std::string& url, std::uint32_t stripe, std::uint32_t mirror) {
+  const auto stripes = attempt([&] { return parse_url(url); });
+  if (!stripes || stripe >= stripes->size() || mirror >= (*stripes)[stripe].size()) return 0;
+  const auto host_of = [](const std::string& address) { return address.substr(0, address.rfind(':')); };
+  const std::string host = host_of((*stripes)[stripe][mirror]);
+  return std::ranges::count_if(*stripes, [&](const std::vector<std::string>& mirrors) {
+    return std::ranges::count(mirrors, host, host_of) != 0;
+  });
 }
 
 LocalServers::LocalServers(ServerOptions options) : url_(kScheme) {

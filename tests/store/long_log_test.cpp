@@ -1,6 +1,8 @@
 // A log that is longer than its stripe's area holds.
 #include "server/core/log_format.hpp"
 #include "server/io/stripe_file.hpp"
+#include "server/io/warm_memory.hpp"
+#include "server/server.hpp"
 #include "tests/store/rig.hpp"
 
 namespace fablock::test {
@@ -26,6 +28,27 @@ TEST(LongLog, IsOnlyForALargeStripeOfManyColumnsOnADiskWithRoom) {
     EXPECT_EQ(usual_log_bytes(label, 100 * kGibibyte), kLogBytesInArea);
     EXPECT_EQ(Area(label, 1).rest_of_log().end, Area(label, 0).areas_end());
   }
+}
+
+TEST(LongLog, SharesItsDiskOnlyWithTheStripesOfItsOwnMachine) {
+  const std::string url = "tcp://a:1+b:1+c:1,b:2+c:2+d:2,c:3+d:3+a:3,c:4+c:5+c:6";
+  EXPECT_EQ(detail::word::count_stripes_beside(url, 0, 0), 2);
+  EXPECT_EQ(detail::word::count_stripes_beside(url, 0, 2), 4);
+  EXPECT_EQ(detail::word::count_stripes_beside(url, 4, 0), 0);
+  EXPECT_EQ(detail::word::count_stripes_beside("nonsense", 0, 0), 0);
+
+  detail::Label label = label_of(512, 65536);
+  label.spec.stripes = 12;
+  EXPECT_EQ(usual_log_bytes(label, 24 * kGibibyte), kLogBytesInArea);
+  EXPECT_EQ(usual_log_bytes(label, 24 * kGibibyte, 3), kGibibyte);
+  EXPECT_LE(usual_log_bytes(label, 24 * kGibibyte, 1) * label.spec.stripes, 12 * kGibibyte);
+}
+
+TEST(LongLog, HasItsMemoryMadeReadyOnlyOnceItsStripeHasShownThatItIsLarge) {
+  EXPECT_EQ(WarmMemory::chunks_to_keep_ready(1, 500), 0);
+  EXPECT_EQ(WarmMemory::chunks_to_keep_ready(10, 500), 9);
+  EXPECT_EQ(WarmMemory::chunks_to_keep_ready(45, 500), 455);
+  EXPECT_EQ(WarmMemory::chunks_to_keep_ready(600, 500), WarmMemory::chunks_to_keep_ready(45, 0));
 }
 
 TEST(LongLog, ThatASmallDiskCutsShortLeavesManyColumnsTheirMemory) {

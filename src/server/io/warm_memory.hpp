@@ -19,6 +19,12 @@ class WarmMemory : public std::pmr::memory_resource {
   WarmMemory();
   ~WarmMemory() override;
 
+  // So much may come into use. Once a fair part has, it readies the rest at leisure, so that a load which
+  // arrives later need not pay for it.
+  void expect(std::size_t bytes);
+  // How many chunks it keeps ready, when it has given so many and expects so many in all.
+  static std::size_t chunks_to_keep_ready(std::size_t given, std::size_t expected);
+
  private:
   void* do_allocate(std::size_t bytes, std::size_t alignment) override;
   void do_deallocate(void* chunk, std::size_t bytes, std::size_t alignment) override;
@@ -29,7 +35,7 @@ class WarmMemory : public std::pmr::memory_resource {
   std::mutex mutex_;
   std::condition_variable changed_;
   std::vector<void*> ready_;
-  std::size_t given_ = 0;
+  std::size_t given_ = 0, expected_ = 0;
   bool stopping_ = false;
   std::unique_ptr<Activity> thread_;
 };
