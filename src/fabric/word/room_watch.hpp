@@ -38,8 +38,8 @@ class RoomWatch {
  public:
   explicit RoomWatch(Remote& remote) : remote_(remote), asked_(remote.stripes()) {}
 
-  // It waits for no answer. `links` has one for each stripe.
-  void ask_if_due(std::span<const std::unique_ptr<StripeLink>> links);
+  // It waits for no answer. `links` has one for each stripe. If they have other questions queued, it is due.
+  void ask_if_due(std::span<const std::unique_ptr<StripeLink>> links, bool has_company);
 
  private:
   Remote& remote_;

@@ -43,6 +43,8 @@ class StripeLink {
   void bar(RequestTicket check);
   // Queues and sends a request that is safe to repeat.
   RequestTicket call(Bytes request, std::function<void(const LinkRequest&)> then = {});
+  // The same, but it waits for the next send(), so that several may share a packet.
+  RequestTicket queue_call(Bytes request, std::function<void(const LinkRequest&)> then = {});
 
   // From now on it follows the stripe's mirrors even while it has no request.
   void keep_in_touch() { keeps_in_touch_ = true; }

@@ -106,8 +106,8 @@ class WordPool : public Pool {
   void await_revocation(Seat seat, Duration wait);
   bool start_revoking(Seat seat, const Revocation& revocation);
   void continue_revoking(Seat seat, const Revocation& revocation);
-  void take_up_revocation(Seat seat);
-  Revocation inquire(Seat seat);
+  void ask_routine_questions(Seat seat);
+  Revocation inquire(Seat seat, bool& has_queued);
 
   Platform& platform_;
   const std::unique_ptr<SavedPositions> saved_;
