@@ -70,7 +70,7 @@ void MachineGauge::nap() {
   std::minstd_rand chance(getpid());
   std::uniform_int_distribution<Duration::rep> length(Duration(4ms).count(), Duration(12ms).count());
   for (std::unique_lock lock(mutex_); !stopping_; count_stall()) {
-    due_ = std::chrono::steady_clock::now() + Duration(length(chance));
+    due_ += Duration(length(chance));
     stop_.wait_until(lock, Time(due_));
   }
 }

@@ -28,7 +28,7 @@ class MachineGauge {
   std::mutex mutex_;
   std::condition_variable stop_;
   bool stopping_ = false;
-  Time due_ = kNever;  // The thread should be awake by then.
+  Time due_ = std::chrono::steady_clock::now();  // The thread should be awake by then.
   MachineTimes times_;
   std::thread thread_;
 };
