@@ -32,6 +32,8 @@ Each figure is one run on 32 hosts of 2 cores and servers of 4. Times are in ms.
 The relay took 0.06 to 0.08 of a host's core. With 256 peers it gains little, because senders without one lengthen their ticks until the packets fit. We had expected it to bring 1,024 peers within a p99 of 100 ms, and it did not: their median was 120.
 The leaders were about as busy with it as without, at 2.7 to 3 cores.
 
+The rules for gathering [were changed later](server-fixed-costs.md#packets).
+
 ## Not done
 
 - The time for gathering was reasoned and not swept. A sender takes that time for a sign of overload, and may lengthen its tick.

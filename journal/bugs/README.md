@@ -1081,6 +1081,7 @@ The first is only partly fixed.
 - [lapsed-watch-leaves-office-vacant](lapsed-watch-leaves-office-vacant.md)
 - [large-append-outwaits-silent-server](large-append-outwaits-silent-server.md)
 - [large-read-with-no-start-is-truncated](large-read-with-no-start-is-truncated.md)
+- [large-removal-stalls-stripe](large-removal-stalls-stripe.md)
 - [late-hold-says-unavailable](late-hold-says-unavailable.md)
 - [late-release-ends-anothers-hold](late-release-ends-anothers-hold.md)
 - [later-block-hides-logs-synced-rows](later-block-hides-logs-synced-rows.md)

@@ -12,6 +12,22 @@
 #include "tests/server/changes.hpp"
 #include "tests/support/temporary.hpp"
 
+namespace {
+
+thread_local std::vector<off_t>* sizes_of_holes = nullptr;
+
+}  // namespace
+
+// NOLINTBEGIN(readability-identifier-naming): the linker's --wrap picks these names.
+extern "C" {
+int __real_fallocate(int, int, off_t, off_t);
+int __wrap_fallocate(int file, int mode, off_t offset, off_t size) {
+  if (sizes_of_holes != nullptr) sizes_of_holes->push_back(size);
+  return __real_fallocate(file, mode, offset, size);
+}
+}
+// NOLINTEND(readability-identifier-naming)
+
 namespace fablock::test {
 namespace {
 
@@ -85,6 +101,19 @@ TEST(FileDisk, MakesALargeHoleWholeAndNoLargerThanItWasAsked) {
     EXPECT_EQ(std::ranges::count(found, std::byte{1}), offset == 0 || offset == kEnd - kPage ? kPage : 0)
         << offset;
   }
+}
+
+// The log's writes wait for the whole of each call.
+TEST(FileDisk, LargeRemovalStallsStripe) {
+  const TemporaryFolder folder;
+  const Medium medium(folder.file("disk"), O_CREAT);
+  server::FileDisk disk(medium);
+  disk.write(0, word::Bytes(16 << 20, std::byte{1}));
+  std::vector<off_t> sizes;
+  sizes_of_holes = &sizes;
+  disk.discard(0, 16 << 20);
+  sizes_of_holes = nullptr;
+  EXPECT_EQ(sizes, std::vector<off_t>(8, 2 << 20));
 }
 
 }  // namespace
