@@ -62,6 +62,7 @@ That moves the cost ahead of the load and does not remove it. Readying it at the
 
 **The logs were short.** A file sized its log as if all twelve stripes shared its disk, though each machine has three. By calculation that gave 170 to 260 MiB, and a checkpoint every 3 or 4 s, each with a scattered write for most columns.
 A mirror now counts the stripes that its cluster puts on its own host. The price is a first start that writes four times as many zeros. Neither change has been timed on the machines.
+Before them, with short frames and fixed leaders at 3 M rows a second, a row cost the servers 9.1 µs, and a mirror's disk 195 bytes. **So the aims of 6 µs and 190 bytes were both missed.** A leader had 13,000 packets a second.
 
 ## Cold reads
 

@@ -4,7 +4,7 @@ State: fixed.
 
 **Found by** a model that tried other stores' bugs on this one.
 
-**How it showed.** After a column of 1,400 MiB was removed, a bystander's append to another column waited over five times as long as after one of 32 MiB.
+**How it showed.** After a column of 1,400 MiB was removed, a bystander's append to another column waited 701 and 702 ms, against 27 and 48 after one of 32 MiB.
 
 **Cause.** A checkpoint made each hole with one call of `fallocate`. The kernel keeps every write out of the file meanwhile, the log's too.
 
