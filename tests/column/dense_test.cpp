@@ -122,6 +122,7 @@ TEST(DenseColumns, MatchAModelThroughWrapsTruncationsAndGrowth) {
     DenseScene scene(seed);
     scene.make_dense("x", seed % 2 == 0 ? kPage : 3 * detail::kLineBytes);
     std::vector<Column> columns;
+    columns.reserve(3);
     for (int peer = 0; peer < 3; ++peer) columns.emplace_back(scene.join().table.find("x").value());
     const Column partner = scene.join().column("y", 64 * kPage);
     std::mt19937_64 random(seed);

@@ -2,7 +2,6 @@
 #include "tests/support/dense.hpp"
 
 #include "fablock/source.hpp"
-#include "restore/entries.hpp"
 #include "tests/restore/rig.hpp"
 
 namespace fablock::test {
@@ -13,18 +12,7 @@ using testing::IsEmpty;
 
 class DenseRestore : public testing::Test, protected Rig {
  protected:
-  // A column that has no rows is the same in either framing, but for its entry.
-  DenseRestore() {
-    column("x");
-    detail::DomainEntry dense = entry("x");
-    dense.framing.dense = true;
-    const auto pool = detail::open_pool(path(), {});
-    const auto fabric = pool->administer();
-    post_name(*fabric, layout, dense);
-    post_staged_extent(*fabric, layout, dense);
-    post_empty_column(*fabric, layout, dense);
-    fabric->complete();
-  }
+  DenseRestore() { make_dense("x"); }
 
   Position append(const std::string& row) const {
     const Receipt receipt = column("x").append(bytes(row));

@@ -322,7 +322,10 @@ struct Age {
 
 // Appends, truncates and grows columns, and keeps the region as it is after each step and at each sync.
 struct History {
-  History(Rig& rig, std::mt19937& random, bool restored) {
+  History(Rig& rig, std::mt19937& random, bool restored, bool dense) {
+    for (const char* name : {"column0", "column1", "column3"}) {
+      if (dense) rig.make_dense(name);
+    }
     fill(rig, "column0", {"early"});
     for (const char* name : {"column1", "column2", "column3"}) rig.column(name);
     if (restored) rig.restore();
@@ -355,6 +358,15 @@ struct History {
   std::vector<Age> ages;
 };
 
+// A short frame's header may lie on the page before its contents, and that page may be of another age. A
+// frame of one line never does.
+bool has_intact_frame(std::string_view stored, const std::string& row) {
+  for (std::size_t at = stored.find(row); at != std::string_view::npos; at = stored.find(row, at + 1)) {
+    if (at % Rig::kPage >= detail::kShortHeaderBytes) return true;
+  }
+  return false;
+}
+
 // Leaves the last of those ages with pages of the others, none older than its last sync, and restores that.
 void expect_every_intact_row(Rig& rig, std::span<const Age> ages, std::mt19937& random) {
   Rig::Copy left{0, ages.back().bytes};
@@ -381,7 +393,7 @@ void expect_every_intact_row(Rig& rig, std::span<const Age> ages, std::mt19937& 
   for (const auto& [name, rows] : ages.back().rows) {
     EXPECT_TRUE(rig.open().find(name)) << name;
     for (const std::string& row : rows)
-      EXPECT_TRUE(found.contains(row) || stored.find(row) == std::string_view::npos) << row << " of " << name;
+      EXPECT_TRUE(found.contains(row) || !has_intact_frame(stored, row)) << row << " of " << name;
   }
 }
 
@@ -392,12 +404,12 @@ constexpr unsigned kTrials = 120;
 #endif
 
 // The power fails just before each sync has done anything, and at the end.
-TEST(Salvage, KeepsOrSavesEveryIntactRowWhicheverPagesAPowerLossLeaves) {
-  for (unsigned seed = 0; seed < kTrials / 4 && !HasFailure(); ++seed) {
+void lose_power_at_every_sync(bool dense) {
+  for (unsigned seed = 0; seed < kTrials / 4 && !testing::Test::HasFailure(); ++seed) {
     SCOPED_TRACE(seed);
     std::mt19937 random(seed);
     Rig rig;
-    const std::vector<Age> ages = History(rig, random, seed % 2 == 0).ages;
+    const std::vector<Age> ages = History(rig, random, seed % 2 == 0, dense).ages;
     for (auto last = ages.begin() + 1; last != ages.end(); ++last) {
       if (last->synced || last + 1 == ages.end())
         expect_every_intact_row(rig, {ages.begin(), last + 1}, random);
@@ -405,16 +417,30 @@ TEST(Salvage, KeepsOrSavesEveryIntactRowWhicheverPagesAPowerLossLeaves) {
   }
 }
 
+TEST(Salvage, KeepsOrSavesEveryIntactRowWhicheverPagesAPowerLossLeaves) {
+  lose_power_at_every_sync(/*dense=*/false);
+}
+
+TEST(DenseSalvage, KeepsOrSavesEveryIntactRowWhicheverPagesAPowerLossLeaves) {
+  lose_power_at_every_sync(/*dense=*/true);
+}
+
 // As under a server with --memory. A grown column's rows may then lie where no line that is left points.
-TEST(Salvage, KeepsOrSavesEveryIntactRowThoughNothingIsSynced) {
-  for (unsigned seed = 0; seed < kTrials && !HasFailure(); ++seed) {
+void lose_power_with_no_sync(bool dense) {
+  for (unsigned seed = 0; seed < kTrials && !testing::Test::HasFailure(); ++seed) {
     SCOPED_TRACE(seed);
     std::mt19937 random(seed);
     Rig rig;
-    History history(rig, random, seed % 2 == 0);
+    History history(rig, random, seed % 2 == 0, dense);
     std::erase_if(history.ages, [](const Age& age) { return age.synced.has_value(); });
     expect_every_intact_row(rig, history.ages, random);
   }
+}
+
+TEST(Salvage, KeepsOrSavesEveryIntactRowThoughNothingIsSynced) { lose_power_with_no_sync(/*dense=*/false); }
+
+TEST(DenseSalvage, KeepsOrSavesEveryIntactRowThoughNothingIsSynced) {
+  lose_power_with_no_sync(/*dense=*/true);
 }
 
 TEST(Salvage, RestoreMissesRowsOfLostGrowth) {
