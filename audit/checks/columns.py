@@ -41,13 +41,25 @@ class Archive:
         return sorted(domain for domain, _ in self.places(word))
 
 
-def lines(size: int, joint: bool = False) -> int:
-    """What a row takes of a column. One for several columns is joint."""
-    return (size + 32 + 8 * joint + 63) // 64
+class Lengths:
+    """The positions that rows take. The columns of a served region are made through its servers."""
 
+    def __init__(self, history: History) -> None:
+        appends = history.calls("append")
+        self.unit_bytes = 8 if history.has_servers() else 64
+        self._joint = {call["row"] for call in appends if len(call["domains"]) > 1 or "doomed" in call}
+        self._with_other_domains = self._joint | {call["row"] for call in appends if "transaction" in call}
 
-def joint_rows(history: History) -> set[str]:
-    return {call["row"] for call in history.calls("append") if len(call["domains"]) > 1 or "doomed" in call}
+    def of(self, word: str, size: int) -> int:
+        is_short = self.unit_bytes == 8 and size <= 240 and word not in self._with_other_domains
+        return self._units(size + (16 if is_short else 32) + (8 if word in self._joint else 0))
+
+    def most(self, size: int) -> int:
+        """As a row for several columns."""
+        return self._units(size + 40)
+
+    def _units(self, size: int) -> int:
+        return -(-size // self.unit_bytes)
 
 
 def committed_rows_are_there(history: History, verdict: Verdict) -> None:
@@ -90,18 +102,18 @@ def settling_is_right(history: History, verdict: Verdict) -> None:
             verdict.require((call["outcome"] == "committed") == there, "the columns say otherwise", call)
 
 
-def follows_on(call: Call, joint: set[str]) -> bool:
+def follows_on(call: Call, lengths: Lengths) -> bool:
     """Whether a read's rows start where it asked, and leave no gap."""
     starts = [row[0] for row in call["rows"]] + [call["next"]]
-    ends = [call.get("from", starts[0])] + [row[0] + lines(row[3], row[2] in joint) for row in call["rows"]]
-    return starts == ends
+    ends = [row[0] + lengths.of(row[2], row[3]) for row in call["rows"]]
+    return starts == [call.get("from", starts[0]), *ends]
 
 
 def readers_see_committed_rows(history: History, verdict: Verdict) -> None:
-    archive, joint = Archive(history), joint_rows(history)
+    archive, lengths = Archive(history), Lengths(history)
     for call in reads(history, locked=False):
         strays = {Row(*fields) for fields in call["rows"]} - archive.rows[call["domain"]]
-        whole = not strays and follows_on(call, joint)
+        whole = not strays and follows_on(call, lengths)
         verdict.require(whole, f"a gap, or rows never committed: {strays}", call)
 
 
@@ -121,13 +133,13 @@ def readers_are_up_to_date(history: History, verdict: Verdict) -> None:
 
 
 def truncation_drops_what_it_names(history: History, verdict: Verdict) -> None:
-    joint = joint_rows(history)
+    lengths = Lengths(history)
     for domain, rows in Archive(history).rows.items():
         ordered = sorted(rows, key=lambda row: row.position)
         verdict.require(not ordered or ordered[0].position == 0, f"{domain} lost its first rows")
         for row, following in pairwise(ordered):
             verdict.require(
-                row.position + lines(row.size, row.word in joint) == following.position
+                row.position + lengths.of(row.word, row.size) == following.position
                 and row.epoch <= following.epoch,
                 f"in {domain}, {following} comes after {row}",
             )

@@ -7,12 +7,12 @@ from bisect import bisect_left, bisect_right
 from collections import defaultdict
 from itertools import accumulate, pairwise
 
-from audit.checks.columns import Archive, lines, reads
+from audit.checks.columns import Archive, Lengths, reads
 from audit.checks.verdict import HighWater, Verdict
 from audit.record import Call, Client, History
 from audit.workload import COLUMN_BYTES, COLUMNS
 
-ROOM_FOR_A_JOINT_COMMIT = 2  # In lines, for up to four columns.
+ROOM_FOR_A_JOINT_COMMIT = 128  # In bytes, for up to four columns.
 
 
 def handed(call: Call) -> int:
@@ -41,21 +41,23 @@ class Room:
         self._starts: dict[str, list[int]] = defaultdict(list)
         self._tails: dict[str, list[int]] = defaultdict(lambda: [0])
         self._sizes: dict[str, int] = defaultdict(int)
+        lengths = Lengths(history)
+        self._unit = lengths.unit_bytes
         archive = Archive(history)
         for call in sorted(history.calls("append"), key=lambda call: int(call["start"])):
-            self._sizes[call.get("submission", call["row"])] += lines(call["size"], joint=True)
+            self._sizes[call.get("submission", call["row"])] += lengths.most(call["size"])
             for name, row in archive.places(call["row"]):
                 self._starts[name].append(call["start"])
-                end = row.position + lines(row.size, joint=True)
+                end = row.position + lengths.most(row.size)
                 self._tails[name].append(max(self._tails[name][-1], end))
         self._one_machine = len({client.machine for client in history.clients}) == 1
 
     def may_have_lacked(self, call: Call, until: int) -> bool:
-        needed = self._sizes[call.get("submission", call["row"])] + ROOM_FOR_A_JOINT_COMMIT
+        needed = self._sizes[call.get("submission", call["row"])] + ROOM_FOR_A_JOINT_COMMIT // self._unit
         for name in call["domains"]:
             head, _ = self._heads.before(name, call) or (0, None)
             tail = self._tails[name][bisect_right(self._starts[name], until)]
-            if tail - head + needed > COLUMN_BYTES // 64:
+            if tail - head + needed > COLUMN_BYTES // self._unit:
                 return True
         return not self._one_machine
 
@@ -81,14 +83,14 @@ def rows_keep_their_order(history: History, verdict: Verdict) -> None:
 
 
 def submissions_are_whole(history: History, verdict: Verdict) -> None:
-    found, submissions = positions(history), defaultdict(list)
+    found, submissions, lengths = positions(history), defaultdict(list), Lengths(history)
     for call in history.calls("append"):
         if "submission" in call:
             submissions[call["submission"]].append(call)
     for calls in submissions.values():
         for call, following in pairwise(calls):
             at, then = (found.get((call["domains"][0], each["row"])) for each in (call, following))
-            expected = None if at is None else at + lines(call["size"])
+            expected = None if at is None else at + lengths.of(call["row"], call["size"])
             verdict.require(then == expected, f"they are at {at} and {then}", call, following)
 
 

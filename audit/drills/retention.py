@@ -13,17 +13,17 @@ from audit.faults.server import Server, url
 from audit.workload import PATIENCE
 
 NAMES = [f"rows/{index}" for index in range(10)]  # So many that a server's steward gets the rows.
-LIMIT, DOMAIN_BYTES, LINE_BYTES = 64 << 10, 1 << 20, 64
+LIMIT, DOMAIN_BYTES, ROW_BYTES = 64 << 10, 1 << 20, 32
 DAY = 86400
 WRITERS, BURST, ROWS = 4, 10, 400
 
-# Each row is its number and its writer's process, and takes one line. The writer says where the last of its
-# first ROWS lie, and goes on.
+# Each row is its number and its writer's process, padded to ROW_BYTES. The writer says where the last of
+# its first ROWS lie, and goes on.
 WRITER = f"""
 import json, os
 columns = [table.column(name) for name in {NAMES}]
 for step in range(1, {ROWS * 5 // 4}):
-    sent = [column.submit(b"%d %d" % (step, os.getpid())) for column in columns]
+    sent = [column.submit((b"%d %d" % (step, os.getpid())).ljust({ROW_BYTES})) for column in columns]
     if step % {BURST} == 0:
         table.flush()
     if step == {ROWS}:
@@ -61,7 +61,7 @@ def bytes_drop_only_the_surplus(drill: Drill) -> None:
             confirmed = kill_writers(region)
             for index, (name, column) in enumerate(zip(NAMES, columns)):
                 with column.domain.lock(PATIENCE) as guard:
-                    guard.append(b"0 0")
+                    guard.append(b"0 0".ljust(ROW_BYTES))
                     rows = column.read()
                 numbers = defaultdict(list)
                 for number, pid in (map(int, bytes(row).split()) for row in rows):
@@ -72,7 +72,7 @@ def bytes_drop_only_the_surplus(drill: Drill) -> None:
                 due = [pid for pid, positions in confirmed.items() if positions[index] >= head]
                 lost = [pid for pid in due if ROWS not in numbers[pid]]
                 drill.expect(f"{region}: writers whose confirmed row {name} has lost", lost, [])
-                kept = len(rows) * LINE_BYTES
+                kept = len(rows) * (ROW_BYTES + (16 if region.startswith("tcp://") else 32))
                 drill.expect(f"{region}: {name} keeps {kept} bytes", LIMIT * 3 // 4 <= kept <= LIMIT, True)
 
 

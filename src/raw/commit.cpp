@@ -179,7 +179,8 @@ class Commit {
 
   FrameHeader header_of(const Party& column) const {
     return {.decider = &column == &parties_.back() ? 0 : parties_.back().entry().index,
-            .partner = columns_.size() > 1 ? partner_of(column).entry().index : 0};
+            .partner = columns_.size() > 1 ? partner_of(column).entry().index : 0,
+            .in_company = parties_.size() > 1};
   }
 
   Position end_of_rows(const Party& column) const {

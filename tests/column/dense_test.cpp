@@ -3,6 +3,7 @@
 
 #include "catalogue/short_frame.hpp"
 #include "fablock/dataset.hpp"
+#include "fablock/raw.hpp"
 #include "tests/column/scene.hpp"
 
 namespace fablock::test {
@@ -152,6 +153,25 @@ TEST(DenseColumns, MatchAModelThroughWrapsTruncationsAndGrowth) {
     }
     EXPECT_THAT(scene.faults(), testing::IsEmpty());
   }
+}
+
+TEST(DenseColumns, ARowInATransactionTakesTheSameRoomWhicheverDomainDecides) {
+  DenseScene scene;
+  scene.make_dense("x");
+  const Peer& peer = scene.join();
+  const Column column = peer.column("x");
+  column.append(bytes("first")).value();
+  Guard rows = column.domain().lock().value(), plain = peer.table.domain("y", kPage)->lock().value();
+  for (const bool truncates : {false, true}) {
+    Transaction transaction;
+    if (truncates) transaction.truncate(rows, bounds(rows)->tail);
+    transaction.append(rows, bytes("8 bytes."));
+    transaction.write(plain, 0, bytes("plain"));
+    const Receipt receipt = transaction.commit();
+    ASSERT_TRUE(receipt);
+    EXPECT_EQ(bounds(rows)->tail - receipt.position, 5U);
+  }
+  EXPECT_THAT(rows_unlocked(column), ElementsAre("8 bytes."));
 }
 
 TEST(DenseColumns, TruncationErasesExactlyTheDroppedWords) {
