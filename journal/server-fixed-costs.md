@@ -49,7 +49,7 @@ The changes within a row were not timed apart. In the profile, copies fell from 
 - **Direct writes** were [rejected twice before](one-disk.md), on machines where the kernel's cache was cheap. We take them now for the fresh page that each cached one costs, which this machine cannot show. Stretches under 64 KiB stay in the cache,
   since each direct write waits for the disk alone. On ext4 it also keeps the log out of the file meanwhile, so none is longer than 256 KiB. Asynchronous writes would end both limits, and were not tried.
 - **The heap** was trimmed each second, and then faulted in again. A trial trimmed once a minute, which cut 900 faults a second to 130, but would let a mirror [outgrow its memory](bugs/mirror-outgrows-its-gigabyte.md) for that long. Now it is trimmed when more than 8 to 64 MiB lie unused.
-- **Volatile lines** took a fault for each 4 KiB of rows until every sender had been round its ring. They now come from the pool of warm pages. A leader's faults fell from about 1,100 a second at 50,000 rows to 370 at 120,000.
+- **Volatile lines** took a fault for each 4 KiB of rows until every sender had been round its ring. They now come from the pool of warm pages. At 50,000 rows a second a leader's faults fell from about 1,100 a second to 49, though dense rows and small answers landed between those two runs.
 - **TLS** reads and writes the connection's own buffers, which spares two copies and two clearings of each byte. With 32 peers, where fixed costs hide it, a leader showed no gain.
 - **A page that was changed short of its end** is passed over four more times before it is evicted, since its load would stop the stripe. That was not measured.
 
