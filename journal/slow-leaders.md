@@ -18,7 +18,8 @@ The old rule added up gaps of 60 ms or more between a leader's ticks, in which i
 | A thread that only naps measures stalls | A leader's own loop is late because it has work, and a follower's is not, so the two cannot be compared | The lateness of ticks, which needs no thread |
 | The higher of stalled and stolen time counts | Long stolen slices show as stalls too, and short ones only in the kernel's count | A weighted sum |
 | Stolen time is a share of the whole machine. A follower's is scaled up to the work that it would have | Steal harms a leader only as far as it has work. But an idle follower has little to steal from, and would look better than it is | A share of the time that is wanted, which [moved idle leaders about](#on-44-machines) |
-| Fullness above 80% counts, and a follower gets twice the leader's own processor time added | At the large load one lead takes a machine from 36 to 76% full, and a second fills it | Counting each machine's leads, with a weight for the second and the third |
+| Fullness above 80% counts, and a follower gets twice the leader's own processor time added | At the large load one lead takes a machine from 36 to 76% full, and a second fills it | Adding it once |
+| A machine with more leads than the leader's counts as 25 too full, and a machine with two more than another sheds one | An idle machine shows nothing of what its leads will cost | Fullness alone, which [let leads pile up before the load](#on-44-machines) |
 | Unless it is far slower, a leader waits for 4, 7 or 10 s, by its rank | Stripes on the same machines otherwise move together | A random wait, which two stripes would often share; messages between stripes |
 | The leader must be far slower for 1.6 s, and in its latest sample too | One pause, or an overload of 1.5 s, moves nothing | Leaving out the worst sample, and a price that doubles |
 | A successor that becomes slow within 4 s waits for 30 s | Slowness that follows the lead moves it once in that time, and a successor that falls sick later still leaves in 2 s | A fading memory of each mirror's last lead, sent to the others |
@@ -43,6 +44,11 @@ At 3 M rows a second on 12 stripes it made 62 hand-overs in about two minutes, a
 - **A lead costs twice what its process uses.** The steward and the tunnel are the rest. And a machine was saturated at about 90% full, with ten threads waiting for a core.
 
 Stolen time did tell something: a machine that lost half of what it wanted mostly went on doing so for 10 to 40 s.
+
+The second form had the fixes for those three, and still counted no leads. It made 34 hand-overs, most of them before the load, and committed 2.39 of 3 M rows a second. Twelve leads ended on seven machines while three good ones idled.
+With fixed leaders, in the run before, eleven stripes had held, and only the one whose leader lost 2.2 cores fell behind. So two leads cost a machine more than 1.4 stolen cores do, and the sketch had been right to count them.
+
+The third form counts them. With one lead on every machine, a leader now leaves only if its slowness passes about 55, and a pile is spread as soon as a machine with fewer leads is fit for one. **That form has been tested only in the simulator.**
 
 ## The first attempt
 

@@ -120,6 +120,7 @@ void Server::start() {
       const Duration all = servers_.core_.scheduler.now().time_since_epoch();
       return server::mirror::MachineTimes{.stalled = stalled_, .stolen = stolen_, .idle = all - stolen_};
     };
+    options.other_leads = [this] { return other_leads; };
     options.report = [this](const std::string& line) { news.push_back(line); };
     options.on_lead = [this](server::Term term) { on_lead(term); };
     consensus_ = std::make_unique<server::mirror::Mirror>(*process_, *process_, disk_, store_options(),

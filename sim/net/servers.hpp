@@ -54,6 +54,7 @@ class Server {
 
   // As MirrorOptions::on_lead.
   std::function<void(detail::server::Term)> on_lead = [](detail::server::Term) {};
+  unsigned other_leads = 0;  // As MirrorOptions::other_leads.
   // What a mirror has logged, in all its starts.
   std::vector<std::string> news;
 

@@ -90,6 +90,27 @@ TEST_F(SlowMachines, APreferredMirrorThatRestartsOnASlowMachineStaysAFollower) {
   EXPECT_THAT(calm(3s), ElementsAre(0));
 }
 
+TEST_F(SlowMachines, APileOfLeadsIsShedWithNoLoadAndPreferenceDoesNotRebuildIt) {
+  stripe.server(0).other_leads = stripe.server(2).other_leads = 1;
+  EXPECT_THAT(calm(9s), ElementsAre(1));
+  EXPECT_THAT(stall({1}, {2ms, 5ms}, 12s), IsEmpty());
+  stripe.server(0).other_leads = 0;
+  EXPECT_THAT(calm(3s), ElementsAre(0));
+}
+
+TEST_F(SlowMachines, APileIsNotShedToASlowMachine) {
+  stripe.server(0).other_leads = stripe.server(2).other_leads = 1;
+  EXPECT_THAT(stall({1}, {2ms, 5ms}, 12s), IsEmpty());
+}
+
+TEST_F(SlowMachines, OnlyAVerySlowLeaderAddsToAPileAndThenRests) {
+  stripe.server(1).other_leads = stripe.server(2).other_leads = 1;
+  EXPECT_THAT(stall({0}, {2ms, 5ms}, 12s), IsEmpty());
+  EXPECT_THAT(stall({0}, kThrottled, 4s), ElementsAre(2));
+  EXPECT_THAT(calm(20s), IsEmpty());
+  EXPECT_THAT(calm(12s), ElementsAre(0));
+}
+
 TEST(SlowFollower, DoesNotKeepThePreferredMirrorFromItsLead) {
   BusyStripe stripe({.senders = 16, .between_rows = 200ms});
   const auto stall_third_for = [&](Duration length) {
@@ -118,11 +139,13 @@ double seconds_to_hand_over(const Machine& leader, const Machine& follower, unsi
   RecentLoad own(tuning), other(tuning);
   const auto sample = [](RecentLoad& load, const Machine& machine, Duration at) {
     const auto times = [at](double cores) { return std::chrono::duration_cast<Duration>(cores * at); };
-    load.add_sample(Time(at), {.stalled = times(machine.stalled),
-                               .stolen = times(machine.stolen),
-                               .busy = times(machine.busy),
-                               .idle = times(4 - machine.busy - machine.stolen),
-                               .own = times(0.75)});
+    load.add_sample(Time(at),
+                    {.stalled = times(machine.stalled),
+                     .stolen = times(machine.stolen),
+                     .busy = times(machine.busy),
+                     .idle = times(4 - machine.busy - machine.stolen),
+                     .own = times(0.75)},
+                    /*other_leads=*/0);
   };
   sample(own, leader, 0s);
   sample(other, follower, 0s);

@@ -3,6 +3,7 @@
 #include <sys/wait.h>
 
 #include "server/mirror/machine_gauge.hpp"
+#include "server/mirror/machine_leads.hpp"
 #include "tests/support/child.hpp"
 
 namespace fablock::detail::server::mirror {
@@ -32,6 +33,22 @@ TEST(MachineGauge, CountsTheCoresTimesAndItsProcessesOwn) {
     const MachineTimes now = gauge.read();
     return now.own > first.own && now.busy > first.busy;
   }));
+}
+
+TEST(MachineLeads, AreCountedAmongTheServersOfOneCluster) {
+  const std::string cluster = text("cluster of process ", getpid());
+  MachineLeads first(cluster, 3), stranger(cluster + " and another", 3);
+  std::optional<MachineLeads> second(std::in_place, cluster, 3);
+  first.note_lead(0, true);
+  second->note_lead(1, true);
+  EXPECT_EQ(first.count_beside(0), 0);
+  EXPECT_EQ(second->count_beside(1), 1);
+  EXPECT_EQ(first.count_beside(2), 2);
+  EXPECT_EQ(stranger.count_beside(2), 0);
+  second.reset();
+  EXPECT_EQ(first.count_beside(2), 1);
+  first.note_lead(0, false);
+  EXPECT_EQ(first.count_beside(2), 0);
 }
 
 // A busy machine can only lengthen the stall.

@@ -32,7 +32,7 @@ Report Mirror::report() const {
   report.fit = report.standing == Standing::follower && startup_.whole() && ticks_ >= calm_at_ &&
                !replica_.short_of_space();
   report.has_room = replica_.has_log() && !replica_.short_of_space();
-  report.bids = rank_ == 0 && ticks_ >= bid_at_ && loop_.now() >= rests_until_ &&
+  report.bids = rank_ == 0 && ticks_ >= bid_at_ && load_.usual().rests == 0 &&
                 (shunned_at_ == 0 || seekers_.last() > shunned_at_ + options_.tuning.bid);
   report.sought = sought();
   report.leeway = leeway_.own_steps();

@@ -42,15 +42,22 @@ unsigned slowness_of(const MachineLoad& load, unsigned added) {
 
 std::string describe(const MachineLoad& load, unsigned added) {
   return text(slowness_of(load, added), " (", load.stalled, "% stalled, ", stolen_of(load, added),
-              "% stolen, ", fullness_of(load, added), "% full)");
+              "% stolen, ", fullness_of(load, added), "% full, ", load.other_leads, " other leads)");
 }
 
-void RecentLoad::add_sample(Time now, const MachineTimes& times) {
+void RecentLoad::add_sample(Time now, const MachineTimes& times, unsigned other_leads) {
   samples_.push_back({now, times});
   if (samples_.size() == 1) return;
   if (samples_.size() > tuning_.samples + 1) samples_.pop_front();
   usual_ = between(samples_.front(), samples_.back());
   latest_ = between(samples_.end()[-2], samples_.back());
+  usual_.other_leads = other_leads;
+  usual_.rests = now < rests_until_ ? 1 : 0;
+}
+
+void RecentLoad::begin_rest() {
+  rests_until_ = sampled_at() + tuning_.rest;
+  usual_.rests = 1;
 }
 
 MachineLoad RecentLoad::between(const Sample& first, const Sample& last) {
@@ -64,8 +71,15 @@ MachineLoad RecentLoad::between(const Sample& first, const Sample& last) {
           .own = percent(gain(&MachineTimes::own), length)};
 }
 
+unsigned Comparison::slowness(Number follower) const {
+  const MachineLoad& its = followers_[follower];
+  const unsigned piling = its.other_leads > own_.usual().other_leads ? tuning_.piling : 0;
+  return std::max(slowness_of(its, work_of_leading()), loss_of(its, work_of_leading()) + piling);
+}
+
 bool Comparison::is_about_as_fast(Number follower) const {
-  return slowness(follower) <= slowness_of(own_.usual()) + tuning_.about_as_fast;
+  return followers_[follower].other_leads <= own_.usual().other_leads &&
+         slowness(follower) <= slowness_of(own_.usual()) + tuning_.about_as_fast;
 }
 
 Duration Comparison::patience(unsigned theirs) const {
@@ -88,6 +102,22 @@ bool Comparison::favours(std::optional<Number> fastest) {
   if (!slower_since_) slower_since_ = own_.sampled_at();
   // One pause stays in the usual figure for a while, but is soon gone from the latest.
   return own_.sampled_at() >= *slower_since_ + patience(slowness(*fastest)) && is_slower(own_.latest());
+}
+
+// A mirror of format 5 reports no cores, and its leads are unknown.
+bool Comparison::could_take_from_pile(Number follower) const {
+  const MachineLoad& its = followers_[follower];
+  return its.cores != 0 && its.rests == 0 && its.other_leads < own_.usual().other_leads &&
+         slowness(follower) <= loss_of(own_.usual()) + tuning_.piling;
+}
+
+bool Comparison::sheds_to(std::optional<Number> taker) {
+  if (!taker) {
+    piled_since_.reset();
+    return false;
+  }
+  if (!piled_since_) piled_since_ = own_.sampled_at();
+  return own_.sampled_at() >= *piled_since_ + tuning_.far_slower_for + turns_ * tuning_.turn;
 }
 
 std::string Comparison::describe(Number self) const {

@@ -4,6 +4,10 @@
 // A machine's slowness is the percentage of time that it loses, plus the percentage by which it is too full.
 // A follower is judged as it would be with the leader's work added to its own.
 //
+// An idle machine shows nothing of what its leads will cost under load, so they are counted too. A follower
+// whose machine leads more other stripes than the leader's is taken to be too full, and one whose machine
+// leads fewer gets the lead unless it is slow.
+//
 // Stripes that share machines know nothing of each other, and would all move to the same one. So unless the
 // matter is urgent they take turns, in which each sees what the last move has done. Their mirrors on one
 // machine mostly have different ranks, and the preferred one goes last.
@@ -36,7 +40,9 @@ class RecentLoad {
   explicit RecentLoad(const Tuning& tuning) : tuning_(tuning) {}
 
   bool wants_sample(Time now) const { return samples_.empty() || now >= samples_.back().at + tuning_.sample; }
-  void add_sample(Time now, const MachineTimes& times);
+  void add_sample(Time now, const MachineTimes& times, unsigned other_leads);
+  // This mirror has led slowly, and is not to get the lead back for a while.
+  void begin_rest();
 
   const MachineLoad& usual() const { return usual_; }
   const MachineLoad& latest() const { return latest_; }
@@ -52,6 +58,7 @@ class RecentLoad {
   const Tuning& tuning_;
   std::deque<Sample> samples_;
   MachineLoad usual_, latest_;
+  Time rests_until_{};
 };
 
 // Compares a leader's machine with its followers', during one term.
@@ -61,11 +68,15 @@ class Comparison {
       : own_(own), tuning_(tuning), turns_((rank + kMirrors - 1) % kMirrors), was_invited_(was_invited) {}
 
   void hear(Number follower, const MachineLoad& load) { followers_[follower] = load; }
-  unsigned slowness(Number follower) const { return slowness_of(followers_[follower], work_of_leading()); }
+  unsigned slowness(Number follower) const;
   bool is_about_as_fast(Number follower) const;
   // The leader calls this at each tick, with the fastest follower that could take over. It is true if that
   // one should.
   bool favours(std::optional<Number> fastest);
+  // Its machine leads fewer other stripes than this one, and is not too slow for that to help.
+  bool could_take_from_pile(Number follower) const;
+  // As favours(), with the fastest of those.
+  bool sheds_to(std::optional<Number> taker);
   // Gives all three machines' figures, for the log.
   std::string describe(Number self) const;
 
@@ -81,7 +92,7 @@ class Comparison {
   const Time began_ = own_.sampled_at();
   const unsigned slowness_as_follower_ = slowness_of(own_.usual());
   std::array<MachineLoad, kMirrors> followers_{};
-  std::optional<Time> slower_since_;
+  std::optional<Time> slower_since_, piled_since_;
 };
 
 }  // namespace fablock::detail::server::mirror

@@ -50,7 +50,9 @@ struct Tuning {
   // Beyond one and a half times the other's slowness. The second counts only the time that a machine loses.
   unsigned clearly_slower = 15, far_slower = 27;
   unsigned about_as_fast = 5;
-  // Before a leader hands over. One that is not far slower waits for its turn too.
+  unsigned piling = 25;  // The least that it costs a machine to lead more stripes than another.
+  // Before a leader hands over. One that is not far slower waits for its turn too. A pile of leads needs only
+  // the first time, and its turn.
   Duration far_slower_for = std::chrono::milliseconds(1600), slower_for = std::chrono::seconds(4);
   Duration turn = std::chrono::seconds(3);
   // After such a hand-over, the old leader does not ask for the lead for so long. Nor does the new one pass
