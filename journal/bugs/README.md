@@ -998,6 +998,7 @@ The first is only partly fixed.
 - [damaged-tag-drops-confirmed-row](damaged-tag-drops-confirmed-row.md)
 - [date-set-back-skips-rows](date-set-back-skips-rows.md)
 - [dead-steward-leaves-dropped-rows](dead-steward-leaves-dropped-rows.md)
+- [dead-stripe-stops-healthy-stripes](dead-stripe-stops-healthy-stripes.md)
 - [dead-table-says-it-carries-on](dead-table-says-it-carries-on.md)
 - [dead-writers-row-returns-where-record-ends-a-page](dead-writers-row-returns-where-record-ends-a-page.md)
 - [deaf-leader-gets-leeway-twice](deaf-leader-gets-leeway-twice.md)
