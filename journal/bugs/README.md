@@ -802,7 +802,6 @@ The first is only partly fixed.
 
 ### Open
 
-- [appends-keep-steward-from-hot-column](appends-keep-steward-from-hot-column.md)
 - [cluster-starts-command-before-leader](cluster-starts-command-before-leader.md)
 - [connection-fenced-for-good-by-flow-control](connection-fenced-for-good-by-flow-control.md)
 - [containers-restore-is-hidden-from-hosts-note](containers-restore-is-hidden-from-hosts-note.md)
@@ -846,6 +845,7 @@ The first is only partly fixed.
 - [append-after-death-reads-every-record](append-after-death-reads-every-record.md)
 - [append-passed-more-than-n-times](append-passed-more-than-n-times.md)
 - [append-resent-to-steward-loses-its-turn](append-resent-to-steward-loses-its-turn.md)
+- [appends-keep-steward-from-hot-column](appends-keep-steward-from-hot-column.md)
 - [backup-copies-plain-bytes-under-others-locks](backup-copies-plain-bytes-under-others-locks.md)
 - [brief-callers-never-reclaim-dead-leader](brief-callers-never-reclaim-dead-leader.md)
 - [callbacks-drop-lets-leader-lock-untold](callbacks-drop-lets-leader-lock-untold.md)
@@ -967,6 +967,7 @@ The first is only partly fixed.
 - [changing-workers-never-expire-rows](changing-workers-never-expire-rows.md)
 - [check-passes-page-that-went-back](check-passes-page-that-went-back.md)
 - [check-passes-wiped-sources](check-passes-wiped-sources.md)
+- [checker-awaits-finished-reclaim](checker-awaits-finished-reclaim.md)
 - [checkpoint-fails-guards-write](checkpoint-fails-guards-write.md)
 - [chroot-ends-table](chroot-ends-table.md)
 - [clean-leader-trips-dirty-alert](clean-leader-trips-dirty-alert.md)

@@ -1,6 +1,6 @@
 # appends-keep-steward-from-hot-column
 
-State: open.
+State: partly fixed. It remains for lockers that leave no gap. [A later entry](../no-fall-back.md) has the fix: the steward tells an append of other owners only once several are ahead of it.
 
 **Found by** a model that traced [senders-queue-for-full-column](senders-queue-for-full-column.md), in the same load.
 
@@ -37,4 +37,6 @@ But the appends that came in those last passes have no answer, so one of them ta
 
 None was kept. The cure is likely a holder that hands the lock to the office, or an office that queues. Both change the lock's protocol.
 
-**Test.** `HotColumn.AppendsKeepTheStewardOut`, an expected failure. After one hold of a second, a row waits 4 to 8.5 s beside 24 appenders, and 1.3 to 1.6 s with none, over 16 seeds.
+**Test.** `HotColumn.AppendsKeepTheStewardOut`, which was an expected failure. After one hold of a second, a row waited 4 to 8.5 s beside 24 appenders, and 1.3 to 1.6 s with none, over 16 seeds.
+
+`CrowdOfSenders.LockersThatLeaveNoGapDelayRows` is the expected failure for what remains.

@@ -1,6 +1,6 @@
 # senders-queue-for-full-column
 
-State: partly fixed. The same load has a second cause of long waits, which is open: [appends-keep-steward-from-hot-column](appends-keep-steward-from-hot-column.md).
+State: partly fixed. The same load has a second cause of long waits: [appends-keep-steward-from-hot-column](appends-keep-steward-from-hot-column.md).
 
 **Found by** the last check, with a recorder that an independent model wrote.
 

@@ -1,6 +1,7 @@
 // A crowd's rows go to the steward that stands by, and stay with it while others have their column.
 #include "fablock/submit.hpp"
 #include "tests/steward/steward_scene.hpp"
+#include "tests/support/known.hpp"
 
 namespace fablock::test {
 namespace {
@@ -149,14 +150,13 @@ TEST_F(CrowdOfSenders, TheOfficeComesBackToAColumnThatIsLockedOften) {
   EXPECT_LT(longest, 200ms);
 }
 
-TEST_F(CrowdOfSenders, LockersThatLeaveNoGapKeepNoRowOut) {
+// An open bug: the rows get in, and appends keep their turn, but the steward cannot queue for the column.
+TEST_F(CrowdOfSenders, LockersThatLeaveNoGapDelayRows) {
   start_sending();
   for (int locker = 0; locker < 3; ++locker) start_locking(2ms, 0ms);
   world.run_for(3s);
-  const Duration while_they_lock = longest;
   expect_each_row_once_and_in_order();
-  EXPECT_GT(while_they_lock, 300ms);
-  EXPECT_LT(longest, 2s);
+  expect_late(longest, 250ms, 2s);
   EXPECT_LE(most_passed, kPeers);
 }
 
