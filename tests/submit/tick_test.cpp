@@ -89,6 +89,24 @@ TEST(SendersTick, AHostsBusyPeersSendOnOneGridWhateverTheirWaits) {
   }
 }
 
+// Its host is short of cores, and then its steward stalls, so that it has no credit for more rows.
+TEST(SendersTick, ALinkStaysOnTheGridWhenItWakesLateOrOnlyPolls) {
+  constexpr Duration kStep = 12ms;
+  Tick tick(8ms);
+  tick.note_senders(256);
+  Time now = kStart + 700us;
+  for (int packet = 0; packet < 200; ++packet) {
+    const bool stalled = packet >= 100;
+    tick.note_packet(now, /*has_rows=*/!stalled);
+    const Time due = tick.next_send(stalled ? kStart : now - kStep);
+    if (packet > 20) {
+      ASSERT_EQ(due.time_since_epoch() % kStep, 0ms) << packet;
+      ASSERT_GT(due, now) << packet;
+    }
+    now = std::max(now, due) + (packet > 20 && packet % 7 == 0 ? 29ms : 300us);
+  }
+}
+
 TEST(SendersTick, NobodyWatchesAStewardThatBeatsAndACrowdComesSlowlyToOneThatStops) {
   StewardScene scene{{.servers = sim::ServerOptions{}}, {.peers = 64, .domains = 4, .size = 256 << 20}};
   std::vector<detail::StewardSigns> senders(64);
