@@ -26,7 +26,10 @@ A row waits half a step to leave, and then a whole number of steps for its verdi
 A step doubles while answers are late by half of it, so that slow and quick links still meet. The steward's looks spread out to a quarter of a step only as its rate nears 200,000 rows a second.
 In the simulator, 60 senders at 4,000 rows a second had a p50 of 10.1 ms before and 10.2 after.
 
-A loaded steward with four passes in flight waits until one lands, or until 384 KiB have gathered. A pass writes a record for each column, so a larger one costs less for a row. That gain is reasoned, and was not measured by itself.
+On 44 machines, leaders got 36,000 to 64,000 packets a second at the start and after a change of leader, where joined ones would be 5,300. By reading, a link left the grid when it only polled in a stall, and when it made up for a late wake-up. Both now stay on it, and a loaded steward counts its senders over 500 ms, since those that wait for credit send nothing. A test shows the grid, but the packets were not counted again.
+Putting a quiet link's polls on the grid too made a simulated hand-over cause 74 calls, where its test allows 68, and was taken out.
+
+A loaded steward with four passes in flight waits until one lands, or until 384 KiB have gathered. A pass writes a record for each column, so a larger one costs less for a row. That gain is only reasoned: four pairs of real runs drowned in noise. In the simulator it costs at most 0.2 ms of a wait of 12 or 48.
 
 ## Credit
 
@@ -40,7 +43,7 @@ In overload, timed resends and full rings made more work. 256 rings of 1 MiB are
 | While the steward beats, a sender that has waited writes only its head again, and in a crowd only after 500 ms | It wrote its oldest 8 KiB after 50 ms |
 | The steward's line of load names the rings that have holes, and their senders write everything again | They recovered 8 KiB at a time |
 | The steward's signs are read every 100 ms, or once two ticks have brought no verdict | 128 bytes in each poll, which was 9 for a row |
-| In a region for 128 peers, the steward beside the leader has 220 ms | 50 ms until its first late beat. A successor never waits for that |
+| In a region for 128 peers, the steward beside the leader has 220 ms | 50 ms until its first late beat. One late beat on a machine that loses cores would otherwise bounce a whole crowd's rows. Neither a successor nor the repairer of a guard waits for that, and `LateSteward.ALargeRegionsPausedStewardDelaysNoReclaim` checks the second |
 
 In the trial, credit cut one stripe's resends at 1.4 M rows a second from 5,384 to 12 and 18. Its gain in rate was within the noise.
 
@@ -62,6 +65,11 @@ The benchmark now makes its `Receipts` before the load starts, as a program woul
 
 What remains is the taking of columns. Each needs four strict round trips, behind the passes, and nearly every parcel of the first second names a new one. In the simulator, 32 peers that began with 100,000 rows a second for 5,461 columns had a first second's p99 of 148 ms.
 On starved servers each of those round trips took 50 ms or more, and the last columns came after 2 s. The steward cannot take a column ahead of its first row, since it reads no catalogue.
+
+## A renewal that failed
+
+By calculation a steward at 400,000 rows a second uses up its allowance of pages about twice a second, and then waits for an answer behind its passes. So we had it ask ahead, on the passes' link, after each 16,384 pages.
+In the simulator, with 200,000 rows a second and round trips of 8 ms, the p50 went from 69 ms to 2,986. The cause was not traced. Without it the p99 there is 81 ms, so the stall that it was to cure did not show. `bench/alternatives/allowance-ahead.patch` has the code.
 
 ## The steward's time for a row
 

@@ -833,7 +833,6 @@ The first is only partly fixed.
 - [restore-leaves-hole-in-unnamed-source](restore-leaves-hole-in-unnamed-source.md)
 - [returning-unlock-refuses-rows](returning-unlock-refuses-rows.md)
 - [swarm-tries-before-an-owed-release-is-retried](swarm-tries-before-an-owed-release-is-retried.md)
-- [swarms-steward-leaves-before-its-first-pass](swarms-steward-leaves-before-its-first-pass.md)
 - [torn-slot-of-unnoticed-death-blocks-reclaim](torn-slot-of-unnoticed-death-blocks-reclaim.md)
 - [unrelated-guard-keeps-rows-from-steward](unrelated-guard-keeps-rows-from-steward.md)
 - [workers-next-lock-frees-leaders-thread](workers-next-lock-frees-leaders-thread.md)
@@ -1268,6 +1267,7 @@ The first is only partly fixed.
 - [submit-all-deadlocks-with-other-peers-guard](submit-all-deadlocks-with-other-peers-guard.md)
 - [submit-all-still-deadlocks-if-first-column-is-busy](submit-all-still-deadlocks-if-first-column-is-busy.md)
 - [sudo-work-runs-beside-next-owner](sudo-work-runs-beside-next-owner.md)
+- [swarms-steward-leaves-before-its-first-pass](swarms-steward-leaves-before-its-first-pass.md)
 - [sweep-waits-for-state-folder](sweep-waits-for-state-folder.md)
 - [thread-appends-after-its-leader-is-deposed](thread-appends-after-its-leader-is-deposed.md)
 - [thread-shortage-strands-submitted-row](thread-shortage-strands-submitted-row.md)

@@ -1,6 +1,6 @@
 # swarms-steward-leaves-before-its-first-pass
 
-State: open, as a false alarm of the swarm's own steward.
+State: fixed. A steward now counts as idle only once it has seen the heads, and has fetched and judged what they showed. So every term that is not cut short gives verdicts. The search is unchanged, and no test aims at this, since its seeds move with every change.
 
 **Found by** the swarm, on a fresh seed: `stewards/231168/4/1000`, and `stewards/230957/4/1000` at f7608145. Any change of scheduling moves it to other seeds.
 

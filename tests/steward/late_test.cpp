@@ -1,4 +1,5 @@
 // Bugs in which stewards make a call or a reclaim late. Those that are open are expected failures.
+#include "steward/standby.hpp"
 #include "tests/steward/eager_sender.hpp"
 #include "tests/steward/steward_scene.hpp"
 #include "tests/support/known.hpp"
@@ -48,6 +49,41 @@ TEST(LateSteward, GuardedRowsReclaimLateOverSlowRoundTrips) {
   for (const Duration round_trip : {4ms, 5ms, 6ms})
     longest = std::max(longest, time_a_leaders_reclaim(/*guarded=*/true, 8, round_trip, wait));
   expect_late(longest, 250ms, 840ms);
+}
+
+// In so large a region, senders bear that steward's silence for 220 ms. A repairer must not.
+TEST(LateSteward, ALargeRegionsPausedStewardDelaysNoReclaim) {
+  StewardScene scene({.servers = {{.round_trip = 1ms}}},
+                     {.peers = 128, .domains = 4, .size = 1 << 30, .dead_after = 5s});
+  sim::Process& steward = scene.world.start_process();
+  steward.spawn("steward", [&] {
+    const std::shared_ptr<detail::Pool> pool = steward.pool();
+    detail::Standby{steward.platform(),
+                    *pool,
+                    scene.map,
+                    detail::Rank::beside_leader,
+                    [&](const auto& serve) { serve(*pool); },
+                    [&] { return steward.alive(); }}
+        .run({});
+  });
+  const Domain leadership = scene.owner.table.domain("leader", kPage).value();
+  const Peer leader = join_as_sender(scene.world.start_process());
+  const Guard guard = leader.table.find("leader")->lock().value();
+  const Column column = leader.column("x");
+  for (const Time until = scene.world.now() + 500ms; scene.world.now() < until;)
+    column.append(bytes("row")).value();
+  ASSERT_EQ(decode_term(scene.map, read_line(scene.world.memory(), scene.map.term())).rank,
+            detail::Rank::beside_leader);
+
+  steward.pause();
+  column.submit(bytes("row")).value();
+  scene.world.run_for(2ms);
+  leader.process.kill();
+  leader.process.revoke();
+  const Time began = scene.world.now();
+  EXPECT_TRUE(leadership.lock(10s).value().dirty());
+  EXPECT_LT(scene.world.now() - began, 200ms);
+  steward.kill();
 }
 
 // So the first call has to do it all.
