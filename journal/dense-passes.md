@@ -67,7 +67,7 @@ The disks' bytes varied too much with the checkpoints to tell the last two steps
 
 ## Checks
 
-- The search of cells mixes both kinds of write in every second run. `CellTest` tries every value of the 16 bits, every other bit, and every way to tear a whole write over a quick one.
+- Each run of the search of cells has a second trial, which mixes both kinds of write. `CellTest` tries every value of the 16 bits, every other bit, and every way to tear a whole write over a quick one.
 - `DeadStewardOfVersion5` opens a file in which 0.5.0 left an open term and two tokens whose verdicts nobody had seen. It does so as the file is, and with all that followed the journal undone.
 - Three mirrors of 0.5.0 were replaced one at a time while a client of 0.5.0 submitted 47,576 rows. A new client then migrated the region, every row was there once, and the old client was refused by name.
 
@@ -78,7 +78,7 @@ The disks' bytes varied too much with the checkpoints to tell the last two steps
 | `SlowMirrors.RowsForManyColumnsFallBehind` | Its expected failure is now a plain check, with the same limit |
 | `MailboxFormat.EveryBitOfAJournalIsChecked` | It takes the journal's size from its header, since that is no longer fixed |
 | `MailboxFormat.EveryBitOfAnAnswerIsChecked` | It also checks the end of a seal alone |
-| `fablock-search cells` | Four payloads in a row differ only in their quick bits |
+| `fablock-search cells` | Each seed runs its old trial, and then one with quick writes. At first the new payloads replaced the old, which a reader found laxer: a mix of two of them is often a third |
 | `Migration.*`, `ChainedMigration.*`, `test_released*.py`, `test_mirror_files.py` | They have format 5 too, and expect its header among a migration's |
 | `PlainSender`, `OfficeHolder`, `MailboxFormat.AnOutboxRefusesMoreThanItHasRoomFor` | They pass a new argument |
 

@@ -14,25 +14,29 @@ constexpr std::uint64_t kSalt = 1;
 constexpr Seat kReaders = 2;
 constexpr Life kWriterLives = 20;
 
-// Four in a row differ only in their quick bits.
+// Among quick writes, four payloads in a row differ only in their quick bits. Otherwise every word differs
+// each time, so that no mix of two payloads is another.
+enum class Writes : std::uint8_t { whole, quick };
 constexpr unsigned kLowBits = 2, kLowBitsAt = Cell::kQuickAt - 64;
 
-Cell::Payload payload_for(std::uint64_t count) {
+Cell::Payload payload_for(Writes writes, std::uint64_t count) {
+  if (writes == Writes::whole) return {count, ~count, count * 3};
   const std::uint64_t high = count >> kLowBits, low = count & detail::low_bits(kLowBits);
   return {high, (~high & detail::low_bits(kLowBitsAt)) | low << kLowBitsAt, high * 3 << Cell::kQuickBits};
 }
 
-std::uint64_t count_in(const Cell::Payload& payload) {
-  return payload[0] << kLowBits | payload[1] >> kLowBitsAt;
+std::uint64_t count_in(Writes writes, const Cell::Payload& payload) {
+  return writes == Writes::whole ? payload[0] : payload[0] << kLowBits | payload[1] >> kLowBitsAt;
 }
 
 class CellTrial {
  public:
-  CellTrial(const Trial& trial, Tally& tally)
+  CellTrial(const Trial& trial, Tally& tally, Writes writes)
       : world_({.seed = trial.seed, .hazard_one_in = 2, .timeline_events = trial.timeline_events}),
-        tally_(tally) {
+        tally_(tally),
+        writes_(writes) {
     world_.make_pool({.seats = kReaders + 1, .stripe_bytes = 4096, .table_bytes = 4096});
-    Cell(kLine, kSalt).post_first(world_.memory(), payload_for(0));
+    Cell(kLine, kSalt).post_first(world_.memory(), payload_for(writes_, 0));
     world_.on_step([this](Process& process, const Step& step) {
       const bool reader = process.number() < kReaders;
       if (reader && step.kind == Step::words && world_.random(2) == 0)
@@ -55,7 +59,6 @@ class CellTrial {
       world_.run_until([&] { return world_.revoked_through(kReaders) == life; });
       ++tally_.faults;
     }
-    ++tally_.runs;
     tally_.count_hazards(world_.hazards());
     return report_;
   }
@@ -66,10 +69,10 @@ class CellTrial {
     cell.read(fabric);
     for (;;) {
       const std::uint64_t count = ++begun_;
-      if (world_.seed() % 2 == 0 || world_.random(4) == 0) {
-        cell.post(fabric, payload_for(count));
+      if (writes_ == Writes::whole || world_.random(4) == 0) {
+        cell.post(fabric, payload_for(writes_, count));
       } else {
-        const Cell::Change change = cell.next_quickly(payload_for(count));
+        const Cell::Change change = cell.next_quickly(payload_for(writes_, count));
         fabric.store(change.address, change.bytes);
         fabric.flush(change.address, change.bytes.size());
       }
@@ -83,8 +86,8 @@ class CellTrial {
     while (report_.empty()) {
       const std::uint64_t at_least = at_least_;
       const Cell::Payload payload = cell.read(fabric);
-      const std::uint64_t count = count_in(payload);
-      if (payload != payload_for(count) || count < at_least || count > begun_) {
+      const std::uint64_t count = count_in(writes_, payload);
+      if (payload != payload_for(writes_, count) || count < at_least || count > begun_) {
         report_ = fmt::format("{}seed {}: a cell read as {:x} after write {:x}\n", world_.timeline(),
                               world_.seed(), fmt::join(payload, " "), at_least);
       }
@@ -94,6 +97,7 @@ class CellTrial {
 
   World world_;
   Tally& tally_;
+  const Writes writes_;
   std::uint64_t begun_ = 0;
   std::uint64_t at_least_ = 0;  // The latest write that has finished or been read.
   std::string report_;
@@ -102,7 +106,11 @@ class CellTrial {
 }  // namespace
 
 void run_cells(const Trial& trial, Tally& tally) {
-  judge(trial, [&] { return CellTrial(trial, tally).run(); });
+  judge(trial, [&] {
+    ++tally.runs;
+    const std::string report = CellTrial(trial, tally, Writes::whole).run();
+    return report.empty() ? CellTrial(trial, tally, Writes::quick).run() : report;
+  });
 }
 
 void search_cells(Workers& workers, std::uint64_t first_seed, std::uint64_t runs) {
