@@ -48,7 +48,7 @@ def test_a_distant_reader_never_sees_half_of_a_transaction(scene):
             time.sleep(0.002)
     """)
     seen = [reader.run("events.bounds()") for _ in range(10)]
-    assert {tail - head for head, tail in seen} == {1}
+    assert {tail - head for head, tail in seen} == {3}  # The words of one short frame.
 
 
 def test_busy_dataset_starves_distant_reader(scene):

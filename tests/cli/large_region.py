@@ -22,6 +22,7 @@ class LargeRegion:
         self.region = regions(peers=SEATS, domains=DOMAINS, size="8G", options=options)
         self.note("init", ("--peers", "--domains", "--size", "--dead-after-ms", *options), None)
         self.folder = pathlib.Path(self.region.path).parent
+        self.served = served
         if served:
             self.region.name = self.serve(self.region.path, "--memory", "--no-steward")
         self.rows = {f"c{each}": [f"c{each}/{row}" for row in range(1 + each % 7)] for each in range(COLUMNS)}
@@ -73,10 +74,13 @@ class LargeRegion:
     def start(self, command, *arguments, on=None, **options):
         return self.region.start(*self.note(command, arguments, on), **options)
 
+    def positions(self, rows):
+        """What those rows take, each with its newline. By path each of them fits in one line."""
+        return sum(-(-(16 + len(row) + 1) // 8) if self.served else 1 for row in rows)
+
     def bounds(self):
-        """Each row here takes one position."""
-        counts = {name: len(rows) for name, rows in self.rows.items()} | self.datasets
-        return {name: (self.firsts[name], self.firsts[name] + count) for name, count in counts.items()}
+        spans = {name: self.positions(rows) for name, rows in self.rows.items()} | self.datasets
+        return {name: (self.firsts[name], self.firsts[name] + span) for name, span in spans.items()}
 
     def row_count(self):
-        return sum(end - first for first, end in self.bounds().values())
+        return sum(map(len, self.rows.values())) + sum(self.datasets.values())

@@ -77,7 +77,8 @@ def metrics(large):
 def reading(large):
     expect_rows(large)
     assert large.report("check", "--no-rows")["domains"] == len(large.sizes)
-    lines = large.run("cat", LAST, "--json", "--from", 1, "--skip-damaged").splitlines()
+    second = large.positions(large.rows[LAST][:1])
+    lines = large.run("cat", LAST, "--json", "--from", second, "--skip-damaged").splitlines()
     rows = [base64.b64decode(json.loads(line)["base64"]).decode().strip() for line in lines]
     assert rows == large.rows[LAST][1:]
     assert large.run("cat", LAST_DATASET, "--column", "n").split() == ["n", *map(str, range(DATASETS))]
@@ -101,8 +102,9 @@ def appending(large):
 
 
 def dropping(large):
-    large.run("truncate", LAST, "--before", 10_000, "--wait", 60)
-    large.firsts[LAST], large.rows[LAST] = 10_000, large.rows[LAST][10_000:]
+    large.firsts[LAST] = large.positions(large.rows[LAST][:10_000])
+    large.rows[LAST] = large.rows[LAST][10_000:]
+    large.run("truncate", LAST, "--before", large.firsts[LAST], "--wait", 60)
     large.run("rm", "c4097", "--wait", 60)
     del large.rows["c4097"], large.sizes["c4097"]
     large.run("rm", LAST_HELD, "--wait", 0.1, status=EX_TEMPFAIL)
