@@ -80,6 +80,7 @@ The disks' bytes varied too much with the checkpoints to tell the last two steps
 | `MailboxFormat.EveryBitOfAnAnswerIsChecked` | It also checks the end of a seal alone |
 | `fablock-search cells` | Each seed runs its old trial, and then one with quick writes. At first the new payloads replaced the old, which a reader found laxer: a mix of two of them is often a third |
 | `Migration.*`, `ChainedMigration.*`, `test_released*.py`, `test_mirror_files.py` | They have format 5 too, and expect its header among a migration's |
+| `test_old_restore_closes_upgraded_region` | A restore of format 5 is now refused too, and one of format 6 is let in |
 | `PlainSender`, `OfficeHolder`, `MailboxFormat.AnOutboxRefusesMoreThanItHasRoomFor` | They pass a new argument |
 
 ## Left for later

@@ -67,7 +67,7 @@ def test_old_restore_closes_upgraded_region(scene):
     archive = pathlib.Path(__file__).parents[1] / "server/version2/marked.tar.xz"
     subprocess.run(["tar", "-xf", archive, "--no-same-owner", "-C", scene.folder, "lone"], check=True)
     server = Server(scene, scene.folder / "lone").start("--moved")
-    assert [greet_as_a_restore(server, known) for known in (0, 1, 4, 5)] == [REFUSED, REFUSED, REFUSED, OK]
+    assert [greet_as_a_restore(server, known) for known in (0, 1, 4, 5, 6)] == [REFUSED] * 4 + [OK]
     scene.grant(server.url, "a")
     for as_format_2_or_3 in 0, 1:
         promised(greet_as_a_restore(server, as_format_2_or_3) == REFUSED, "it may begin")
