@@ -10,6 +10,8 @@ from peers import STUCK
 from scene import PATIENCE
 from servers import Server
 
+ROW_POSITIONS = 3  # A numbered row takes so many words of a served column.
+
 
 def numbers_of(rows):
     return [int(bytes(row)) for row in rows]
@@ -28,7 +30,7 @@ def overtaken_column(scene, rows, step):
 
     def turn(connection, data):
         add(step)
-        events.truncate(events.bounds()[0] + step)
+        events.truncate(events.bounds()[0] + step * ROW_POSITIONS)
 
     add(rows)
     link = Link(scene, server)
@@ -44,16 +46,17 @@ def read_with_no_start(link, **limits):
         promised(False, error)
 
 
-@pytest.mark.parametrize("limits, fewest", [({}, 4000), ({"max_bytes": 640}, 10)])
+@pytest.mark.parametrize("limits, fewest", [({}, 4000), ({"max_bytes": 10 * 8 * ROW_POSITIONS}, 10)])
 def test_read_with_no_start_is_truncated(scene, limits, fewest):
     rows = read_with_no_start(overtaken_column(scene, rows=5000, step=20), **limits)
-    assert len(rows) >= fewest and numbers_of(rows) == list(range(rows.next - len(rows), rows.next))
+    end = rows.next // ROW_POSITIONS
+    assert len(rows) >= fewest and numbers_of(rows) == list(range(end - len(rows), end))
 
 
 def test_read_with_no_start_gives_truncated(scene):
     """Every row goes within one round trip, so none stays."""
     rows = read_with_no_start(overtaken_column(scene, rows=5, step=5))
-    assert len(rows) == 0 and rows.next > 5
+    assert len(rows) == 0 and rows.next > 5 * ROW_POSITIONS
 
 
 def test_cat_fails_beside_one_truncation(scene):

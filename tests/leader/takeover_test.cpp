@@ -189,7 +189,7 @@ TEST_F(FailedUnlock, GuardsAppendSpreadsOutageToHealthyStripe) {
 
 TEST_F(FailedUnlock, UnlockForgetsAppendThatTimesOutMeanwhile) {
   Guard guard = near.lock().value();
-  plans.append(bytes("work")).value();
+  plans.append(bytes(std::string(48, 'w'))).value();  // Its frame fills the first line.
   expect_nothing_to_land_late([&] {
     bool is_on_its_way = false;
     process.before_write(detail::Access::open(far)->entry().extent.address + 64, [&] {
