@@ -121,15 +121,15 @@ So the demo's gain is none of the library's, and its rate cannot be compared wit
 
 ## What is left
 
-- **Steal.** The last two changes above have not been timed. The prototype also had the watch on the path, which took two system calls out of each hold, and may be what it needed.
+- **Steal is not cured.** With the last two changes, `lock --steal 5` made 263, 254 and 357 thousand a second, and the release 233, 267 and 354 in turn with it. Only the last pair had a quiet host. The prototype also had the watch on the path, which took two system calls out of each hold, and may be what it needed.
 - **Forty peers to a core** commit a tenth less than before, and their median is far worse. Both versions are far behind that load. We suspect the stewards, which now come sooner and cost every sender its polls. The load is `--api submit --peers 200 --domains 8192 --rate 80000` on 5 cores.
 - **256 writers of one dataset** on four cores still commit a third of their 32,000 rows a second, and 128 commit all. That was one run of `fablock-dataset-rate --domains 1` each, built with `-O1`, on a crowded machine. It has no expected failure, since the simulator gives every thread a core.
-- A peer's demand for stewards lapses a second after its column last starved. So a light load on a crowded column probably starves again every few seconds, which would explain a p99 of over 100 ms in (b).
+- A peer's demand for stewards lapses a second after its column last starved. So a light load on a crowded column starves again and again, which the simulator confirms. That would explain a p99 of over 100 ms in (b).
 - Under a filter of system calls, or before Linux 6.12, some of these changes do nothing. That is tested, but its speed was not measured.
 
 ## Tests that changed
 
 | Test | Change |
 |---|---|
-| `StewardsOnMemory.DoNotComeForAHotColumnAmongColdOnes` | It was an expected failure, and is now `ComeForAHotColumnAmongColdOnes`, with the same limit of 100 ms. It no longer asks for stewards itself, and checks that each row was committed. Its phases are 0.6 and 0.4 s in place of 1 s each, because the column now fills up sooner than that |
+| `StewardsOnMemory.DoNotComeForAHotColumnAmongColdOnes` | It was an expected failure, and is now `ComeForAHotColumnAmongColdOnes`, with the same limit of 100 ms. It no longer asks for stewards itself, and checks that each row was committed. Its phases are 0.6 and 0.4 s in place of 1 s each, because the column now fills up sooner than that. The independent reader saw that this ended just before the demand lapses. So the column now has room, and three further seconds are judged. They are late, so that part is an expected failure again |
 | `LongQueue.CrowdOfWaitersStallsColumn` | It was an expected failure, and is now `WaitersFarFromTheFrontLookSeldom`, with the same limit |

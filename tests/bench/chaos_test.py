@@ -38,6 +38,7 @@ def test_a_mix_under_faults_breaks_no_promise(bench, fabric, tmp_path):
     report = bench.report(f"{flags} --fault-rate 2 {POOL} --directory", tmp_path)
     assert report["violations"] == 0
     assert report["appends_verified"] > 0
+    assert report["rows_dropped_unread"] == 0
     assert list(report["mix_p99_us"]) == ["lock", "truncate", "append", "large", "joint", "create"]
 
 

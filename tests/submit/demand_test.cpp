@@ -122,6 +122,7 @@ TEST_F(StewardsOnMemory, ComeWhenVisitsFallBehindAndLeaveWithTheLoad) {
 // are then prompt ones at cold columns.
 TEST_F(StewardsOnMemory, ComeForAHotColumnAmongColdOnes) {
   if (kSanitized) GTEST_SKIP() << "too slow under a sanitizer";
+  world.start_process().open()->domain(names[0], 1 << 20).value();
   join(7);
   const detail::DomainIndex hot = detail::find_domain(world.memory(), world.layout(), names[0])->index;
   world.on_mark([&](sim::Process& process, std::string_view branch, std::uint64_t column) {
@@ -148,6 +149,8 @@ TEST_F(StewardsOnMemory, ComeForAHotColumnAmongColdOnes) {
   };
   longest_wait_of_hot_rows(600ms);
   EXPECT_LT(longest_wait_of_hot_rows(400ms).count(), 100);
+  // The demand for stewards lapses, and the column starves until they are asked for again.
+  expect_late(longest_wait_of_hot_rows(3s), 100ms, 5s);
 }
 
 TEST_F(StewardsOnMemory, OneThatDiesIsReplaced) {
