@@ -24,10 +24,12 @@ class Sweeper;
 
 class DomainUser {
  public:
-  virtual ~DomainUser() = default;
-
   // It runs in a destructor, and so must not fail.
   virtual void keep_while_needed(const std::shared_ptr<OpenDomain>& domain) = 0;
+
+ protected:
+  // A virtual one would need a thunk, in which the inspection for atomics cannot place an instruction.
+  ~DomainUser() = default;
 };
 
 class Peer : public std::enable_shared_from_this<Peer> {
