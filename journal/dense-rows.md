@@ -86,5 +86,5 @@ None was deleted. Each of these runs through servers, and had counted a short ro
 | `FullColumn`, and `StewardsDrops` | Rows that were meant to take a line are padded so that they still take 64 bytes. One bound is converted with the column's unit |
 | `Ways` | The model has the sizes of short frames for the routes through a server |
 | `FailedUnlock.UnlockForgetsAppendThatTimesOutMeanwhile` | Its first row is padded, so that the second still starts the next line |
-| `test_sizes.py`, `test_distant_readers.py` and `test_overtaken_reads.py` | They expect positions in words where the region is served |
+| `test_sizes.py`, `test_distant_readers.py`, `test_overtaken_reads.py` and Python's `test_retention.py` | They expect positions in words where the region is served |
 | The two losses of power of `Salvage` | They also run on dense columns. A row is excused if its header lay on another page than its contents, which never happens in a frame of one line |

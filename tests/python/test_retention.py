@@ -32,14 +32,15 @@ def dataset(table):
     return table.dataset("events", {"body": "binary"}, SIZE)
 
 
-def test_a_full_column_takes_the_new_row(table, column, other):
+def test_a_full_column_takes_the_new_row(region, table, column, other):
     column.keep(bytes=2**40)
     assert fablock.Column(other.find("rows")).retention() == {"bytes": 2**40, "seconds": None}
     for number in range(3000):
         column.submit(b"%d" % number)
     table.flush()
     numbers = [int(row) for row in column.read()]
-    assert 192 <= len(numbers) <= 256 and numbers == list(range(numbers[0], 3000))
+    most = SIZE // (24 if region.startswith("tcp:") else 64)
+    assert most * 3 // 4 <= len(numbers) <= most and numbers == list(range(numbers[0], 3000))
     column.keep()
     with pytest.raises(errors.ColumnFull):
         column.append(bytes(SIZE // 2))
@@ -59,14 +60,16 @@ def test_rows_are_found_by_their_time(region, column, dataset):
     column.keep()
     dataset.keep()
     column.append(b"old")
+    second = column.bounds()[1]
     dataset.append((b"old",))
-    eventually(lambda: column.position_at(time.time() - 0.01) == dataset.row_at(time.time() - 0.01) == 1)
+    eventually(lambda: column.position_at(time.time() - 0.01) == second)
+    eventually(lambda: dataset.row_at(time.time() - 0.01) == 1)
     between = time.time()
     column.append(b"new")
     dataset.append((b"new",))
     rows, events = fablock.ColumnReader(region, "rows"), fablock.DatasetReader(region, "events")
-    for find in rows.position_at, events.row_at:
-        assert [find(when) for when in (-math.inf, between, math.inf)] == [0, 1, 2]
+    for find, step in (rows.position_at, second), (events.row_at, 1):
+        assert [find(when) for when in (-math.inf, between, math.inf)] == [0, step, 2 * step]
 
 
 def test_a_hold_ends_with_its_block_its_time_or_its_holder(dataset, child):
