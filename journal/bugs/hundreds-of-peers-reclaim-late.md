@@ -22,8 +22,8 @@ A *p* marks a run in which a peek missed a revoked holder's death, and a *t* one
 | With batches divided by the number of the dead | Under 1,750, p | 1,288 | 1,038 | 1,342 |
 
 So format 6 is no worse, and we did not find which change moved the first seed. Smaller batches do help. But with the last form, `ManyDeaths.LargeClusterStallsAfterDeathsThatHeldThousands` took 345 ms where 250 are promised.
-So it is only `bench/alternatives/sweeps-share-the-link.patch`. Bounding the lines in flight by the measured round trip may serve both scenes.
+So the batches are divided only in a pass of 8,192 domains or more, which is late in any case. Both tests then pass, with their seeds and limits as they were. Bounding the lines in flight by the measured round trip may serve both scenes.
 
-The peek's answer is a bug of its own, since the manual promises `dirty` once the holder is revoked. We guessed that its question about the revocation gave up on a silent link, but waiting longer there changed nothing. Its cause is not known.
+The peek's answer was [a bug of its own](peek-during-a-repair-misses-the-death.md). The runs marked *t* have not been traced.
 
 **Test.** `LongSweep.HundredsOfPeersEachHoldHundreds`, an expected failure.

@@ -1,5 +1,6 @@
 // A repairer shuts rivals out by overwriting the claim. A reader cannot write, so it looks for a dead life
-// whose own writes have shut them out: the `last comer`. Whoever got in before that shows in its slot (I2).
+// whose own writes have shut them out, the `last comer`, or for the signs of a repairer that has. Whoever got
+// in before that shows in its slot (I2).
 #include "lock/dead_holder.hpp"
 
 #include <algorithm>
@@ -26,19 +27,33 @@ struct Inquest {
     // A challenger stays out once the favourite's slot has its claim.
     if ((record.owned || record.favours()) && died_alone(record.seat)) return true;
     if (record.owned) return false;
-    const std::optional<Seat> claimer = last_claimer();
-    return claimer && died_alone(*claimer);
+    return died_behind_the_shut_door();
   }
 
-  // Once the door is shut, only the last to claim can still win the splitter (I1).
-  std::optional<Seat> last_claimer() const {
+  // Once the door is shut, only the last to claim can still win the splitter, and a repairer never does (I1).
+  bool died_behind_the_shut_door() const {
     const LateLine door_line = fabric.read_later(lines.door());
     const Sign claim(read_word(fabric, lines.claim())), door(door_line()[0]);
-    if (door == Sign::open_door(record) || door == Sign::repair(door.epoch(), door.seat())) return {};
-    if (claim != Sign(claim.epoch(), claim.seat()) || claim.seat() >= layout.seats()) return {};
+    const auto is_a_repairers = [](Sign sign, Epoch epoch) {
+      return sign == Sign::repair(epoch, sign.seat());
+    };
+    const bool is_being_repaired =
+        is_a_repairers(door, record.holder_epoch()) && is_a_repairers(claim, record.holder_epoch());
+    const bool has_a_last_comer = door != Sign::open_door(record) && !is_a_repairers(door, door.epoch()) &&
+                                  claim == Sign(claim.epoch(), claim.seat()) && claim.seat() < layout.seats();
+    if (!is_being_repaired && !has_a_last_comer) return false;
     fabric.secure(lines.door());
     fabric.secure(lines.claim());
-    return claim.seat();
+    return is_being_repaired ? only_the_dead_got_in() : died_alone(claim.seat());
+  }
+
+  // A revoked life's slot is final only once its revocation has been seen, so it is read again.
+  bool only_the_dead_got_in() const {
+    const std::vector<Seat> seats = every_seat(layout);
+    fetch(seats);
+    const auto first =
+        std::ranges::find_if(seats, [&](Seat seat) { return slot_of(seat).may_hold(seat, record); });
+    return first != seats.end() && died_alone(*first);
   }
 
   // The record names no life, but the slot does. A later life of the seat overwrites that slot, and then says

@@ -9,9 +9,21 @@
 #include "lock/tuning.hpp"
 #include "membership/patience.hpp"
 #include "platform/fail.hpp"
+#include "reclaim/duty.hpp"
 
 namespace fablock::detail {
 namespace {
+
+// Each death has its own sweeper, but for those of a crowd. Over a network they share the server's link, and
+// a caller's every round trip waits behind a batch of each. So in long passes they together read about as
+// much at once as one. A short pass is soon out of the way, and smaller batches would only make it late.
+std::size_t sharers_of_the_link(const Member& member, std::size_t domains) {
+  constexpr std::size_t kDomainsOfALongPass = 8192;
+  if (!member.pool.costs().network || member.roster.live_count() > Tuning::kCrowd ||
+      domains < kDomainsOfALongPass)
+    return 1;
+  return std::clamp<std::size_t>(dead_seats(member.roster).size(), 1, Tuning::kFewDead);
+}
 
 // A batch costs a few round trips whatever its size, but keeps its domains' waiters out for as long as it
 // takes.
@@ -89,12 +101,13 @@ Domains begin_pass(Member& member, Part part, std::span<const Seat> dead) {
 
 Suspects Reclaimer::reclaim(std::span<const DomainIndex> domains, std::span<const Seat> dead, Look look,
                             const Chosen& chosen) {
-  const std::size_t size = look_size(member_, look);
+  const std::size_t sharers = sharers_of_the_link(member_, domains.size());
+  const std::size_t size = std::max<std::size_t>(look_size(member_, look) / sharers, 1);
   Suspects left;
   while (!domains.empty()) {
     if (stopping_ != 0) fail(Errc::timeout, "the sweep was stopped");
     const auto batch = domains.first(std::min(domains.size(), size));
-    std::ranges::copy(reclaim_batch(batch, dead, look, chosen), std::back_inserter(left));
+    std::ranges::copy(reclaim_batch(batch, dead, look, chosen, sharers), std::back_inserter(left));
     domains = domains.subspan(batch.size());
   }
   std::ranges::sort(left, {}, &Suspect::index);
@@ -102,11 +115,11 @@ Suspects Reclaimer::reclaim(std::span<const DomainIndex> domains, std::span<cons
 }
 
 Suspects Reclaimer::reclaim_batch(std::span<const DomainIndex> domains, std::span<const Seat> dead, Look look,
-                                  const Chosen& chosen) try {
+                                  const Chosen& chosen, std::size_t sharers) try {
   Suspects left, mine;
   for (Suspect& suspect : find(domains, dead, look))
     (!suspect.attended && chosen(suspect) ? mine : left).push_back(std::move(suspect));
-  const std::size_t size = repairs_at_once(member_, mine);
+  const std::size_t size = std::max<std::size_t>(repairs_at_once(member_, mine) / sharers, 1);
   for (std::span<const Suspect> rest = mine; !rest.empty();) {
     const auto batch = rest.first(std::min(rest.size(), size));
     if (!repair(batch)) std::ranges::copy(batch, std::back_inserter(left));
@@ -123,8 +136,8 @@ Suspects Reclaimer::reclaim_batch(std::span<const DomainIndex> domains, std::spa
     const auto record = attempt([&] { return read_record(member_.fabric, member_.layout, domains.front()); });
     return record.is(Errc::corrupt) ? Suspects{} : Suspects{{domains.front(), *record}};
   }
-  Suspects left = reclaim_batch(domains.first(domains.size() / 2), dead, look, chosen);
-  std::ranges::copy(reclaim_batch(domains.subspan(domains.size() / 2), dead, look, chosen),
+  Suspects left = reclaim_batch(domains.first(domains.size() / 2), dead, look, chosen, sharers);
+  std::ranges::copy(reclaim_batch(domains.subspan(domains.size() / 2), dead, look, chosen, sharers),
                     std::back_inserter(left));
   return left;
 }

@@ -28,7 +28,7 @@ class Reclaimer {
 
  private:
   Suspects reclaim_batch(std::span<const DomainIndex> domains, std::span<const Seat> dead, Look look,
-                         const Chosen& chosen);
+                         const Chosen& chosen, std::size_t sharers);
   Suspects find(std::span<const DomainIndex> domains, std::span<const Seat> dead, Look look);
   // False if any may still be abandoned.
   bool repair(std::span<const Suspect> suspects);

@@ -68,6 +68,26 @@ TEST_F(LongSweep, LoneSurvivorWithOneCoreReclaimsLate) {
   EXPECT_LT(time_callers(cluster, std::span(peers).first(1), kHeld, *peers.back()), kLimit);
 }
 
+TEST_F(LongSweep, PeekDuringARepairMissesTheDeath) {
+  Cluster cluster({.seats = 3, .domains = 2, .dead_after = 500ms});
+  const std::vector<Peer*> peers = cluster.join_many(3);
+  const std::vector<Guard> held = hoard(*peers.front(), 1);
+  sim::Process& process = cluster.world.start_process();
+  const DomainReader reader = detail::reader_of(std::make_shared<detail::SeatlessDomain>(
+      process.platform(), process.pool(), detail::text("d", peers.front()->seat(), "-0")));
+  bool repair_is_under_way = false;
+  cluster.world.on_mark([&](sim::Process& repairer, std::string_view branch, std::uint64_t) {
+    if (branch == "repair.dead_holder" && !std::exchange(repair_is_under_way, true))
+      repairer.pause_for(100ms);
+  });
+  peers.front()->process.kill();
+  ASSERT_TRUE(cluster.world.run_until([&] { return repair_is_under_way; }, 5s));
+  const Seen seen = process.async([&] { return reader.peek(std::span<Read>()).value(); }).get();
+  EXPECT_TRUE(seen.dirty);
+  EXPECT_EQ(seen.epoch, held.front().epoch());
+  cluster.world.shut_down();
+}
+
 TEST_F(LongSweep, ThousandsHeldReclaimLateOnGigabit) {
   constexpr std::uint32_t kHeld = 24'000;
   Cluster cluster({.seats = 64, .domains = kHeld + 1, .dead_after = 500ms, .world = served()});
