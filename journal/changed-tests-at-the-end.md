@@ -25,7 +25,7 @@ No simulator rule, audit, specification, script, seed or list of skips changed. 
 ## What was mended
 
 The old scene of the stopped keeper is back, as an expected failure that may pass, since it rests on a clock. The test of a damaged revocation has 5 s again, and tries again only after `corrupt`. The manual's three sentences, the changelog, the six States and the index are mended.
-The held snapshot still has no test through `fablock.aio`, since only a time could tell. What is known only from reading stands among [the leads](plan.md#leads-that-nobody-has-run). The bugs' own files say which of the other missing tests were added.
+The held snapshot still has no test through `fablock.aio`, since only a time could tell. What is known only from reading stands among [the leads](plan-of-format-5.md#leads-that-nobody-has-run). The bugs' own files say which of the other missing tests were added.
 
 ## Laxer, but right
 

@@ -10,7 +10,7 @@ The 441 cases that judge no time ran on 6e600853, beside other work, and 430 pas
 |---|---|
 | `hot-domain-repeats-epochs-after-rollback`, `restarted-container-misses-disks-rollback`, `flipped-plain-byte-passes-check` | They fail, and are known issues |
 | `new-lifes-row-refused-as-revoked` | It meets the fence of another thread's guard, as the release's manual says |
-| `rollback-and-many-restarts-pass-client`, `expiry-after-restore-fails-caught-up-reader` | They need [a mended copy](plan.md#cases-that-needed-a-mended-copy) |
+| `rollback-and-many-restarts-pass-client`, `expiry-after-restore-fails-caught-up-reader` | They need [a mended copy](plan-of-format-5.md#cases-that-needed-a-mended-copy) |
 | `dataset-drops-keep-pages`, `check-grows-over-tcp` | They ran out of time, at a load of over 300 |
 | `paused-revoke-writes-into-next-table`, `first-leader-empties-all-mirrors`, `full-disk-ends-serving-leader` | They could not set their scenes. The first met another case's download, the second lacked a program that had not been built, and the third gave no reason |
 

@@ -28,3 +28,15 @@ A truncation must not drop what no follower has read, and parts share nothing bu
 2,000 blocking appends a second need many threads. Each peer has enough for calls of 250 ms on average: 4 with 256 peers, and 10 with 64. They take the requests in order, so when calls are slower, all kinds queue together and their times become alike. That is true to an open loop, but it hides which kind was slow.
 
 Each hold of 1 ms adds a row under its guard. The reconciler already rejects any other row with that epoch, so this checks exclusion across machines for free.
+
+## A row's phases
+
+Machines share no clock that is good to a millisecond, and a pass cannot write down how long its own commit will take.
+
+| Option | Why not |
+|---|---|
+| Every process logs sampled parcels, and a script joins the logs and estimates the clocks' offsets | The report could not have the phases, and a steward would need a switch |
+| The sender guesses the moment of the commit from its last two polls | That is wrong by up to half a step of 12 ms, and always the same way on a grid |
+| **The steward puts its mean waits in the load line, which senders read anyway** | Chosen. It costs no byte |
+
+So `queued` and `sent` are the row's own, `judged` and `committed` are its stripe's at about that time, and `answered` is what remains. That remainder found a bug in its first run: it was 690 ms, because senders had filled their rings with parcels that the steward had not yet fetched.

@@ -48,7 +48,7 @@ Stolen time did tell something: a machine that lost half of what it wanted mostl
 The second form had the fixes for those three, and still counted no leads. It made 34 hand-overs, most of them before the load, and committed 2.39 of 3 M rows a second. Twelve leads ended on seven machines while three good ones idled.
 With fixed leaders, in the run before, eleven stripes had held, and only the one whose leader lost 2.2 cores fell behind. So two leads cost a machine more than 1.4 stolen cores do, and the sketch had been right to count them.
 
-The third form counts them. With one lead on every machine, a leader now leaves only if its slowness passes about 55, and a pile is spread as soon as a machine with fewer leads is fit for one. **That form has been tested only in the simulator.**
+The third form counts them. With one lead on every machine, a leader now leaves only if its slowness passes about 55, and a pile is spread as soon as a machine with fewer leads is fit for one. On other machines that form [carried 3 M rows a second](where-the-time-goes.md#stage-1), and kept the leads off the two slowest. It still made 21 hand-overs in that run, and 39 in overload. **It has not been compared with fixed leaders.**
 
 ## The first attempt
 

@@ -108,3 +108,143 @@ One machine of 32 cores cannot run the large load: the trial needed 38 cores for
 2. What does a row now cost the servers, and which thread is next?
 3. Do leaders that move help at this load, or does each hand-over cost more than it saves?
 4. How does the wait compare with NATS's, on the same machines in the same hour?
+
+### How long it took
+
+There were two sittings, on other machines, and every figure is one run. The servers' machines were slower than before: in each run two to four of the twelve lost over a core to steal, and some lost 2.8. All runs had relays, and nobody placed leaders. Times are in ms.
+
+| Sitting | Load | Code | Committed a second | p50 | p99 | Remarks |
+|---|---|---|---|---|---|---|
+| 1 | Large, 3 M/s, 12 stripes, 20 s | No short frames; the leaders' first rule | 1.5 and 1.8 M, counting the drain | 2,080 and 5,654 | 25,233 and 15,703 | About 60 hand-overs. The leads ended on four or five machines |
+| 1 | | Short frames, mended credit; **fixed leaders** | 2.5 M, counting the drain | 92 | 9,261 | Eleven stripes held. The twelfth's leader lost 2.2 cores |
+| 1 | | The same, with the leaders' second rule | 2.4 M | 295 | 12,784 | 34 hand-overs left twelve leads on seven machines |
+| 1 | The same on 8 stripes | | 2.4 M | 118 | 11,442 | Two leads shared a machine while a good one had none |
+| 1 | The same rate | NATS | 2.98 M | 32 | 1,984 | |
+| 2 | **Large, 3 M/s, 12 stripes, 30 s** | 693ca346, with the third rule | **All: 2.96 M, with no timeout** | 98 | **3,825** | The start's backlog lasted 18 s. After it a host's longest wait in each second was 450 to 1,000. The audit verified 99 million rows |
+| 2 | | NATS | 2.99 M | 30 | 254 | |
+| 2 | The same on 8 stripes | 693ca346 | All, 5 s late | 78 | 5,536 | The backlog had gone after 10 s, and a stripe fell behind again after 25. One peer was revoked. We stopped it before its audit had ended |
+| 2 | Large, 2 M/s, 8 stripes | | All | 74 | 1,116 | The start's backlog lasted 8 s |
+| 2 | Large, 4 M/s, 12 stripes | | **1.9 M** | 9,563 | 21,408 | 39 hand-overs, about 200 revocations and 53 million timeouts. We stopped it before its audit had ended |
+| 2 | Headline, 4 stripes | | All | 28 | 192 | The first second's p99 was 282 on the median host |
+| 2 | | NATS | All | 22 | 159 | |
+
+Where there was no audit, the figures are the median host's. No audit found a violation.
+
+The limit is as before, by the same count: 8 ms, 20 at the p99, and 12 M rows a second. We did not measure the idle machines again. So at 3 M/s the median is **twelve times the limit,** and the rate a quarter of it.
+
+### The table for 3 M rows a second
+
+This is `scripts/time-table` for the bold run. *Sending* is the tunnel's program with the kernel's workers, which also do a little for the disk. Machines 0 to 11 are the servers, and the other three are the hosts with the worst p99.
+
+| Committed a second | p50, ms | p99, ms | Timeouts | Violations |
+| --- | --- | --- | --- | --- |
+| 2,955,304 | 98.3 | 3,825 | 0 | 0 |
+
+| A row's phases, ms | queued | sent | judged | committed | answered |
+| --- | --- | --- | --- | --- | --- |
+| At the p50 | 23.2 | 7.59 | 18.2 | 25.9 | 21.6 |
+| At the p99 | 2,772 | 15.5 | 246 | 64.7 | 791 |
+
+| Stripe | 0 | 1 | 2 | 3 | 4 | 5 | 6 | 7 | 8 | 9 | 10 | 11 |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| p99, ms | 3,490 | 1,879 | 336 | 8,053 | 1,476 | 1,879 | 302 | 671 | 4,027 | 336 | 336 | 738 |
+
+| Hosts | Half | 90% | The last |
+| --- | --- | --- | --- |
+| Its peers were ready, s | 48.5 | 48.6 | 48.6 |
+| Its rows were answered, s | 81.8 | 81.9 | 82.0 |
+| It had audited, s | 113 | 122 | 137 |
+| p50, ms | 86.0 | 147 | 287 |
+| p99, ms | 3,792 | 4,270 | 5,352 |
+| The first second's p99, ms | 3,792 | 4,748 | 5,570 |
+
+| Servers | Median | 90% | Most |
+| --- | --- | --- | --- |
+| Computing, cores | 1.65 | 1.92 | 1.93 |
+| Sending | 0.99 | 1.22 | 1.29 |
+| Waiting for the disk | 0.09 | 0.13 | 0.16 |
+| Stolen | 0.28 | 1.47 | 2.04 |
+| Idle | 0.86 | 1.08 | 1.19 |
+| Threads that wait for a core | 4.10 | 8.10 | 8.48 |
+| Packets a second | 10,451 | 15,668 | 25,176 |
+| Of those, sent again | 1.67 | 13.1 | 15.8 |
+| Sent, MB/s | 44.7 | 91.5 | 92.6 |
+| Disk, MB/s | 122 | 153 | 158 |
+| Disk busy, % | 31.4 | 46.3 | 54.2 |
+| `fablock-steward/fablock-tasks` | 0.27 | 0.40 | 0.42 |
+| `fablock/fablock-ckpt` | 0.11 | 0.13 | 0.13 |
+| `fablock/fablock-log` | 0.16 | 0.18 | 0.20 |
+| `fablock/fablock-mirror` | 0.47 | 0.49 | 0.50 |
+| `fablock/fablock-net` | 0.38 | 0.50 | 0.55 |
+| `fablock/fablock-server` | 0.24 | 0.29 | 0.36 |
+| `fablock/fablock-warm` | 0.04 | 0.05 | 0.08 |
+| `fablock/fablock-gauge` | 0.01 | 0.02 | 0.03 |
+
+| Servers together | Processor, µs | Bytes sent | Bytes received | Bytes on disks |
+| --- | --- | --- | --- | --- |
+| For a row | 9.95 | 204 | 277 | 521 |
+
+| Hosts | Median | 90% | Most |
+| --- | --- | --- | --- |
+| Computing, cores | 0.62 | 0.81 | 0.85 |
+| Sending | 0.23 | 0.27 | 0.31 |
+| Waiting for the disk | 0.00 | 0.00 | 0.00 |
+| Stolen | 0.02 | 0.47 | 1.01 |
+| Idle | 1.00 | 1.24 | 1.28 |
+| Threads that wait for a core | 4.14 | 8.68 | 13.6 |
+| Packets a second | 2,500 | 2,562 | 2,779 |
+| Of those, sent again | 0.15 | 1.22 | 12.0 |
+| Sent, MB/s | 7.79 | 7.85 | 7.88 |
+| Disk, MB/s | 0.00 | 0.00 | 5.03 |
+| Disk busy, % | 0.00 | 0.01 | 0.43 |
+| `bench-peer/bench-peer` | 0.30 | 0.36 | 0.37 |
+| `bench-peer/fablock-tasks` | 0.40 | 0.44 | 0.48 |
+| `bench-peer/fablock-urgent` | 0.03 | 0.04 | 0.04 |
+| `fablock/fablock-relay` | 0.10 | 0.11 | 0.11 |
+| `fablock-bench/fablock-bench` | 0.02 | 0.02 | 0.02 |
+| `kdamond.0/kdamond.0` | 0.01 | 0.02 | 0.02 |
+| `python3/python3` | 0.01 | 0.02 | 0.02 |
+
+| Hosts together | Processor, µs | Bytes sent | Bytes received | Bytes on disks |
+| --- | --- | --- | --- | --- |
+| For a row | 9.31 | 83.8 | 10.5 | 1.71 |
+
+| Machine | computing | sending | stolen | idle | queued | disk_busy | packets |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| m0 | 1.25 | 0.81 | 1.27 | 0.56 | 7.23 | 0.46 | 8,939 |
+| m1 | 1.65 | 0.99 | 0.41 | 0.86 | 5.29 | 0.31 | 10,451 |
+| m2 | 1.70 | 1.05 | 0.20 | 0.95 | 4.51 | 0.32 | 10,912 |
+| m3 | 0.72 | 0.59 | 2.04 | 0.52 | 4.10 | 0.54 | 2,775 |
+| m4 | 1.92 | 1.29 | 0.28 | 0.45 | 8.48 | 0.22 | 25,176 |
+| m5 | 1.93 | 1.22 | 0.13 | 0.66 | 8.10 | 0.24 | 15,668 |
+| m6 | 1.65 | 0.99 | 0.06 | 1.19 | 3.24 | 0.26 | 12,008 |
+| m7 | 1.60 | 0.91 | 0.72 | 0.67 | 5.89 | 0.42 | 8,475 |
+| m8 | 0.73 | 0.60 | 1.47 | 1.04 | 2.08 | 0.43 | 2,785 |
+| m9 | 1.69 | 1.03 | 0.08 | 1.08 | 3.73 | 0.27 | 11,189 |
+| m10 | 1.66 | 1.06 | 0.07 | 1.07 | 3.69 | 0.30 | 12,138 |
+| m11 | 1.44 | 0.94 | 0.43 | 1.05 | 3.80 | 0.33 | 10,149 |
+| m12 | 0.48 | 0.19 | 0.02 | 1.26 | 2.78 | 0.00 | 2,528 |
+| m32 | 0.57 | 0.25 | 0.73 | 0.43 | 8.68 | 0.00 | 2,379 |
+| m21 | 0.59 | 0.24 | 1.01 | 0.16 | 13.6 | 0.00 | 2,263 |
+
+### Why the last were last
+
+The hosts again finish together, so the tail is a stripe's.
+
+1. **The start.** The first second committed under half of its rows, and a stripe whose leader has little to spare needs 18 s to catch up. That alone sets the p99 here, where 2.8 of its 3.8 s are spent in the sender's queue.
+2. **Slow machines.** Machines 3 and 8 lost 2.0 and 1.5 cores, and rightly led nothing. But machines 4 and 5 then led two stripes each, and had about half a core idle. With twelve leads on twelve machines a slow one costs another its slack.
+3. **Waiting for a core,** though a core is idle on average. On a typical server and on a typical host, four threads are waiting at any moment. The grid makes them all wake at once. We take that, with the step of 12 ms, to be why a typical row spends 23 ms queued and 22 ms being answered, and why half a round trip takes 7.6 ms and not 1.
+
+### What changed, and what stands in the way
+
+| For a row | Format 5 | The spikes | Now | Must |
+|---|---|---|---|---|
+| The servers' processor time, µs | About 16 | 8.8, at 3.55 M/s | 9.95, at 3 M/s. NATS had 8.4 on these machines | 6 |
+| A mirror's disk, bytes | 345 | | 174 | 190 |
+| Answers, bytes | 86-150 | 12 | 9.4 | 15 |
+| A server's packets a second | 15,000-21,000 | 9,300 | 10,500 | |
+
+The disk's figure is flattering, since a log of 1 GiB meets few checkpoints in 30 s. With logs a quarter as long it was 195, in the first sitting.
+
+**The servers' processor time is still what stands in the way.** It is spread thin: in a profile, no function of ours had 2% of a machine. The tunnel takes 1.0 core, the mirrors' sockets 0.47, the clients' 0.38, the steward 0.27, the core 0.24 and the disk's threads 0.27.
+Most of that is paid for each packet and each wake-up, so stage 2's trunks, shared threads and rare beats come next. Stripe 0's leader has 25,000 packets a second, of which beats are about 9,400.

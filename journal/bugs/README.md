@@ -798,7 +798,7 @@ The first is only partly fixed.
 
 ## The round after format 4
 
-[The plan](../plan.md) has its testers. Each file names its finder.
+[The plan](../plan-of-format-5.md) has its testers. Each file names its finder.
 
 ### Open
 
@@ -1139,6 +1139,7 @@ The first is only partly fixed.
 - [pipeline-example-misreads-log](pipeline-example-misreads-log.md)
 - [pipeline-example-skips-rotated-log](pipeline-example-skips-rotated-log.md)
 - [polars-objects-are-stored-as-pointers](polars-objects-are-stored-as-pointers.md)
+- [peek-during-a-repair-misses-the-death](peek-during-a-repair-misses-the-death.md)
 - [polling-standby-delays-reclaim-by-seconds](polling-standby-delays-reclaim-by-seconds.md)
 - [pool-threads-flush-confirms-lost-row](pool-threads-flush-confirms-lost-row.md)
 - [power-loss-gives-new-domain-deleted-bytes](power-loss-gives-new-domain-deleted-bytes.md)

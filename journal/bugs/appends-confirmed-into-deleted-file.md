@@ -16,7 +16,7 @@ The lock's own steps that answer nobody do not ask: a waiter's announcement, the
 
 **Cost.** An append by path makes one system call, where it made none. While it made two, from Python on a crowded machine, its processor time rose from 6.7-7.1 to 8.5-10.5 µs on the shim, and from 5.3-5.7 to 7.6-8.4 µs on `direct`, in three runs each. The look at the path made those four, until it remembered the file's numbers. With [the read past the tail](page-that-went-back-repeats-epochs.md) and [the telling of the state folder](restarted-container-misses-disks-rollback.md), which came at the same time, an append from Python on ext4 went from 9.2 to 13-17 µs, in six runs each on a crowded machine. A DAX device and a server's clients pay nothing.
 
-While every `complete()` asked, [the main job lost its rate](../plan.md#what-the-second-pass-cost). Three alternating runs on 32 quiet cores gave these thousands a second, with p99 in ms:
+While every `complete()` asked, [the main job lost its rate](../plan-of-format-5.md#what-the-second-pass-cost). Three alternating runs on 32 quiet cores gave these thousands a second, with p99 in ms:
 
 | Build | `lock` | `append` | `lock` beside 32 busy programs |
 |---|---|---|---|
