@@ -125,6 +125,7 @@ There were two sittings, on other machines, and every figure is one run. The ser
 | 2 | The same on 8 stripes | 693ca346 | All, 5 s late | 78 | 5,536 | The backlog had gone after 10 s, and a stripe fell behind again after 25. One peer was revoked. We stopped it before its audit had ended |
 | 2 | Large, 2 M/s, 8 stripes | | All | 74 | 1,116 | The start's backlog lasted 8 s |
 | 2 | Large, 4 M/s, 12 stripes | | **1.9 M** | 9,563 | 21,408 | 39 hand-overs, about 200 revocations and 53 million timeouts. We stopped it before its audit had ended |
+| 2 | Large and mixed, 1 M/s, 12 stripes, 20 s | | **About 0.6 M while the load ran** | 502 | 39,259 | Locks and appends waited 25 s, and there were 92 revocations. The limits took the creation to 137 s. Only 20 hosts had reported when we stopped it |
 | 2 | Headline, 4 stripes | | All | 28 | 192 | The first second's p99 was 282 on the median host |
 | 2 | | NATS | All | 22 | 159 | |
 
