@@ -33,9 +33,9 @@ This round grows the system, in four stages. **Stage 1 has landed, with its goal
 2. **Overload collapses.** Offered 4 M/s, the 44 machines committed about 2, which is less than they carry at 3. They made 39 hand-overs and revoked about 200 healthy lives.
 3. **Leaders that move** have not been compared with fixed ones in their third form, at either load. A change of leader with no notice costs 1.3 to 3 s, in handshakes. The tester also saw mirrors that [kept electing](check-of-stage-1.md#finds) on a starved machine, which is untraced.
 4. **The mixed load collapses** on the 44 machines at 1 M/s. **Not begun** are its remedies: the model of loans, and the deletion of offers and mailboxes. Serving [is worth more than was thought](worth-of-serving.md) to `submit` on memory, so win that back first. Lockers that leave no gap still hold rows up for 5 s.
-5. **On memory,** `lock` still collapses under steal, idle `lock` and `append` looked worse than format 5 on a host that withheld time, and 40 peers to a core are worse than in format 5.
+5. **On memory,** `lock` still collapses under steal, [it and `append` are worse than format 5 with a little of it](waiting-on-memory.md#the-final-code-beside-the-release), idle `submit` is at or over its floor, and 40 peers to a core are worse than in format 5.
 6. **The benchmark.** A large run's audit takes longer than its load: 31 to 55 s for 33. Creating the columns takes 33 to 47 s, and starting the peers 34 to 48 s. `scripts/compare targets` has the old targets. `judged` and `committed` are the steward's means, and not each row's own.
-7. **CI** is still over 30 minutes. Only the joined tests and the precompiled headers have landed. The builds inside the FetchContent and Arm tests still use every core. `OverloadedSender.FewOfManyHeldColumnsGetATask` has become several times slower, in the simulator's reads, which is untraced. Under the thread sanitizer it was taken for hung at 202 s, so that is now its recorded time.
+7. **CI** is still over 30 minutes. Only the joined tests and the precompiled headers have landed. The builds inside the FetchContent and Arm tests still use every core. `OverloadedSender.FewOfManyHeldColumnsGetATask` has become several times slower, in the simulator's reads, which is untraced. Under the thread sanitizer it was taken for hung at 202 s, so that is now its recorded time. Alone it takes 139.
 8. **Not run:** the cases of `bugs.txt` as a whole, and the older cases, many of which count positions in lines or read private headers. No test has lost power under the servers' direct writes on a real disk. The recorders need a copy that takes a position's unit from its column. No new feature was timed through C, Python or the command.
 9. **Small things.** The identifiers that end in `_lines` now count a column's units. A peek [may still miss a death](bugs/peek-during-a-repair-misses-the-death.md) behind a live caller, by reading. Rows that were once [not erased](bugs/dropped-rows-once-not-erased.md) are untraced, and [backups under load](bugs/backups-run-out-of-time-under-load.md) have no fix.
 

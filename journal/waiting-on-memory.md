@@ -133,3 +133,20 @@ So the demo's gain is none of the library's, and its rate cannot be compared wit
 |---|---|
 | `StewardsOnMemory.DoNotComeForAHotColumnAmongColdOnes` | It was an expected failure, and is now `ComeForAHotColumnAmongColdOnes`, with the same limit of 100 ms. It no longer asks for stewards itself, and checks that each row was committed. Its phases are 0.6 and 0.4 s in place of 1 s each, because the column now fills up sooner than that. The independent reader saw that this ended just before the demand lapses. So the column now has room, and three further seconds are judged. They are late, so that part is an expected failure again |
 | `LongQueue.CrowdOfWaitersStallsColumn` | It was an expected failure, and is now `WaitersFarFromTheFrontLookSeldom`, with the same limit |
+
+## The final code beside the release
+
+Commits bdf3a155 and 2be14823 ran in turn, three times, on 32 EPYC cores that ran nothing else. A run on memory took 2 s after a warm-up of 1. Times are p99s in ms, and a rate means that the load was not held. No run had a violation, a timeout or a revocation.
+
+| Load | Release | Now |
+|---|---|---|
+| Seconds that the host withheld | 4, 14, 2 | 4, 27, 1 |
+| 256 peers and 65,536 columns, 400,000/s | **261,000, 271,000, 268,000/s** | 6.4, 7.0, 6.3 |
+| `lock` | 7.6, 3.9, 14 | 2.4, **284,000/s**, 1.0 |
+| `append` | 9.3, 6.8, 1.6 | 0.60, **388,000/s**, 3.9 |
+| `lock --steal 1` | 7.1, **361,000/s**, 11 | **131**, **348,000/s**, 19 |
+| `append --steal 1` | 5.4, **390,000/s**, 6.8 | **373,000/s**, **329,000/s**, 12 |
+| `submit` | 0.26, 0.32, 0.27 | 0.33, **0.56**, 0.43 |
+| `lock` in the simulator: the wait's p99, µs | 11.3, 11.5, 11.4 | 12.2, 12.1, 12.2 |
+
+So the large load is cured at this rate. But **with a little steal, `lock` and `append` were worse than the release in all six pairs,** and idle `submit` was worse in all three, twice above its floor of 0.4. Neither is traced. The jam word and the far sleepers are the first suspects for steal, since both make a peer wait on purpose.
