@@ -17,7 +17,7 @@ namespace {
 
 namespace server = detail::server;
 namespace word = detail::word;
-using server::TrunkHead;
+using server::OldTrunkHead;
 
 // It also notes the TCP connection by which each client came.
 class NotingEcho : public server::Network::Handler {
@@ -141,21 +141,24 @@ TEST_F(Relay, RefusesAPathAndASecondOfItsKind) {
 }
 
 TEST_F(Relay, ThatBreaksTheRulesIsDroppedAndHarmsNobody) {
-  const word::View magic = std::as_bytes(std::span(server::kTrunkMagic));
-  for (const TrunkHead wrong : {TrunkHead{5, TrunkHead::kOpen}, TrunkHead{0, TrunkHead::kCredit, 49},
-                                TrunkHead{0, TrunkHead::Kind{}}}) {
+  const word::View magic = std::as_bytes(std::span(server::kOldTrunkMagic));
+  for (const OldTrunkHead wrong :
+       {OldTrunkHead{5, OldTrunkHead::kOpen}, OldTrunkHead{0, OldTrunkHead::kCredit, 49},
+        OldTrunkHead{0, OldTrunkHead::Kind{}}}) {
     RawChannel trunk(echo_.address());
     trunk.write(magic);
     trunk.write(word::message(wrong));
-    while (trunk.write(word::message(TrunkHead{9, TrunkHead::kClose}))) std::this_thread::sleep_for(1ms);
+    while (trunk.write(word::message(OldTrunkHead{9, OldTrunkHead::kClose})))
+      std::this_thread::sleep_for(1ms);
   }
   std::mt19937 random(1);
   for (int trial = 0; trial < 200; ++trial) {
     word::Bytes bytes(magic.begin(), magic.end());
     for (std::uint32_t piece = 0, lanes = 1; piece < 30; ++piece) {
-      const auto kind = static_cast<TrunkHead::Kind>(1 + random() % 4);
-      const TrunkHead head{kind == TrunkHead::kOpen ? lanes++ : static_cast<std::uint32_t>(random() % lanes),
-                           kind, static_cast<std::uint16_t>(random() % (kind == TrunkHead::kData ? 100 : 1))};
+      const auto kind = static_cast<OldTrunkHead::Kind>(1 + random() % 4);
+      const OldTrunkHead head{
+          kind == OldTrunkHead::kOpen ? lanes++ : static_cast<std::uint32_t>(random() % lanes), kind,
+          static_cast<std::uint16_t>(random() % (kind == OldTrunkHead::kData ? 100 : 1))};
       word::put(bytes, head);
       bytes.resize(bytes.size() + head.size);
     }

@@ -87,7 +87,7 @@ void Channel::become_first_lane(View first_bytes) {
   if (closed_) return;
   {
     const std::lock_guard lock(wire_mutex_);
-    lane_ = std::make_shared<Trunk>(std::move(socket_), events_.lane_opened)->accept(first_bytes);
+    lane_ = std::make_shared<OldTrunk>(std::move(socket_), events_.lane_opened)->accept(first_bytes);
   }
   read();
 }
@@ -101,7 +101,7 @@ void Channel::screen_callee() {
 
 void Channel::receive(std::size_t size) {
   asio::io_context* const for_trunk = std::exchange(for_trunk_, nullptr);
-  if (for_trunk != nullptr && static_cast<char>(input_[0]) == kTrunkMagic[0]) {
+  if (for_trunk != nullptr && static_cast<char>(input_[0]) == kOldTrunkMagic[0]) {
     move_to(*for_trunk);
     move_if_asked();
     return asio::post(own_thread(), std::bind_front(&Channel::become_first_lane, shared_from_this(),

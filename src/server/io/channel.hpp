@@ -8,13 +8,13 @@
 
 #include "server/core/environment.hpp"
 #include "server/io/local_user.hpp"
-#include "server/io/message_queue.hpp"
-#include "server/io/trunk.hpp"
-#include "wire/framing.hpp"
+#include "server/io/old_trunk.hpp"
+#include "server/io/pipe.hpp"
+#include "wire/message_queue.hpp"
 
 namespace fablock::detail::server {
 
-class Channel : public std::enable_shared_from_this<Channel> {
+class Channel final : public Pipe, public std::enable_shared_from_this<Channel> {
  public:
   // Says what the other end may do, or refuses it by throwing. It sees an incoming connection at its first
   // message, and a dialled one at its first bytes, since a socket has no owner until it is accepted.
@@ -25,11 +25,11 @@ class Channel : public std::enable_shared_from_this<Channel> {
     std::function<void(bool served_first)> arrived;  // There are messages to take.
     Step drained;                                    // A backlog has gone.
     std::function<void(const Error&)> broke;
-    Trunk::OnLane lane_opened;  // The caller is a relay, and has another client.
+    OldTrunk::OnLane lane_opened;  // The caller is a relay, and has another client.
   };
 
   // With a lane, the socket is a closed one of the same thread.
-  Channel(tcp::socket socket, std::shared_ptr<Lane> lane, asio::io_context& handshakes, word::Side side,
+  Channel(tcp::socket socket, std::shared_ptr<OldLane> lane, asio::io_context& handshakes, word::Side side,
           const word::Secret& secret, Events events)
       : events_(std::move(events)),
         handshakes_(handshakes),
@@ -44,25 +44,18 @@ class Channel : public std::enable_shared_from_this<Channel> {
   // The context is that of its socket.
   void connect(asio::io_context& context, const std::string& address, Screen screen);
 
-  // It reads on only as messages are taken, and past the first one only after let_in().
-  // A message lasts until the next is taken.
-  std::optional<View> take_message();
-  void let_in(std::size_t max_message_bytes);
-  // Makes that context's thread its own, when it next begins a read.
-  void move_to(asio::io_context& context) { destination_ = &context; }
-  void serve_first() { served_first_ = true; }
-  bool served_first() const { return served_first_; }
+  std::optional<View> take_message() override;
+  void let_in(std::size_t max_message_bytes) override;
+  // It moves when it next begins a read.
+  void move_to(asio::io_context& context) override { destination_ = &context; }
+  void serve_first() override { served_first_ = true; }
 
-  void send(View head, View body);
-  std::size_t unsent_bytes() const;
-  // Both write what send() has queued. The first does it on the caller's thread, as far as it can.
-  void flush_here();
-  void flush();
-
-  // What is queued still goes, if the socket takes it at once.
-  void close();
-  // The same, once the socket's thread has stopped.
-  void close_here();
+  void send(View head, View body) override;
+  std::size_t unsent_bytes() const override;
+  void flush_here() override;
+  void flush() override;
+  void close() override;
+  void close_here() override;
 
  private:
   // Mirrors and stewards are few, and heartbeats are small. Senders may be hundreds.
@@ -88,7 +81,7 @@ class Channel : public std::enable_shared_from_this<Channel> {
 
   const Events events_;
   asio::io_context& handshakes_;
-  MessageQueue taking_;  // Only for take_message().
+  word::MessageQueue taking_;  // Only for take_message().
   std::atomic<bool> served_first_{false};
   std::atomic<asio::io_context*> destination_{nullptr};
 
@@ -101,9 +94,9 @@ class Channel : public std::enable_shared_from_this<Channel> {
 
   std::mutex wire_mutex_;  // For these, and held across system calls.
   tcp::socket socket_;
-  std::shared_ptr<Lane> lane_;
+  std::shared_ptr<OldLane> lane_;
   word::Framing framing_;
-  MessageQueue sending_;
+  word::MessageQueue sending_;
   bool open_ = false;
   Screen callee_screen_;  // Until the other end has passed it. Only the socket's thread changes it.
 
@@ -111,7 +104,7 @@ class Channel : public std::enable_shared_from_this<Channel> {
   tcp::socket::executor_type own_thread_ = socket_.get_executor();
 
   mutable std::mutex mutex_;  // For the rest. It is taken second.
-  MessageQueue inbox_, outbox_;
+  word::MessageQueue inbox_, outbox_;
   std::size_t framed_bytes_ = 0;
   std::size_t max_message_bytes_ = 0;  // 0 until it is let in.
   bool stalled_ = false, backlogged_ = false;

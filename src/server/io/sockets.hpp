@@ -46,23 +46,24 @@ class Sockets : public Network {
 
  private:
   struct Connection {
-    std::shared_ptr<Channel> channel;
+    std::shared_ptr<Pipe> pipe;
     Handler* handler = nullptr;
     bool paused = false, flush_due = false;
     bool to_mirror = false, apart = false;
   };
 
   Connection* find(ConnectionId connection);
-  ConnectionId add(tcp::socket socket, word::Side side, Handler& handler, std::shared_ptr<Lane> lane = {});
+  // The new connection's id is `last_id_`.
+  Channel& add(tcp::socket socket, word::Side side, Handler& handler, std::shared_ptr<OldLane> lane = {});
   asio::io_context& context_for(ConnectionId connection);
   asio::io_context& next_context() { return context_for(last_id_ + 1); }
   void keep_sampling(Time last, Duration worked);
   void accept();
   void take_in_those_waiting();
   void accept_once_there_is_room();
-  void take_in(tcp::socket socket, std::shared_ptr<Lane> lane = {});
+  void take_in(tcp::socket socket, std::shared_ptr<OldLane> lane = {});
   bool has_room_for_a_stranger() const;
-  void line_up(const std::shared_ptr<Lane>& lane);
+  void line_up(const std::shared_ptr<OldLane>& lane);
   void take_in_lanes();
   void patrol();
   void drop_strangers(Time arrived_before);
@@ -77,7 +78,7 @@ class Sockets : public Network {
   Handler* listener_ = nullptr;
   std::unordered_map<ConnectionId, Connection> connections_;
   std::map<ConnectionId, Time> strangers_;
-  std::deque<std::shared_ptr<Lane>> waiting_lanes_;
+  std::deque<std::shared_ptr<OldLane>> waiting_lanes_;
   std::vector<ConnectionId> unflushed_;
   ConnectionId last_id_ = 0;
   unsigned threads_ = 1;

@@ -16,8 +16,8 @@ namespace {
 
 namespace server = detail::server;
 namespace word = detail::word;
+using server::OldTrunkHead;
 using server::tcp;
-using server::TrunkHead;
 using word::Bytes;
 
 // It answers each message with a megabyte, if the message asks for that.
@@ -45,12 +45,12 @@ class Trunks : public testing::Test, public server::Network::Handler {
   }
   tcp::socket begin_trunk() {
     tcp::socket trunk = call();
-    asio::write(trunk, asio::buffer(server::kTrunkMagic));
+    asio::write(trunk, asio::buffer(server::kOldTrunkMagic));
     skip(trunk, word::Framing::kGreetingBytes);
     return trunk;
   }
-  static Bytes piece(std::uint32_t lane, TrunkHead::Kind kind, word::View data = {}) {
-    Bytes bytes = word::message(TrunkHead{lane, kind, static_cast<std::uint16_t>(data.size())});
+  static Bytes piece(std::uint32_t lane, OldTrunkHead::Kind kind, word::View data = {}) {
+    Bytes bytes = word::message(OldTrunkHead{lane, kind, static_cast<std::uint16_t>(data.size())});
     std::ranges::copy(data, word::extend(bytes, data.size()));
     return bytes;
   }
@@ -64,14 +64,14 @@ class Trunks : public testing::Test, public server::Network::Handler {
   }
   // Gives the lane's next piece, or with `kind` its next of that kind. Empty if the trunk ends or hangs
   // first.
-  static std::optional<TrunkHead::Kind> hear(tcp::socket& trunk, std::uint32_t lane,
-                                             TrunkHead::Kind kind = {}) {
-    for (TrunkHead head{}; has_news(trunk);) {
+  static std::optional<OldTrunkHead::Kind> hear(tcp::socket& trunk, std::uint32_t lane,
+                                                OldTrunkHead::Kind kind = {}) {
+    for (OldTrunkHead head{}; has_news(trunk);) {
       std::error_code ended;
       asio::read(trunk, asio::buffer(&head, sizeof head), ended);
       if (ended) break;
-      if (head.kind == TrunkHead::kData) skip(trunk, head.size);
-      if (head.lane == lane && (kind == TrunkHead::Kind{} || head.kind == kind)) return head.kind;
+      if (head.kind == OldTrunkHead::kData) skip(trunk, head.size);
+      if (head.lane == lane && (kind == OldTrunkHead::Kind{} || head.kind == kind)) return head.kind;
     }
     return std::nullopt;
   }
@@ -88,12 +88,13 @@ class Trunks : public testing::Test, public server::Network::Handler {
     for (std::uint32_t count = 0, lanes = 1; count < 40; ++count) {
       const auto lane = static_cast<std::uint32_t>(random() % (lanes + 1));
       const std::array choices{
-          piece(lane, TrunkHead::kData, opening(random() % 2)),
-          piece(lane, TrunkHead::kData, Bytes(random() % (1 << random() % 17), std::byte{})),
-          word::message(TrunkHead{lane, TrunkHead::kCredit, random() % 8 == 0}),
-          piece(lane + 1, TrunkHead::kClose)};
+          piece(lane, OldTrunkHead::kData, opening(random() % 2)),
+          piece(lane, OldTrunkHead::kData, Bytes(random() % (1 << random() % 17), std::byte{})),
+          word::message(OldTrunkHead{lane, OldTrunkHead::kCredit, random() % 8 == 0}),
+          piece(lane + 1, OldTrunkHead::kClose)};
       const bool opens = opens_lanes && random() % 4 == 0;
-      word::put_bytes(bytes, opens ? piece(lanes++, TrunkHead::kOpen) : choices[random() % choices.size()]);
+      word::put_bytes(bytes,
+                      opens ? piece(lanes++, OldTrunkHead::kOpen) : choices[random() % choices.size()]);
     }
     bytes[random() % bytes.size()] ^= static_cast<std::byte>(random());
     bytes.resize(1 + random() % bytes.size());
@@ -127,21 +128,21 @@ class Trunks : public testing::Test, public server::Network::Handler {
 TEST_F(Trunks, StrangerFillsServersMemory) {
   const Bytes wrong_greeting(word::Framing::kGreetingBytes, std::byte{'x'});
   tcp::socket stranger = begin_trunk();
-  send(stranger, piece(1, TrunkHead::kOpen));
-  send(stranger, piece(1, TrunkHead::kData, Bytes(2000, std::byte{})));
-  EXPECT_EQ(hear(stranger, 1), TrunkHead::kClose);
-  const std::uint32_t one_too_many = server::Trunk::kMaxLanesOfAStranger + 1;
-  for (std::uint32_t lane = 2; lane <= one_too_many; ++lane) send(stranger, piece(lane, TrunkHead::kOpen));
-  EXPECT_EQ(hear(stranger, one_too_many), TrunkHead::kClose);
-  send(stranger, piece(0, TrunkHead::kData, wrong_greeting));
+  send(stranger, piece(1, OldTrunkHead::kOpen));
+  send(stranger, piece(1, OldTrunkHead::kData, Bytes(2000, std::byte{})));
+  EXPECT_EQ(hear(stranger, 1), OldTrunkHead::kClose);
+  const std::uint32_t one_too_many = server::OldTrunk::kMaxLanesOfAStranger + 1;
+  for (std::uint32_t lane = 2; lane <= one_too_many; ++lane) send(stranger, piece(lane, OldTrunkHead::kOpen));
+  EXPECT_EQ(hear(stranger, one_too_many), OldTrunkHead::kClose);
+  send(stranger, piece(0, OldTrunkHead::kData, wrong_greeting));
   EXPECT_TRUE(ends(stranger));
 
   tcp::socket known = begin_trunk();
-  send(known, piece(0, TrunkHead::kData, opening(kWantsNothing)));
-  send(known, piece(1, TrunkHead::kOpen));
-  send(known, piece(1, TrunkHead::kData, wrong_greeting));
-  EXPECT_TRUE(hear(known, 1, TrunkHead::kClose));
-  send(known, piece(0, TrunkHead::kClose));
+  send(known, piece(0, OldTrunkHead::kData, opening(kWantsNothing)));
+  send(known, piece(1, OldTrunkHead::kOpen));
+  send(known, piece(1, OldTrunkHead::kData, wrong_greeting));
+  EXPECT_TRUE(hear(known, 1, OldTrunkHead::kClose));
+  send(known, piece(0, OldTrunkHead::kClose));
   EXPECT_TRUE(ends(known));
 }
 
@@ -150,7 +151,7 @@ TEST_F(Trunks, AStrangerThatKeepsOpeningLanesIsDroppedLikeAnyOther) {
   std::uint32_t lane = 0;
   EXPECT_TRUE(eventually([&] {
     std::this_thread::sleep_for(100ms);
-    const Bytes opens = piece(++lane, TrunkHead::kOpen);
+    const Bytes opens = piece(++lane, OldTrunkHead::kOpen);
     return ::send(stranger.native_handle(), opens.data(), opens.size(), MSG_NOSIGNAL) < 0;
   }));
 }
@@ -158,30 +159,30 @@ TEST_F(Trunks, AStrangerThatKeepsOpeningLanesIsDroppedLikeAnyOther) {
 TEST_F(Trunks, OutlastMoreClientsThanTheyHaveLanes) {
   tcp::socket trunk = begin_trunk();
   trunk.set_option(tcp::no_delay(true));
-  send(trunk, piece(0, TrunkHead::kData, opening(kWantsNothing)));
-  for (std::uint32_t lane = 1; lane <= server::Trunk::kMaxLanes + 64; ++lane) {
-    send(trunk, piece(lane, TrunkHead::kOpen));
-    send(trunk, piece(lane, TrunkHead::kClose));
-    ASSERT_TRUE(lane % 64 != 0 || hear(trunk, lane, TrunkHead::kClose));
+  send(trunk, piece(0, OldTrunkHead::kData, opening(kWantsNothing)));
+  for (std::uint32_t lane = 1; lane <= server::OldTrunk::kMaxLanes + 64; ++lane) {
+    send(trunk, piece(lane, OldTrunkHead::kOpen));
+    send(trunk, piece(lane, OldTrunkHead::kClose));
+    ASSERT_TRUE(lane % 64 != 0 || hear(trunk, lane, OldTrunkHead::kClose));
   }
 }
 
 TEST_F(Trunks, SilentCallersStrandRelayedRows) {
   tcp::socket trunk = begin_trunk();
-  send(trunk, piece(0, TrunkHead::kData, opening(kWantsNothing)));
+  send(trunk, piece(0, OldTrunkHead::kData, opening(kWantsNothing)));
   ASSERT_TRUE(eventually([&] { return clients_ == 1; }));
   // These are as silent as connections would be, and take no descriptors.
   for (std::uint32_t lane = 1; lane <= server::Sockets::kMaxStrangers + 1; ++lane)
-    send(trunk, piece(lane, TrunkHead::kOpen));
-  EXPECT_EQ(hear(trunk, server::Sockets::kMaxStrangers + 1), TrunkHead::kData);
+    send(trunk, piece(lane, OldTrunkHead::kOpen));
+  EXPECT_EQ(hear(trunk, server::Sockets::kMaxStrangers + 1), OldTrunkHead::kData);
 }
 
 TEST_F(Trunks, ReaderFillsServersMemory) {
   tcp::socket trunk = begin_trunk();
-  send(trunk, piece(0, TrunkHead::kData, opening(kWantsNothing)));
-  send(trunk, piece(1, TrunkHead::kOpen));
-  send(trunk, piece(1, TrunkHead::kData, opening(kWantsMuch)));
-  ASSERT_TRUE(hear(trunk, 1, TrunkHead::kClose));
+  send(trunk, piece(0, OldTrunkHead::kData, opening(kWantsNothing)));
+  send(trunk, piece(1, OldTrunkHead::kOpen));
+  send(trunk, piece(1, OldTrunkHead::kData, opening(kWantsMuch)));
+  ASSERT_TRUE(hear(trunk, 1, OldTrunkHead::kClose));
   EXPECT_TRUE(eventually([&] { return clients_ == 1; }));
 }
 
@@ -189,7 +190,7 @@ TEST_F(Trunks, NoBytesFromARelayHarmAServerOrLeaveAClientBehind) {
   std::mt19937 random(1);
   for (int trial = 0; trial < 300; ++trial) {
     tcp::socket trunk = begin_trunk();
-    if (trial % 4 != 0) send(trunk, piece(0, TrunkHead::kData, opening(kWantsMuch)));
+    if (trial % 4 != 0) send(trunk, piece(0, OldTrunkHead::kData, opening(kWantsMuch)));
     ASSERT_TRUE(trial % 4 == 0 || hear(trunk, 0));
     send(trunk, nearly_pieces(random, /*opens_lanes=*/true));
     shutdown(trunk.native_handle(), SHUT_WR);

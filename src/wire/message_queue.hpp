@@ -6,27 +6,27 @@
 
 #include "wire/framing.hpp"
 
-namespace fablock::detail::server {
+namespace fablock::detail::word {
 
 class MessageQueue {
  public:
-  void push(word::View head, word::View body = {}) {
-    word::put(buffer_, static_cast<Length>(head.size() + body.size()));
-    word::put_bytes(buffer_, head);
-    word::put_bytes(buffer_, body);
+  void push(View head, View body = {}) {
+    put(buffer_, static_cast<Length>(head.size() + body.size()));
+    put_bytes(buffer_, head);
+    put_bytes(buffer_, body);
   }
 
   // Valid until the next call of any kind.
-  std::optional<word::View> pop() {
+  std::optional<View> pop() {
     if (bytes() == 0) return std::nullopt;
-    word::Reader rest(word::View(buffer_).subspan(popped_));
-    const word::View message = rest.take_bytes(rest.take<Length>());
+    Reader rest(View(buffer_).subspan(popped_));
+    const View message = rest.take_bytes(rest.take<Length>());
     popped_ += sizeof(Length) + message.size();
     return message;
   }
 
   // All of them at once, as Framing::send_framed() takes them.
-  word::View pop_all() { return word::View(buffer_).subspan(std::exchange(popped_, buffer_.size())); }
+  View pop_all() { return View(buffer_).subspan(std::exchange(popped_, buffer_.size())); }
 
   std::size_t bytes() const { return buffer_.size() - popped_; }
 
@@ -38,14 +38,14 @@ class MessageQueue {
   }
   void shrink() {
     if (bytes() == 0) buffer_.clear(), popped_ = 0;
-    word::shrink_after_burst(buffer_);
+    shrink_after_burst(buffer_);
   }
 
  private:
-  using Length = word::Framing::Length;
+  using Length = Framing::Length;
 
-  word::Bytes buffer_;
+  Bytes buffer_;
   std::size_t popped_ = 0;
 };
 
-}  // namespace fablock::detail::server
+}  // namespace fablock::detail::word

@@ -20,9 +20,9 @@
 
 namespace fablock::detail::server {
 
-inline constexpr std::string_view kTrunkMagic = "Trunk 1\n";  // No client's first byte is this one's.
+inline constexpr std::string_view kOldTrunkMagic = "Trunk 1\n";  // No client's first byte is this one's.
 
-struct TrunkHead {
+struct OldTrunkHead {
   enum Kind : std::uint16_t { kData = 1, kCredit, kOpen, kClose };
 
   std::uint32_t lane;
@@ -30,9 +30,9 @@ struct TrunkHead {
   std::uint16_t size = 0;  // Of the data that follows, or of the credit.
 };
 
-class Trunk;
+class OldTrunk;
 
-class Lane {
+class OldLane {
  public:
   using OnRead = std::function<void(const std::error_code&, std::size_t)>;
 
@@ -41,7 +41,7 @@ class Lane {
   // A server closes a lane that brings more while it waits to be served. A greeting and a first message fit.
   static constexpr std::size_t kMostBytesWhileWaiting = 1088;
 
-  Lane(const std::shared_ptr<Trunk>& trunk, std::uint32_t number);
+  OldLane(const std::shared_ptr<OldTrunk>& trunk, std::uint32_t number);
 
   const tcp::socket::executor_type& thread() const { return thread_; }
   // The trunk's. Fails with Errc::unavailable if that has ended.
@@ -60,11 +60,11 @@ class Lane {
   void close();
 
  private:
-  friend Trunk;
+  friend OldTrunk;
 
   void call_back();
 
-  const std::weak_ptr<Trunk> trunk_;
+  const std::weak_ptr<OldTrunk> trunk_;
   const tcp::socket::executor_type thread_;
   const std::uint32_t number_;
   std::atomic<std::size_t> credit_ = kWindow;
@@ -79,29 +79,29 @@ class Lane {
 };
 
 // It keeps itself alive until its last lane is closed or its connection breaks.
-class Trunk : public std::enable_shared_from_this<Trunk> {
+class OldTrunk : public std::enable_shared_from_this<OldTrunk> {
  public:
-  using OnLane = std::function<void(std::shared_ptr<Lane>)>;
+  using OnLane = std::function<void(std::shared_ptr<OldLane>)>;
 
   static constexpr std::size_t kMaxLanes = 4096;
   static constexpr std::size_t kMaxLanesOfAStranger = 128;
 
   // Only a server's has an `on_lane`, which is given each lane but the first.
-  explicit Trunk(tcp::socket socket, OnLane on_lane = {});
-  Trunk(const Trunk&) = delete;
-  ~Trunk();
+  explicit OldTrunk(tcp::socket socket, OnLane on_lane = {});
+  OldTrunk(const OldTrunk&) = delete;
+  ~OldTrunk();
 
   // One of these comes first, and gives the first lane. A server has greeted the caller before it knows that
   // it is a relay, so that greeting counts as this lane's.
-  std::shared_ptr<Lane> accept(View first_bytes);
-  std::shared_ptr<Lane> connect(asio::io_context& context, const std::string& address);
+  std::shared_ptr<OldLane> accept(View first_bytes);
+  std::shared_ptr<OldLane> connect(asio::io_context& context, const std::string& address);
   // For a relay. Null if a new trunk would do better, as when the server has stopped answering this one.
-  std::shared_ptr<Lane> open_lane();
+  std::shared_ptr<OldLane> open_lane();
 
  private:
-  friend Lane;
+  friend OldLane;
 
-  std::shared_ptr<Lane> add_lane();
+  std::shared_ptr<OldLane> add_lane();
   bool is_servers() const { return static_cast<bool>(on_lane_); }
   void serve_lanes();
   void forget(std::uint32_t lane);
@@ -109,20 +109,20 @@ class Trunk : public std::enable_shared_from_this<Trunk> {
   void read();
   void parse();
   void take_opening(std::uint32_t lane);
-  void take(const TrunkHead& head, View data);
+  void take(const OldTrunkHead& head, View data);
   // Any thread may call these two, but only a relay's own calls the second.
-  void queue(const TrunkHead& head);
-  void queue_data(Lane& lane, View bytes);
+  void queue(const OldTrunkHead& head);
+  void queue_data(OldLane& lane, View bytes);
   // The caller of these two holds the mutex. A packet that is full waits for nobody.
-  bool is_full() const { return queued_.size() >= Lane::kWindow / 2; }
-  void put(const TrunkHead& head, View data = {});
+  bool is_full() const { return queued_.size() >= OldLane::kWindow / 2; }
+  void put(const OldTrunkHead& head, View data = {});
   void write();
   void end();
 
   tcp::socket socket_;
   const tcp::socket::executor_type thread_ = socket_.get_executor();
   const OnLane on_lane_;
-  std::unordered_map<std::uint32_t, std::shared_ptr<Lane>> lanes_;
+  std::unordered_map<std::uint32_t, std::shared_ptr<OldLane>> lanes_;
   std::uint32_t next_lane_ = 0;
   bool awaits_magic_ = false, ended_ = false;
   bool is_stranger_ = true;  // A relay learns otherwise when a second lane is answered.

@@ -1,4 +1,4 @@
-#include "server/io/trunk.hpp"
+#include "server/io/old_trunk.hpp"
 
 #include <asio/post.hpp>
 #include <asio/write.hpp>
@@ -21,31 +21,31 @@ constexpr std::uint16_t kCreditStep = 32 << 10;
 constexpr Duration kLongestUnanswered = 500ms;
 constexpr Duration kPatrolEvery = 500ms;
 
-View magic() { return std::as_bytes(std::span(kTrunkMagic)); }
+View magic() { return std::as_bytes(std::span(kOldTrunkMagic)); }
 
 }  // namespace
 
-Lane::Lane(const std::shared_ptr<Trunk>& trunk, std::uint32_t number)
+OldLane::OldLane(const std::shared_ptr<OldTrunk>& trunk, std::uint32_t number)
     : trunk_(trunk), thread_(trunk->thread_), number_(number) {}
 
-std::shared_ptr<tcp::socket> Lane::socket() const {
-  const std::shared_ptr<Trunk> trunk = trunk_.lock();
+std::shared_ptr<tcp::socket> OldLane::socket() const {
+  const std::shared_ptr<OldTrunk> trunk = trunk_.lock();
   if (!trunk || trunk->ended_) throw broken(asio::error::eof);
   return {trunk, &trunk->socket_};
 }
 
-void Lane::read(std::span<std::byte> into, OnRead then) {
+void OldLane::read(std::span<std::byte> into, OnRead then) {
   into_ = into;
   on_read_ = std::move(then);
   call_back();
 }
 
-void Lane::await_room(Step then) {
+void OldLane::await_room(Step then) {
   on_room_ = std::move(then);
   call_back();
 }
 
-void Lane::call_back() {
+void OldLane::call_back() {
   if (on_room_ && (credit_ > 0 || ended_)) asio::post(thread_, std::exchange(on_room_, {}));
   if (!on_read_ || (arrived_.empty() && !ended_)) return;
   const std::size_t size = std::min(arrived_.size(), into_.size());
@@ -55,11 +55,11 @@ void Lane::call_back() {
   asio::post(thread_, std::bind_front(std::exchange(on_read_, {}), code, size));
 
   for (credit_owed_ += size; credit_owed_ >= kCreditStep && !ended_; credit_owed_ -= kCreditStep)
-    trunk_.lock()->queue({number_, TrunkHead::kCredit, kCreditStep});
+    trunk_.lock()->queue({number_, OldTrunkHead::kCredit, kCreditStep});
 }
 
-std::size_t Lane::send(View bytes) {
-  const std::shared_ptr<Trunk> trunk = trunk_.lock();
+std::size_t OldLane::send(View bytes) {
+  const std::shared_ptr<OldTrunk> trunk = trunk_.lock();
   if (!trunk || ended_) return bytes.size();
   const std::size_t taken = std::min<std::size_t>(bytes.size(), credit_);
   credit_ -= taken;
@@ -67,22 +67,22 @@ std::size_t Lane::send(View bytes) {
   return taken;
 }
 
-void Lane::vouch_for_trunk() {
-  if (const std::shared_ptr<Trunk> trunk = trunk_.lock()) trunk->serve_lanes();
+void OldLane::vouch_for_trunk() {
+  if (const std::shared_ptr<OldTrunk> trunk = trunk_.lock()) trunk->serve_lanes();
 }
 
-void Lane::close() {
+void OldLane::close() {
   ended_ = true;
   arrived_ = Bytes();
   call_back();
-  if (const std::shared_ptr<Trunk> trunk = trunk_.lock()) trunk->forget(number_);
+  if (const std::shared_ptr<OldTrunk> trunk = trunk_.lock()) trunk->forget(number_);
 }
 
-Trunk::Trunk(tcp::socket socket, OnLane on_lane)
+OldTrunk::OldTrunk(tcp::socket socket, OnLane on_lane)
     : socket_(std::move(socket)), on_lane_(std::move(on_lane)), input_(kFirstInputBytes) {}
 
 // It has lanes left only if its context is being destroyed. Their callbacks would keep their owners alive.
-Trunk::~Trunk() {
+OldTrunk::~OldTrunk() {
   for (const auto& [number, lane] : lanes_) {
     lane->ended_ = true;
     lane->on_read_ = {};
@@ -90,49 +90,49 @@ Trunk::~Trunk() {
   }
 }
 
-std::shared_ptr<Lane> Trunk::add_lane() {
+std::shared_ptr<OldLane> OldTrunk::add_lane() {
   const std::uint32_t number = next_lane_++;
-  return lanes_[number] = std::make_shared<Lane>(shared_from_this(), number);
+  return lanes_[number] = std::make_shared<OldLane>(shared_from_this(), number);
 }
 
-void Trunk::serve_lanes() {
+void OldTrunk::serve_lanes() {
   if (!std::exchange(is_stranger_, false)) return;
   for (const auto& [number, lane] : lanes_) {
     if (number != 0) on_lane_(lane);
   }
 }
 
-void Trunk::forget(std::uint32_t lane) {
+void OldTrunk::forget(std::uint32_t lane) {
   const auto forgotten = lanes_.extract(lane);
   if (!forgotten) return;
   {
     const std::lock_guard lock(mutex_);
     schedule_.stop_awaiting(forgotten.mapped()->speaker_);
   }
-  queue({lane, TrunkHead::kClose});
+  queue({lane, OldTrunkHead::kClose});
   if (is_servers() && is_stranger_ && lane == 0) lanes_.clear();  // The others have no owner yet.
 }
 
 // The kernel drops a connection that is not read, but it sees nothing amiss with a lane that gets no credit.
 // Nor may a trunk's last bytes keep it open.
-void Trunk::patrol() {
+void OldTrunk::patrol() {
   patrol_.expires_after(kPatrolEvery);
   patrol_.async_wait(
       [self = shared_from_this(), was_empty = lanes_.empty()](const std::error_code& cancelled) {
         if (cancelled || self->ended_) return;
         if (was_empty) return self->end();
-        std::vector<std::shared_ptr<Lane>> unread;
+        std::vector<std::shared_ptr<OldLane>> unread;
         for (const auto& [number, lane] : self->lanes_) {
           const bool lacks_credit = self->is_servers() && lane->on_room_;
           if (lacks_credit && (lane->without_credit_ += kPatrolEvery) > kLinkTimeout) unread.push_back(lane);
         }
-        for (const std::shared_ptr<Lane>& lane : unread) lane->close();
+        for (const std::shared_ptr<OldLane>& lane : unread) lane->close();
         self->patrol();
       });
 }
 
-std::shared_ptr<Lane> Trunk::accept(View first_bytes) {
-  std::shared_ptr<Lane> first = add_lane();
+std::shared_ptr<OldLane> OldTrunk::accept(View first_bytes) {
+  std::shared_ptr<OldLane> first = add_lane();
   first->credit_ -= word::Framing::kGreetingBytes;
   awaits_magic_ = true;
   input_.resize(std::max(input_.size(), first_bytes.size()));
@@ -143,8 +143,9 @@ std::shared_ptr<Lane> Trunk::accept(View first_bytes) {
   return first;
 }
 
-std::shared_ptr<Lane> Trunk::connect(asio::io_context& context, const std::string& address) {
-  const Bytes head_of_greeting = word::message(TrunkHead{0, TrunkHead::kData, word::Framing::kGreetingBytes});
+std::shared_ptr<OldLane> OldTrunk::connect(asio::io_context& context, const std::string& address) {
+  const Bytes head_of_greeting =
+      word::message(OldTrunkHead{0, OldTrunkHead::kData, word::Framing::kGreetingBytes});
   std::ranges::copy(head_of_greeting, input_.begin());
   filled_ = head_of_greeting.size();
   word::put_bytes(queued_, magic());
@@ -161,22 +162,22 @@ std::shared_ptr<Lane> Trunk::connect(asio::io_context& context, const std::strin
   look_up(context, host, port, [this, connected](const Endpoints& found) {
     if (!ended_) dial(socket_, found, connected);
   });
-  std::shared_ptr<Lane> first = add_lane();
+  std::shared_ptr<OldLane> first = add_lane();
   patrol();
   return first;
 }
 
-std::shared_ptr<Lane> Trunk::open_lane() {
+std::shared_ptr<OldLane> OldTrunk::open_lane() {
   if (const std::lock_guard lock(mutex_); unanswered_since_ < Clock::now() - kLongestUnanswered)
     return nullptr;
   if (lanes_.empty() || lanes_.size() >= kMaxLanes / 2 || next_lane_ == UINT32_MAX) return nullptr;
   if (is_stranger_ && next_lane_ >= kMaxLanesOfAStranger) return nullptr;
-  queue({next_lane_, TrunkHead::kOpen});
+  queue({next_lane_, OldTrunkHead::kOpen});
   return add_lane();
 }
 
 // A server takes no more requests or credit from a relay that lets its answers pile up.
-void Trunk::read() {
+void OldTrunk::read() {
   if (const std::lock_guard lock(mutex_); is_servers() && queued_.size() > kMostQueuedWhileReading) {
     read_awaits_write_ = true;
     return;
@@ -188,7 +189,7 @@ void Trunk::read() {
                           });
 }
 
-void Trunk::parse() {
+void OldTrunk::parse() {
   View rest = View(input_).first(filled_);
   const Result<> parsed = attempt([&] {
     if (awaits_magic_ && rest.size() >= magic().size()) {
@@ -196,16 +197,16 @@ void Trunk::parse() {
       rest = rest.subspan(magic().size());
       awaits_magic_ = false;
     }
-    for (Reader reader(rest); !awaits_magic_ && rest.size() >= sizeof(TrunkHead); rest = reader.rest()) {
-      const auto head = reader.take<TrunkHead>();
-      const std::size_t size = head.kind == TrunkHead::kData ? head.size : 0;
+    for (Reader reader(rest); !awaits_magic_ && rest.size() >= sizeof(OldTrunkHead); rest = reader.rest()) {
+      const auto head = reader.take<OldTrunkHead>();
+      const std::size_t size = head.kind == OldTrunkHead::kData ? head.size : 0;
       if (reader.rest().size() < size) break;
       take(head, reader.take_bytes(size));
     }
     const std::lock_guard lock(mutex_);
     unanswered_since_ = kNever;
     // Credit for bytes that have not left would let them pile up.
-    if (queued_.size() > 2 * (lanes_.size() + 1) * Lane::kWindow) Reader::malformed("a trunk is not read");
+    if (queued_.size() > 2 * (lanes_.size() + 1) * OldLane::kWindow) Reader::malformed("a trunk is not read");
   });
   if (!parsed) return end();
   const bool was_full = filled_ == input_.size();
@@ -214,33 +215,33 @@ void Trunk::parse() {
   read();
 }
 
-void Trunk::take_opening(std::uint32_t lane) {
+void OldTrunk::take_opening(std::uint32_t lane) {
   const std::uint32_t last = is_stranger_ ? kMaxLanes : UINT32_MAX - 1;
   if (!is_servers() || lane != next_lane_ || lane > last || lanes_.empty() || lanes_.size() == kMaxLanes)
     Reader::malformed("a lane cannot be opened");
-  const std::shared_ptr<Lane> opened = add_lane();
+  const std::shared_ptr<OldLane> opened = add_lane();
   if (!is_stranger_) return on_lane_(opened);
   if (lanes_.size() > kMaxLanesOfAStranger) opened->close();
 }
 
-void Trunk::take(const TrunkHead& head, View data) {
-  if (head.kind == TrunkHead::kOpen) return take_opening(head.lane);
+void OldTrunk::take(const OldTrunkHead& head, View data) {
+  if (head.kind == OldTrunkHead::kOpen) return take_opening(head.lane);
   const auto found = lanes_.find(head.lane);
   if (found == lanes_.end()) return;  // This end has closed it.
-  const std::shared_ptr<Lane> kept = found->second;
-  Lane& lane = *kept;
+  const std::shared_ptr<OldLane> kept = found->second;
+  OldLane& lane = *kept;
   if (!is_servers() && head.lane != 0 && !data.empty()) is_stranger_ = false;
   const bool waits = is_servers() && lane.into_.empty();
-  if (waits && lane.arrived_.size() + data.size() > Lane::kMostBytesWhileWaiting) return lane.close();
-  if (head.kind == TrunkHead::kData &&
-      lane.arrived_.size() + lane.credit_owed_ + head.size <= Lane::kWindow) {
+  if (waits && lane.arrived_.size() + data.size() > OldLane::kMostBytesWhileWaiting) return lane.close();
+  if (head.kind == OldTrunkHead::kData &&
+      lane.arrived_.size() + lane.credit_owed_ + head.size <= OldLane::kWindow) {
     word::put_bytes(lane.arrived_, data);
     if (const std::lock_guard lock(mutex_); is_servers())
       schedule_.note_question(lane.speaker_, data.size(), Clock::now());
-  } else if (head.kind == TrunkHead::kCredit && lane.credit_ + head.size <= Lane::kWindow) {
+  } else if (head.kind == OldTrunkHead::kCredit && lane.credit_ + head.size <= OldLane::kWindow) {
     lane.credit_ += head.size;
     if (head.size != 0) lane.without_credit_ = {};
-  } else if (head.kind == TrunkHead::kClose) {
+  } else if (head.kind == OldTrunkHead::kClose) {
     lane.ended_ = true;
   } else {
     Reader::malformed("a lane has broken the trunk's rules");
@@ -248,26 +249,26 @@ void Trunk::take(const TrunkHead& head, View data) {
   lane.call_back();
 }
 
-void Trunk::queue(const TrunkHead& head) {
+void OldTrunk::queue(const OldTrunkHead& head) {
   const std::lock_guard lock(mutex_);
   put(head);
 }
 
-void Trunk::queue_data(Lane& lane, View bytes) {
+void OldTrunk::queue_data(OldLane& lane, View bytes) {
   const auto speaker_of = [](const auto& numbered) -> auto& { return numbered.second->speaker_; };
   const std::lock_guard lock(mutex_);
   is_servers() ? schedule_.note_answer(lane.speaker_)
                : schedule_.note_request(lane.speaker_, lanes_, speaker_of, Clock::now());
   for (std::size_t sent = 0; sent < bytes.size(); sent += kLargestPiece) {
     const View piece = bytes.subspan(sent, std::min(bytes.size() - sent, kLargestPiece));
-    put({lane.number_, TrunkHead::kData, static_cast<std::uint16_t>(piece.size())}, piece);
+    put({lane.number_, OldTrunkHead::kData, static_cast<std::uint16_t>(piece.size())}, piece);
   }
 }
 
-void Trunk::put(const TrunkHead& head, View data) {
+void OldTrunk::put(const OldTrunkHead& head, View data) {
   word::put(queued_, head);
   word::put_bytes(queued_, data);
-  const bool wants_answer = !data.empty() || head.kind == TrunkHead::kOpen;
+  const bool wants_answer = !data.empty() || head.kind == OldTrunkHead::kOpen;
   if (wants_answer && unanswered_since_ == kNever) unanswered_since_ = Clock::now();
   if (!std::exchange(write_is_due_, true)) {
     asio::post(thread_, [self = shared_from_this()] { self->write(); });
@@ -277,7 +278,7 @@ void Trunk::put(const TrunkHead& head, View data) {
   }
 }
 
-void Trunk::write() {
+void OldTrunk::write() {
   std::unique_lock lock(mutex_);
   gathers_until_.reset();
   write_is_due_ = !queued_.empty();
@@ -301,7 +302,7 @@ void Trunk::write() {
   if (std::exchange(read_awaits_write_, false)) read();
 }
 
-void Trunk::end() {
+void OldTrunk::end() {
   ended_ = true;
   std::error_code ignored;
   socket_.close(ignored);
