@@ -1236,6 +1236,7 @@ The first is only partly fixed.
 - [sigcont-runs-frozen-job-beside-next-owner](sigcont-runs-frozen-job-beside-next-owner.md)
 - [signal-fails-source-opening](signal-fails-source-opening.md)
 - [silent-callers-strand-relayed-rows](silent-callers-strand-relayed-rows.md)
+- [slow-callers-pass-the-lead-around](slow-callers-pass-the-lead-around.md)
 - [slow-repairer-fenced-in-outage](slow-repairer-fenced-in-outage.md)
 - [slow-timekeepers-date-skips-rows](slow-timekeepers-date-skips-rows.md)
 - [small-block-makes-restore-take-synced-append](small-block-makes-restore-take-synced-append.md)

@@ -175,6 +175,21 @@ TEST(FullMachines, StripesLeaveOneAtATimeAndThePreferredLast) {
   EXPECT_GT(seconds(0), seconds(2) + 2.5);
 }
 
+TEST(FullMachines, PreferenceMovesNoBusyLead) {
+  using namespace detail::server::mirror;
+  const auto yields = [](Duration own_work_in_a_second) {
+    const Tuning tuning;
+    RecentLoad own(tuning);
+    own.add_sample(Time(0s), {}, /*other_leads=*/0);
+    own.add_sample(Time(1s), {.busy = 2s, .idle = 14s, .own = own_work_in_a_second}, /*other_leads=*/0);
+    Comparison comparison(own, tuning, /*rank=*/1, /*was_invited=*/false);
+    comparison.hear(0, own.usual());
+    return comparison.yields_to_preference(0);
+  };
+  EXPECT_TRUE(yields(100ms));
+  EXPECT_FALSE(yields(900ms));
+}
+
 TEST(IdleMachines, ALittleStolenTimeMovesNothing) {
   EXPECT_EQ(seconds_to_hand_over({0.8, 0.6, 0.04}, {0.6, 0, 0.01}), kNever);
 }

@@ -155,6 +155,62 @@ TEST_F(Strain, StatusPollsPassTheLeadAround) {
   EXPECT_EQ(term(), before);
 }
 
+// The leader has greeted this client, which tries the others only each time that it has waited in vain.
+TEST_F(Strain, AClientThatWaitsForASlowLeaderMovesNothing) {
+  begin();
+  cut_usual_clients_off();
+  const Term before = term();
+  for (int visit = 0; visit < 10; ++visit, world_.run_for(500ms)) host(1).mirror->note_turned_away(1);
+  EXPECT_EQ(term(), before);
+}
+
+// Each of them reads once, and none is a peer.
+class Visitor : public Client {
+ public:
+  Visitor(World& world, Judge& judge, const std::vector<Machine>& servers)
+      : Client(world, judge, kOwnMachine, servers) {
+    pace_ = 10ms;
+    patience_ = 3s;
+    open_stream(word::Role::observer, 0, 0);
+  }
+
+ private:
+  void act() override {
+    if (unanswered() + answers() != 0) return;
+    Bytes run = word::message(word::Verb::run);
+    word::RunHead{}.put(run);
+    word::AccessWriter().put(run, {word::Operation::read, 0, word::kWordBytes});
+    request(std::move(run), [](const Judge::Past& /*before*/, word::Reader /*answer*/) {});
+  }
+  void on_revoked() override { throw Violation("the visitor was revoked"); }
+};
+
+TEST_F(Strain, OneSlowCallerDoesNotDeposeAnIdleLeaderThatOthersCall) {
+  begin();
+  cut_usual_clients_off();
+  const Term before = term();
+  const std::vector<Machine> only_leader{host(0).machine};
+  std::deque<Visitor> visitors;
+  for (int turn = 0; turn < 40; ++turn, world_.run_for(50ms)) {
+    visitors.emplace_back(world_, stripe_->judge(), only_leader);
+    host(1).mirror->note_turned_away(/*stream=*/1);
+  }
+  EXPECT_EQ(visitors.front().answers(), 1);
+  EXPECT_EQ(term(), before);
+}
+
+// No leader can help clients that are starved themselves.
+TEST_F(Strain, ClientsThatReachNoLeaderMoveTheLeadAtMostOnceASecond) {
+  begin();
+  cut_usual_clients_off();
+  const Term before = term();
+  for (const Time until = world_.now() + 5s; world_.now() < until; world_.run_for(10ms)) {
+    for (const Number one : {0, 1, 2}) host(one).mirror->note_turned_away(/*stream=*/1);
+  }
+  world_.run_for(500ms);
+  EXPECT_THAT(term() - before, testing::AllOf(testing::Gt(1), testing::Le(6)));
+}
+
 // A client that writes nothing asks every mirror after each change of leader, until one of them serves.
 class IdleClient : public Strain {
  protected:

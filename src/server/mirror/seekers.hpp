@@ -1,5 +1,6 @@
 // The clients that a mirror has lately sent to the leader. One that keeps coming back cannot use that leader.
-// Many that each come once, as commands do, show nothing. Nor do visits from before that leader could serve.
+// Many that each come once, as commands do, show nothing. Nor do visits from before that leader could serve,
+// or visits that are far apart, between which the client has waited for a leader that showed life.
 #pragma once
 
 #include <unordered_map>
@@ -29,7 +30,7 @@ class Seekers {
   bool any_stuck(Ticks now) const { return last_stuck_ != 0 && now <= last_stuck_ + tuning_.shunned; }
 
  private:
-  static constexpr Ticks kRemembered = 100;
+  static constexpr Ticks kRemembered = 30;
 
   struct Visits {
     Ticks first = 0, last = 0;

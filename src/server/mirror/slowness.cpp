@@ -8,6 +8,8 @@ namespace {
 
 // Threads begin to queue for cores well before a machine has no idle time left.
 constexpr unsigned kFullPercent = 80;
+// In the unit of MachineLoad::own. A leader that works so hard needs seconds to catch up after a hand-over.
+constexpr unsigned kHeavyWork = 50;
 
 std::uint16_t percent(Duration part, Duration whole) {
   if (whole <= Duration::zero()) return 0;
@@ -77,8 +79,8 @@ unsigned Comparison::slowness(Number follower) const {
   return std::max(slowness_of(its, work_of_leading()), loss_of(its, work_of_leading()) + piling);
 }
 
-bool Comparison::is_about_as_fast(Number follower) const {
-  return followers_[follower].other_leads <= own_.usual().other_leads &&
+bool Comparison::yields_to_preference(Number follower) const {
+  return own_.usual().own < kHeavyWork && followers_[follower].other_leads <= own_.usual().other_leads &&
          slowness(follower) <= slowness_of(own_.usual()) + tuning_.about_as_fast;
 }
 

@@ -69,7 +69,9 @@ class Comparison {
 
   void hear(Number follower, const MachineLoad& load) { followers_[follower] = load; }
   unsigned slowness(Number follower) const;
-  bool is_about_as_fast(Number follower) const;
+  bool was_invited() const { return was_invited_; }
+  // Whether the stripe's preference for that follower is worth a hand-over. It never is under a heavy load.
+  bool yields_to_preference(Number follower) const;
   // The leader calls this at each tick, with the fastest follower that could take over. It is true if that
   // one should.
   bool favours(std::optional<Number> fastest);
