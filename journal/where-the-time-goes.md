@@ -249,3 +249,14 @@ The disk's figure is flattering, since a log of 1 GiB meets few checkpoints in 3
 
 **The servers' processor time is still what stands in the way.** It is spread thin: in a profile, no function of ours had 2% of a machine. The tunnel takes 1.0 core, the mirrors' sockets 0.47, the clients' 0.38, the steward 0.27, the core 0.24 and the disk's threads 0.27.
 Most of that is paid for each packet and each wake-up, so stage 2's trunks, shared threads and rare beats come next. Stripe 0's leader has 25,000 packets a second, of which beats are about 9,400.
+
+## Stage 2
+
+### The questions
+
+A quarter of the target asks each server for the same work as the whole: 3 servers with 3 stripes, 16,384 columns and a quarter of the rows, from all 32 hosts and 256 peers. The hosts then need one core each. So that smaller cluster answers the first two, and only the last two need all 44 machines.
+
+1. Where packets are as dear as on these machines, which functions have a server's time, and what happens in the first seconds?
+2. What does each change of this stage gain there by itself?
+3. Are 4 M rows a second held, and is the mixed load? What happens at twice the rate?
+4. What do faults cost at peak traffic, and does a loss of power on all three mirrors lose a confirmed row?
