@@ -196,15 +196,23 @@ TEST_F(FailedSmallAllocation, AbortsNoListingOfAFolder) {
   EXPECT_EQ(listed, all);
 }
 
+// A shortage in the middle of a lock's steps ends the life, and a later call is told of that once.
 TEST_F(FailedSmallAllocation, AbortsNoBackup) {
   column.append(bytes("row")).value();
-  for (std::int64_t number = 1;; ++number) {
+  bool may_be_told = false;
+  for (std::int64_t number = 1;;) {
     const TemporaryFolder own("/dev/shm");  // Or the drafts that failed tries leave would lengthen the next.
     std::ofstream(own.file("other")).put('x');
     const std::string copy = own.file("copy");
-    bool copied = false;
-    if (run_short_of_memory(number, [&] { copied = bool(table.back_up(copy)); })) continue;
-    EXPECT_TRUE(copied && std::filesystem::exists(copy));
+    std::optional<Result<BackedUp>> copied;
+    if (run_short_of_memory(number, [&] { copied.emplace(table.back_up(copy)); })) {
+      may_be_told = true;
+      ++number;
+      continue;
+    }
+    if (copied->is(Errc::revoked) && std::exchange(may_be_told, false)) continue;
+    EXPECT_TRUE(*copied) << "after " << number - 1 << " shortages: " << copied->error().what();
+    EXPECT_TRUE(std::filesystem::exists(copy));
     break;
   }
 }
