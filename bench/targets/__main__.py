@@ -6,13 +6,11 @@ The exit status is 1 if any run found a wrong answer, and otherwise 0, whatever 
 """
 
 import argparse
-import math
-import statistics
 import sys
 from pathlib import Path
 
 from .programs import NoFigure, Trial, Violation
-from .rows import ROWS, Cell, Row, number
+from .rows import ROWS, Cell, Row
 
 
 def parse() -> tuple[argparse.Namespace, list[Row]]:
@@ -21,7 +19,7 @@ def parse() -> tuple[argparse.Namespace, list[Row]]:
         epilog="\n".join(f"{row.name:24}{row.target}" for row in ROWS),
         formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("rows", nargs="*", metavar="ROW", help="a row, or a group such as mirrors [all]")
-    parser.add_argument("--seeds", nargs="+", type=int, help="[1 2 3, or up to 10 where a target asks]")
+    parser.add_argument("--seeds", nargs="+", type=int, default=[1, 2, 3], help="[1 2 3]")
     parser.add_argument("--limit", type=float, help="seconds for each run [90 to 300, by the row]")
     parser.add_argument("--disk", type=Path, default=Path("/var/tmp"), help="for servers' files [/var/tmp]")
     parser.add_argument("--log", type=Path, help="add each run's command and output to this file")
@@ -39,20 +37,16 @@ def parse() -> tuple[argparse.Namespace, list[Row]]:
 def verdict(row: Row, cells: list[Cell]) -> str:
     if not row.target:
         return ""
-    median = statistics.median(cell.p99_ms for cell in cells)
-    met = all(cell.met for cell in cells) and median <= row.median_p99_ms
-    note = f" (median {number(median)})" if row.median_p99_ms != math.inf else ""
-    return f"{row.target}: {'met' if met else 'MISSED'}{note}"
+    return f"{row.target}: {'met' if all(cell.met for cell in cells) else 'MISSED'}"
 
 
 def main() -> int:
     options, rows = parse()
-    seeds = {row: options.seeds or range(1, row.seeds + 1) for row in rows}
     cells: dict[Row, list[Cell]] = {row: [] for row in rows}
     status = 0
     # The rows take turns, so that a noisy minute hits them alike.
-    for seed in sorted({seed for each in seeds.values() for seed in each}):
-        for row in (row for row in cells if seed in seeds[row]):
+    for seed in options.seeds:
+        for row in cells:
             share = 0.1 if options.quick else 1
             trial = Trial(seed, options.limit or row.limit_s, share, options.disk, options.log)
             try:

@@ -30,13 +30,17 @@ class Valkey final : public service::Service {
     return shards_[0].call({"LINDEX", list_, std::to_string(index)})->str;
   }
 
-  // Only the streams' lengths.
+  // Only the columns' lengths.
   void check_all(service::Outcome& all) override {
+    const bool are_strings = target_.way == Way::append;
+    const std::uint64_t row_length = are_strings ? plan_.settings().bytes : 1;
     for (std::size_t column = 0; column < all.rows.size(); ++column) {
-      shards_[column % shards_.size()].add({"XLEN", key_of(plan_.settings(), std::to_string(column))});
+      const std::string key = key_of(plan_.settings(), std::to_string(column));
+      shards_[column % shards_.size()].add({are_strings ? "STRLEN" : "XLEN", key});
     }
     for (std::size_t column = 0; column < all.rows.size(); ++column) {
-      const bool right = std::cmp_equal(shards_[column % shards_.size()].wait()->integer, all.rows[column]);
+      const auto length = shards_[column % shards_.size()].wait()->integer;
+      const bool right = std::cmp_equal(length, all.rows[column] * row_length);
       right ? all.verified += all.rows[column] : ++all.violations;
     }
   }
@@ -54,11 +58,14 @@ class Valkey final : public service::Service {
 int main(int count, char** arguments) {
   using namespace fablock::bench;
   using valkey::Way;
-  CLI::App app("Offers Valkey the load of fablock-bench, checks the streams' lengths and prints JSON",
+  CLI::App app("Offers Valkey the load of fablock-bench, checks the columns' lengths and prints JSON",
                "fablock-valkey");
   valkey::Target target;
-  const std::map<std::string, Way> ways{{"xadd", Way::xadd}, {"lock", Way::lock}, {"submit", Way::submit}};
-  app.add_option("--api", target.way, "With no lock; a lock for each row; or for all of a peer's rows [xadd]")
+  const std::map<std::string, Way> ways{
+      {"xadd", Way::xadd}, {"append", Way::append}, {"lock", Way::lock}, {"submit", Way::submit}};
+  app.add_option(
+         "--api", target.way,
+         "To streams or strings with no lock; with a lock for each row, or for all of a peer's rows [xadd]")
       ->transform(CLI::CheckedTransformer(ways))
       ->take_last();
   app.add_option("--replicas", target.replicas, "Replicas whose disks each batch waits for, with WAITAOF [0]")

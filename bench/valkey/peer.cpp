@@ -73,7 +73,7 @@ void Peer::admit(const Request& request) {
   Column& column = columns_[number];
   column.waiting.push_back(request.at);
   ++outstanding_;
-  if (target_.way == Way::xadd) {
+  if (!target_.locks()) {
     shard_of(number).next.push_back({.column = number, .rows = 1});
   } else if (!std::exchange(column.busy, true)) {
     shard_of(number).next.push_back({.column = number});
@@ -91,6 +91,8 @@ void Peer::send(Shard& shard) {
     const std::string_view row(reinterpret_cast<const char*>(bytes.data()), bytes.size());
     if (target_.way == Way::xadd) {
       shard.connection.add({"XADD", column.stream, "*", "r", row});
+    } else if (target_.way == Way::append) {
+      shard.connection.add({"APPEND", column.stream, row});
     } else if (command.rows == 0) {
       shard.connection.add({"EVALSHA", lock_script_, "2", column.lock, column.fence});
     } else {
@@ -158,7 +160,7 @@ void Peer::conclude(const Command& command, std::int64_t answer, Duration time) 
   }
   outstanding_ -= command.rows;
   outcome_.rows[command.column] += command.rows;
-  column.busy = target_.way != Way::xadd && !column.waiting.empty();
+  column.busy = target_.locks() && !column.waiting.empty();
   if (column.busy) next.push_back({command.column});
 }
 

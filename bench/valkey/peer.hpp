@@ -12,6 +12,7 @@ namespace fablock::bench::valkey {
 
 enum class Way : std::uint8_t {
   xadd,    // No lock.
+  append,  // No lock, and a column is a string, so each row's answer is its position.
   lock,    // A script takes a lease and a fencing number; another appends one row if it still holds, and
            // unlocks.
   submit,  // The same, but a grant carries all the rows that the peer has for the column.
@@ -23,6 +24,8 @@ struct Target {
   Way way = Way::xadd;
   std::uint32_t replicas = 0;   // That must have a row on disk, beside the primary, before it counts.
   std::uint32_t in_flight = 4;  // Rows of a peer, with Way::lock.
+
+  bool locks() const { return way == Way::lock || way == Way::submit; }
 };
 
 std::string key_of(const Settings& settings, std::string_view name);

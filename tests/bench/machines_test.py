@@ -88,8 +88,8 @@ def test_nats_gets_the_same_load_and_gives_it_back(tmp_path, options, flags):
 
 
 @needs("valkey")
-@pytest.mark.parametrize("api", ["xadd", "lock", "submit"])
+@pytest.mark.parametrize("api", ["xadd", "append", "lock", "submit"])
 def test_valkey_gets_the_same_load(tmp_path, api):
     report = run_on_loopback(tmp_path, "--valkey", f"--rate 500 --seconds 1 --api {api}")
     assert report["appends_per_s"] > 0
-    assert (report["grants_per_s"] == 0) == (api == "xadd")
+    assert (report["grants_per_s"] == 0) == (api in ("xadd", "append"))
