@@ -15,8 +15,9 @@ namespace {
 
 using nlohmann::json;
 using Clock = std::chrono::steady_clock;
+using Encoded = std::vector<std::uint8_t>;
 
-constexpr std::size_t kColumnsAtOnce = 32;
+constexpr std::size_t kColumnsAtOnce = 64;
 constexpr Duration kLookEvery = std::chrono::milliseconds(100);
 
 json message_in(Bytes row) {
@@ -29,22 +30,27 @@ class Exchange {
   Exchange(const Board& board, detail::Pool& memory) : board_(board), auditor_(memory) {}
 
   void send(std::string_view kind, json body) {
-    append(kExchangeColumn, {{"kind", kind},
-                             {"part", board_.settings.part},
-                             {"run", shape_of(board_.plan)},
-                             {"body", std::move(body)}});
+    const json message{{"kind", kind},
+                       {"part", board_.settings.part},
+                       {"run", shape_of(board_.plan)},
+                       {"body", std::move(body)}};
+    append(kExchangeColumn, {json::to_cbor(message)});
   }
 
   // A second copy does no harm, so any failure is simply tried again.
-  Position append(std::string_view column, const json& message) {
-    const std::vector<std::uint8_t> row = json::to_cbor(message);
+  std::vector<Position> append(std::string_view column, const std::vector<Encoded>& messages) {
     for (const Time give_up = Clock::now() + patience();; std::this_thread::sleep_for(kLookEvery)) {
-      const Result<Position> sent = detail::attempt([&] {
+      const Result<std::vector<Position>> sent = detail::attempt([&] {
         if (!table_) table_.emplace(Table::open(board_.settings.fabric).value());
-        const Receipt receipt =
-            Column(table_->find(column, give_up).value()).append(std::as_bytes(std::span(row)), give_up);
-        receipt.value();
-        return receipt.position;
+        Guard guard = table_->find(column, give_up)->lock(give_up).value();
+        std::vector<Position> positions;
+        for (const Encoded& message : messages) {
+          const Receipt receipt = fablock::append(guard, std::as_bytes(std::span(message)));
+          receipt.value();
+          positions.push_back(receipt.position);
+        }
+        guard.unlock().value();
+        return positions;
       });
       if (sent || Clock::now() > give_up) return sent.value();
     }
@@ -108,10 +114,10 @@ std::vector<std::uint32_t> share_of(const Settings& settings, std::uint32_t part
 }
 
 void send_accounts(const Board& board, Exchange& exchange) {
-  std::vector<Position> positions(board.settings.parts);
-  for (std::uint32_t part = 0; Position & position : positions)
-    position = exchange.append(kAccountsColumn, board.accounts().to_json(share_of(board.settings, part++)));
-  exchange.send("accounts", positions);
+  std::vector<Encoded> messages;
+  for (std::uint32_t part = 0; part < board.settings.parts; ++part)
+    messages.push_back(json::to_cbor(board.accounts().to_json(share_of(board.settings, part))));
+  exchange.send("accounts", exchange.append(kAccountsColumn, messages));
 }
 
 void audit_share(Board& board, Exchange& exchange, RowAudit& audit, AuditFollowers& followers,
