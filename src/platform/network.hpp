@@ -37,9 +37,10 @@ class Network {
   // repeating.
   virtual std::unique_ptr<Socket> connect(const HostAndPort& address, std::size_t choice, Signal& ready) = 0;
 
-  // The same network, through this host's relay if it has one that gets through. That may hold bytes back for
-  // a few milliseconds, so that they share a packet with other processes'.
-  virtual Network& relayed() { return *this; }
+  // The same, to this user's relay for that server. Null if this host has none.
+  virtual std::unique_ptr<Socket> connect_to_relay(const HostAndPort& /*server*/, Signal& /*ready*/) {
+    return nullptr;
+  }
 };
 
 // TCP, on the loop of the calling task.

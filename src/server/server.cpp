@@ -69,18 +69,32 @@ void require_fit(const ServerOptions& options) {
 
 class StripeServer::Parts {
  public:
-  explicit Parts(const ServerOptions& options)
+  // The stripes of one process.
+  struct Group {
+    std::shared_ptr<server::Switchboard> switchboard = std::make_shared<server::Switchboard>();
+    std::vector<Parts*> members;
+  };
+
+  explicit Parts(const ServerOptions& options, std::shared_ptr<Group> group = std::make_shared<Group>())
       : options_(options),
+        group_(std::move(group)),
         secret_(options.secret()),
         loop_(options.threads != 0 ? options.threads : usual_socket_threads()),
-        sockets_(loop_, allowed_address(options, secret_), secret_,
-                 [this](tcp::socket& socket) {
-                   return secret_ ? Intent::write : server::local_access(socket, file_->medium());
-                 }),
-        address_(text(sockets_.address())) {}
+        sockets_(
+            loop_, allowed_address(options, secret_), secret_,
+            [this](tcp::socket& socket) {
+              return secret_ ? Intent::write : server::local_access(socket, file_->medium());
+            },
+            options.stripe, group_->switchboard),
+        address_(text(sockets_.address())) {
+    group_->members.push_back(this);
+  }
 
+  // Each stripe's threads reach the others through its trunks, so all of them stop before any goes.
   ~Parts() {
-    if (const Result<> stopped = stop(); !stopped) options_.report(stopped.error().what());
+    for (Parts* const member : std::exchange(group_->members, {})) {
+      if (const Result<> stopped = member->stop(); !stopped) member->options_.report(stopped.error().what());
+    }
   }
 
   void start() {
@@ -177,6 +191,7 @@ class StripeServer::Parts {
   }
 
   const ServerOptions options_;
+  const std::shared_ptr<Group> group_;
   const Secret secret_;
   server::ThreadedLoop loop_;
   server::Sockets sockets_;
@@ -199,7 +214,8 @@ std::vector<std::unique_ptr<StripeServer>> StripeServer::start_all(
     const std::vector<ServerOptions>& options) {
   std::vector<std::unique_ptr<Parts>> bound;
   bound.reserve(options.size());
-  for (const ServerOptions& its : options) bound.push_back(std::make_unique<Parts>(its));
+  const auto group = std::make_shared<Parts::Group>();
+  for (const ServerOptions& its : options) bound.push_back(std::make_unique<Parts>(its, group));
   std::vector<std::unique_ptr<StripeServer>> servers;
   servers.reserve(bound.size());
   for (std::unique_ptr<Parts>& parts : bound) servers.emplace_back(new StripeServer(std::move(parts)));

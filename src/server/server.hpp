@@ -83,7 +83,8 @@ class StripeServer {
   explicit StripeServer(const ServerOptions& options);
   ~StripeServer();
 
-  // Binds every address first, so if any port is taken, no file is touched.
+  // Binds every address first, so if any port is taken, no file is touched. A trunk to any of them reaches
+  // all, and all stop when one is destroyed.
   static std::vector<std::unique_ptr<StripeServer>> start_all(const std::vector<ServerOptions>& options);
 
   // HOST:PORT, with the port that it got.

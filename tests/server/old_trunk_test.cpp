@@ -1,15 +1,12 @@
-// What a server puts up with on a trunk, and a relay from a server.
+// What a server puts up with from a relay of format 5.
 #include <poll.h>
 
 #include <asio/read.hpp>
 #include <random>
 #include <set>
 
-#include "platform/relay_socket.hpp"
-#include "server/relay.hpp"
 #include "tests/server/raw_channel.hpp"
 #include "tests/server/served.hpp"
-#include "wire/url.hpp"
 
 namespace fablock::test {
 namespace {
@@ -38,6 +35,7 @@ class Trunks : public testing::Test, public server::Network::Handler {
     return {framing.output().begin(), framing.output().end()};
   }
 
+  std::string address() const { return detail::text(sockets_.address()); }
   tcp::socket call() {
     tcp::socket socket(RawChannel::context);
     socket.connect(sockets_.address());
@@ -83,7 +81,7 @@ class Trunks : public testing::Test, public server::Network::Handler {
   }
 
   // Pieces that are mostly within the rules, with one byte changed.
-  static Bytes nearly_pieces(std::mt19937& random, bool opens_lanes) {
+  static Bytes nearly_pieces(std::mt19937& random) {
     Bytes bytes;
     for (std::uint32_t count = 0, lanes = 1; count < 40; ++count) {
       const auto lane = static_cast<std::uint32_t>(random() % (lanes + 1));
@@ -92,7 +90,7 @@ class Trunks : public testing::Test, public server::Network::Handler {
           piece(lane, OldTrunkHead::kData, Bytes(random() % (1 << random() % 17), std::byte{})),
           word::message(OldTrunkHead{lane, OldTrunkHead::kCredit, random() % 8 == 0}),
           piece(lane + 1, OldTrunkHead::kClose)};
-      const bool opens = opens_lanes && random() % 4 == 0;
+      const bool opens = random() % 4 == 0;
       word::put_bytes(bytes,
                       opens ? piece(lanes++, OldTrunkHead::kOpen) : choices[random() % choices.size()]);
     }
@@ -192,27 +190,45 @@ TEST_F(Trunks, NoBytesFromARelayHarmAServerOrLeaveAClientBehind) {
     tcp::socket trunk = begin_trunk();
     if (trial % 4 != 0) send(trunk, piece(0, OldTrunkHead::kData, opening(kWantsMuch)));
     ASSERT_TRUE(trial % 4 == 0 || hear(trunk, 0));
-    send(trunk, nearly_pieces(random, /*opens_lanes=*/true));
+    send(trunk, nearly_pieces(random));
     shutdown(trunk.native_handle(), SHUT_WR);
     ASSERT_TRUE(ends(trunk)) << trial;
   }
   EXPECT_TRUE(eventually([&] { return clients_ == 0; }));
 }
 
-TEST_F(Trunks, NoBytesFromAServerHarmARelayOrLeaveAClientBehind) {
-  std::mt19937 random(1);
-  tcp::acceptor door(RawChannel::context, server::resolve("127.0.0.1:0"));
-  const std::string address = detail::text(door.local_endpoint());
-  const word::Relay relay("tcp://" + address);
-  for (int trial = 0; trial < 300; ++trial) {
-    asio::local::stream_protocol::socket client(RawChannel::context);
-    client.connect(detail::relay_socket_for(word::split_address(address)));
-    tcp::socket trunk = door.accept();
-    send(trunk, Bytes(word::Framing::kGreetingBytes, std::byte{}));
-    send(trunk, nearly_pieces(random, /*opens_lanes=*/trial % 8 == 0));
-    shutdown(trunk.native_handle(), SHUT_WR);
-    ASSERT_TRUE(ends(client) && ends(trunk)) << trial;
+TEST_F(Trunks, ThatBreaksTheRulesIsDroppedAndHarmsNobody) {
+  const word::View magic = std::as_bytes(std::span(server::kOldTrunkMagic));
+  for (const OldTrunkHead wrong :
+       {OldTrunkHead{5, OldTrunkHead::kOpen}, OldTrunkHead{0, OldTrunkHead::kCredit, 49},
+        OldTrunkHead{0, OldTrunkHead::Kind{}}}) {
+    RawChannel trunk(address());
+    trunk.write(magic);
+    trunk.write(word::message(wrong));
+    while (trunk.write(word::message(OldTrunkHead{9, OldTrunkHead::kClose})))
+      std::this_thread::sleep_for(1ms);
   }
+  std::mt19937 random(1);
+  for (int trial = 0; trial < 200; ++trial) {
+    word::Bytes bytes(magic.begin(), magic.end());
+    for (std::uint32_t piece = 0, lanes = 1; piece < 30; ++piece) {
+      const auto kind = static_cast<OldTrunkHead::Kind>(1 + random() % 4);
+      const OldTrunkHead head{
+          kind == OldTrunkHead::kOpen ? lanes++ : static_cast<std::uint32_t>(random() % lanes), kind,
+          static_cast<std::uint16_t>(random() % (kind == OldTrunkHead::kData ? 100 : 1))};
+      word::put(bytes, head);
+      bytes.resize(bytes.size() + head.size);
+    }
+    bytes[random() % bytes.size()] ^= static_cast<std::byte>(random());
+    bytes.resize(1 + random() % bytes.size());
+    tcp::socket trunk = call();
+    send(trunk, bytes);
+    shutdown(trunk.native_handle(), SHUT_WR);
+    ASSERT_TRUE(ends(trunk)) << trial;
+  }
+  tcp::socket known = begin_trunk();
+  send(known, piece(0, OldTrunkHead::kData, opening(kWantsMuch)));
+  EXPECT_EQ(hear(known, 0), OldTrunkHead::kData);
 }
 
 }  // namespace

@@ -2,172 +2,127 @@
 #include "server/relay.hpp"
 
 #include <fstream>
-#include <random>
-#include <set>
+#include <future>
 
 #include "fablock/submit.hpp"
-#include "fabric/word/connection.hpp"
 #include "platform/relay_socket.hpp"
-#include "platform/system.hpp"
+#include "tests/server/echo.hpp"
 #include "tests/server/raw_channel.hpp"
 #include "tests/server/served.hpp"
 
 namespace fablock::test {
 namespace {
 
-namespace server = detail::server;
-namespace word = detail::word;
-using server::OldTrunkHead;
-
-// It also notes the TCP connection by which each client came.
-class NotingEcho : public server::Network::Handler {
- public:
-  NotingEcho() {
-    sockets_.listen(*this);
-    loop_.start();
-  }
-  ~NotingEcho() override { loop_.stop(); }
-
-  std::string address() const { return detail::text(sockets_.address()); }
-  std::string url() const { return "tcp://" + address(); }
-  std::size_t connections() {
-    const std::lock_guard lock(mutex_);
-    return callers_.size();
-  }
-
-  const word::Secret secret = word::Tls::derive_key("a secret that the relay never has");
-
- private:
-  void on_message(server::ConnectionId connection, word::View message) override {
-    sockets_.send(connection, word::message(word::Status::ok, std::uint64_t{0}), message);
-  }
-  void on_closed(server::ConnectionId /*connection*/, const Error& /*why*/) override {}
-  detail::Intent screen(const server::tcp::socket& socket) {
-    const std::lock_guard lock(mutex_);
-    callers_.insert(socket.remote_endpoint());
-    return detail::Intent::write;
-  }
-
-  std::mutex mutex_;
-  std::set<server::tcp::endpoint> callers_;
-  server::ThreadedLoop loop_{2};
-  server::Sockets sockets_{loop_, server::resolve("127.0.0.1:0"), secret,
-                           std::bind_front(&NotingEcho::screen, this)};
-};
-
-// Only for a task.
-class Caller {
- public:
-  explicit Caller(const NotingEcho& echo)
-      : connection_(detail::system_network().relayed(), echo.address(), 0, echo.secret, ready_) {}
-
-  void send(std::size_t size) {
-    word::Bytes& message = sent_.emplace_back(size);
-    std::ranges::generate(message, [] { return static_cast<std::byte>(random_()); });
-    connection_.send(message);
-    connection_.flush();
-  }
-  void expect_echoes() {
-    for (; !sent_.empty(); sent_.pop_front()) {
-      std::optional<word::Reply> reply;
-      for (std::uint32_t ticket = ready_.ticket(); !(reply = connection_.receive());
-           ticket = ready_.ticket()) {
-        connection_.flush();
-        ready_.wait(ticket, detail::kNever);
-      }
-      EXPECT_TRUE(std::ranges::equal(reply->rest, sent_.front()));
-    }
-  }
-  void exchange() { send(100), expect_echoes(); }
-
- private:
-  static inline std::minstd_rand random_;
-
-  detail::Signal ready_{detail::system_platform()};
-  word::Connection connection_;
-  std::deque<word::Bytes> sent_;
-};
+using word::Route;
 
 class Relay : public testing::Test {
  protected:
-  static void in_task(const std::function<void()>& body) { detail::system_platform().start_task(body); }
+  Relay() { echo_.start(); }
 
-  NotingEcho echo_;
-  std::optional<word::Relay> relay_{echo_.url()};
+  // A caller that a crowded machine keeps waiting goes by itself, and comes back later. Only for a task.
+  std::unique_ptr<Caller> relayed_caller(Host& host) const {
+    detail::Platform& platform = detail::system_platform();
+    while (!host.dialler.relay_is_back(echo_.address(), platform.now()))
+      platform.sleep_until(platform.now() + 5ms);
+    auto caller = std::make_unique<Caller>(host, echo_.address(), Route::relayed);
+    EXPECT_TRUE(caller->is_relayed());
+    caller->exchange();
+    return caller;
+  }
+  // As a link does, it calls again after a failure. False if it went by itself in the end.
+  bool is_relayed(Host& host) const {
+    std::optional<bool> relayed;
+    in_task([&] {
+      for (int tries = 0; tries < 3 && !relayed; ++tries) {
+        Caller caller(host, echo_.address(), Route::relayed);
+        if (detail::attempt([&] { caller.exchange(); })) relayed = caller.is_relayed();
+      }
+    });
+    return relayed.value();
+  }
+
+  Echo echo_;
+  Host host_{echo_.address()};
+  std::optional<word::Relay> relay_{std::in_place, echo_.url(), echos_secret()};
 };
 
 TEST_F(Relay, CarriesManyClientsOnOneConnectionThoughOneStopsReading) {
-  // A client that a crowded machine keeps waiting goes by itself.
-  EXPECT_TRUE(eventually([&] {
-    const std::size_t before = echo_.connections();
-    const auto began = std::chrono::steady_clock::now();
-    Result<> carried;
-    in_task([&] {
-      Caller stalled(echo_);
-      stalled.exchange();
-      for (int turn = 0; turn < 8; ++turn) {
-        stalled.send(200'000);
-        Caller(echo_).exchange();
-      }
-      carried = detail::attempt([&] { stalled.expect_echoes(); });
-    });
-    // A server drops a client that reads nothing for that long.
-    if (!carried) {
-      EXPECT_THAT(failure_of([&] { carried.value(); }),
-                  testing::AnyOf(fails_with(Errc::unavailable, "the connection was closed"),
-                                 fails_with(Errc::unavailable, "Connection reset by peer"),
-                                 fails_with(Errc::unavailable, "Broken pipe")));
-      EXPECT_GE(std::chrono::steady_clock::now() - began, server::kLinkTimeout) << carried.error().what();
+  // Its trunk is on the other loop, which is then held up.
+  detail::Platform& platform = detail::system_platform();
+  std::promise<void> has_stopped, may_go_on;
+  const auto stalled = platform.start_urgent_task([&] {
+    word::RelayTrunk trunk(platform, detail::system_network(), echos_secret(),
+                           word::split_address(echo_.address()),
+                           std::bind_front(&detail::Platform::start_urgent_task, &platform));
+    while (!trunk.is_back(echo_.address(), platform.now())) platform.sleep_until(platform.now() + 5ms);
+    Caller caller([&](detail::Signal& ready) { return trunk.connect(echo_.address(), ready, nullptr); });
+    caller.exchange();
+    for (int turn = 0; turn < 8; ++turn) caller.send(100'000);
+    caller.next_reply();
+    has_stopped.set_value();
+    may_go_on.get_future().wait();
+    caller.forget_one(), caller.expect_echoes();
+  });
+  has_stopped.get_future().wait();
+  const std::size_t before = echo_.connections();
+  in_task([&] {
+    for (int turn = 0; turn < 8; ++turn) {
+      Host other(echo_.address());
+      relayed_caller(other);
     }
-    return carried && echo_.connections() == before + 1;
-  }));
+  });
+  may_go_on.set_value();
+  EXPECT_LE(echo_.connections(), before + 1);  // A trunk that was slow to answer the large ones is replaced.
+  EXPECT_EQ(before, 1);
 }
 
 TEST_F(Relay, IsDoneWithoutOnceItHasEndedOrStopped) {
-  in_task([&] {
-    relay_.reset();
-    Caller(echo_).exchange();
-    const asio::local::stream_protocol::acceptor stopped(
-        RawChannel::context, detail::relay_socket_for(word::split_address(echo_.address())));
-    Caller(echo_).exchange();
+  relay_.reset();
+  EXPECT_FALSE(is_relayed(host_));
+  const asio::local::stream_protocol::acceptor stopped(
+      RawChannel::context, detail::relay_socket_for(word::split_address(echo_.address())));
+  Host other(echo_.address());
+  EXPECT_FALSE(is_relayed(other));
+}
+
+TEST_F(Relay, ThatLacksTheSecretSaysSoAndIsDoneWithout) {
+  std::atomic<bool> has_said = false;
+  relay_.emplace(echo_.url(), std::nullopt, [&](const std::string& news) {
+    has_said = news.find("a secret is needed") != std::string::npos;
   });
+  EXPECT_FALSE(is_relayed(host_));
+  EXPECT_TRUE(eventually([&] { return has_said.load(); }));
+  relay_.reset();
 }
 
 TEST_F(Relay, RefusesAPathAndASecondOfItsKind) {
-  EXPECT_THAT(failure_of([&] { word::Relay(echo_.url()); }),
+  EXPECT_THAT(failure_of([&] { word::Relay(echo_.url(), {}); }),
               fails_with(Errc::already_exists, "needs only one"));
-  EXPECT_THAT(failure_of([&] { word::Relay("/dev/shm/pool"); }),
+  EXPECT_THAT(failure_of([&] { word::Relay("/dev/shm/pool", {}); }),
               fails_with(Errc::invalid_argument, "tcp://"));
 }
 
-TEST_F(Relay, ThatBreaksTheRulesIsDroppedAndHarmsNobody) {
-  const word::View magic = std::as_bytes(std::span(server::kOldTrunkMagic));
-  for (const OldTrunkHead wrong :
-       {OldTrunkHead{5, OldTrunkHead::kOpen}, OldTrunkHead{0, OldTrunkHead::kCredit, 49},
-        OldTrunkHead{0, OldTrunkHead::Kind{}}}) {
-    RawChannel trunk(echo_.address());
-    trunk.write(magic);
-    trunk.write(word::message(wrong));
-    while (trunk.write(word::message(OldTrunkHead{9, OldTrunkHead::kClose})))
-      std::this_thread::sleep_for(1ms);
-  }
+TEST(BadServer, HarmsNoRelayAndLeavesNoClientBehind) {
   std::mt19937 random(1);
-  for (int trial = 0; trial < 200; ++trial) {
-    word::Bytes bytes(magic.begin(), magic.end());
-    for (std::uint32_t piece = 0, lanes = 1; piece < 30; ++piece) {
-      const auto kind = static_cast<OldTrunkHead::Kind>(1 + random() % 4);
-      const OldTrunkHead head{
-          kind == OldTrunkHead::kOpen ? lanes++ : static_cast<std::uint32_t>(random() % lanes), kind,
-          static_cast<std::uint16_t>(random() % (kind == OldTrunkHead::kData ? 100 : 1))};
-      word::put(bytes, head);
-      bytes.resize(bytes.size() + head.size);
+  server::tcp::acceptor door(RawChannel::context, server::resolve("127.0.0.1:0"));
+  const std::string address = detail::text(door.local_endpoint());
+  for (int trial = 0; trial < 100; ++trial) {
+    const word::Relay relay("tcp://" + address, std::nullopt);
+    Host host(address, std::nullopt);
+    const auto client = detail::system_platform().start_task([&] {
+      Caller caller(host, address, Route::relayed);
+      while (detail::attempt([&] { caller.next_reply(); })) continue;
+    });
+    RawChannel trunk(door.accept(), word::Side::server);
+    trunk.send(word::message(word::Status::ok, std::uint64_t{0}));
+    for (int count = 0; count < 20; ++count) {
+      word::Bytes piece;
+      word::Piece{random() % 3, static_cast<word::Piece::Kind>(count == 0 ? 0 : random() % 4)}.head(piece);
+      piece.resize(random() % 20);
+      trunk.send(piece);
     }
-    bytes[random() % bytes.size()] ^= static_cast<std::byte>(random());
-    RawChannel trunk(echo_.address());
-    trunk.write(word::View(bytes).first(1 + random() % bytes.size()));
-    trunk.await_end();
+    trunk.shut();
   }
-  in_task([&] { Caller(echo_).exchange(); });
 }
 
 // Submits to enough columns at once that its rows go to a steward.
@@ -232,14 +187,9 @@ TEST(RelayProcess, CostsNoRowAndNoLifeWhenItIsPausedOrKilledOrANeighbourIsRevoke
       neighbour->write_a_row_to_each();
       return clients_of_relay(served.address()) >= 2;
     };
-    // A peer that the relay has kept waiting for 100 ms connects by itself, and stays so.
-    int pairs = 0;
-    ASSERT_TRUE(eventually([&] {
-      neighbour.reset();
-      sender.emplace(served, detail::text("kept", fault, "-", ++pairs, "-"));
-      neighbour.emplace(served, "revoked");
-      return eventually(both_are_relayed, 10s);
-    }));
+    sender.emplace(served, detail::text("kept", fault, "-"));
+    neighbour.emplace(served, "revoked");
+    ASSERT_TRUE(eventually(both_are_relayed));
     const Identity before = sender->table.identity(), revoked = neighbour->table.identity();
 
     revoke_fully(*served.pool(), revoked.seat, revoked.life);

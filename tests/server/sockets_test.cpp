@@ -45,7 +45,7 @@ class Echo : public server::Network::Handler {
                            [](const server::tcp::socket&) { return Intent::write; }};
 };
 
-auto await_reply(word::Connection& connection, Signal& ready) {
+auto await_reply(word::SocketConnection& connection, Signal& ready) {
   for (;;) {
     const std::uint32_t ticket = ready.ticket();
     if (const auto reply = connection.receive()) return *reply;
@@ -54,7 +54,7 @@ auto await_reply(word::Connection& connection, Signal& ready) {
   }
 }
 
-void await_echo(word::Connection& connection, Signal& ready, int word = 1) {
+void await_echo(word::SocketConnection& connection, Signal& ready, int word = 1) {
   connection.send(word::message(word));
   await_reply(connection, ready);
 }
@@ -64,7 +64,7 @@ TEST(Handshakes, ThatPileUpHoldUpNoConnectionThatIsOpen) {
   Platform& platform = system_platform();
   platform.start_task([&] {
     Signal ready(platform);
-    word::Connection open(system_network(), echo.address(), 0, echo.secret, ready);
+    word::SocketConnection open(system_network(), echo.address(), 0, echo.secret, ready);
     await_echo(open, ready);
 
     std::promise<void> storm;
@@ -83,7 +83,7 @@ void expect_to_pass_busy_threads(int first_word) {
   Platform& platform = system_platform();
   platform.start_task([&] {
     Signal ready(platform);
-    word::Connection caller(system_network(), echo.address(), 0, echo.secret, ready);
+    word::SocketConnection caller(system_network(), echo.address(), 0, echo.secret, ready);
     await_echo(caller, ready, first_word);
     await_echo(caller, ready);
 
@@ -110,16 +110,16 @@ TEST(Connections, KeepTheirMessagesInOrderAsTheyMoveBetweenThreads) {
   Platform& platform = system_platform();
   platform.start_task([&] {
     Signal ready(platform);
-    std::deque<word::Connection> connections;
+    std::deque<word::SocketConnection> connections;
     while (connections.size() < 6)
       connections.emplace_back(system_network(), echo.address(), 0, echo.secret, ready);
     for (int round = 0; round < 100; ++round) {
       echo.spread_over(1 + round % 4);
-      for (word::Connection& connection : connections) {
+      for (word::SocketConnection& connection : connections) {
         for (int count = 0; count < 3; ++count) connection.send(word::message(0, round, count));
         connection.flush();
       }
-      for (word::Connection& connection : connections) {
+      for (word::SocketConnection& connection : connections) {
         for (int count = 0; count < 3; ++count)
           EXPECT_TRUE(
               std::ranges::equal(await_reply(connection, ready).rest, word::message(0, round, count)));

@@ -100,7 +100,7 @@ Bytes ask(const std::string& address, View request, const Secret& secret, Durati
   Time deadline = platform.now() + patience;
   const auto converse = [&] {
     Signal ready(platform);
-    Connection connection(system_network(), address, 0, secret, ready);
+    SocketConnection connection(system_network(), address, 0, secret, ready);
     connection.send(request);
     for (std::uint32_t ticket = ready.ticket(); platform.now() < deadline; ticket = ready.ticket()) {
       while (const std::optional<Reply> reply = connection.receive()) {

@@ -104,6 +104,7 @@ class StripeLink {
   void answered(const Reply& reply);
   void note_successor(const std::string& address);
   bool follows_mirrors() const { return keeps_in_touch_ && !mirrors_.empty(); }
+  void return_to_relay(Time now);
   void search();
   void adopt(LeaderSearch::Found found);
   void hang_up(std::string trouble);

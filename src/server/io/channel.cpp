@@ -142,8 +142,26 @@ void Channel::go_on(const Result<bool>& has_output) {
   parse();
 }
 
+std::shared_ptr<Channel::Taker> Channel::taker() const {
+  const std::lock_guard lock(mutex_);
+  return taker_.lock();
+}
+
+void Channel::feed(Taker& taker) {
+  const Result<> parsed = attempt([&] {
+    const std::lock_guard wire_lock(wire_mutex_);
+    framing_.set_limit(max_message_bytes_);
+    while (const std::optional<View> message = framing_.take_message()) taker.take(*message, allowed_);
+    if (!keeps_buffers()) framing_.shrink();
+  });
+  taker.end_of_packet();
+  parsed ? read() : end({Errc::unavailable, parsed.error().what()});
+}
+
 void Channel::parse() {
-  bool arrived = false, stalled = false;
+  if (const std::shared_ptr<Taker> found = taker()) return feed(*found);
+  std::optional<Precedence> arrived;
+  bool stalled = false;
   const Result<> parsed = attempt([&] {
     const std::lock_guard wire_lock(wire_mutex_);
     std::unique_lock lock(mutex_);
@@ -156,13 +174,13 @@ void Channel::parse() {
         lock.lock();
       }
       allowed_ == Intent::write ? inbox_.push(*message) : inbox_.push(as_readers(*message));
-      arrived = true;
+      arrived = std::min(arrived.value_or(Precedence::parcels), precedence_of(*message, served_first_));
       stalled = stalled_ = max_message_bytes_ == 0 || inbox_.bytes() >= kMaxInboxBytes;
       if (stalled) break;
     }
     if (!keeps_buffers()) framing_.shrink();
   });
-  if (arrived) events_.arrived(served_first_);
+  if (arrived) events_.arrived(*arrived);
   if (!parsed) return end(parsed.error());
   if (!stalled) read();
 }
@@ -181,6 +199,14 @@ void Channel::let_in(std::size_t max_message_bytes) {
   const std::lock_guard lock(mutex_);
   max_message_bytes_ = max_message_bytes;
   if (std::exchange(stalled_, false)) on_own_thread(&Channel::parse);
+}
+
+void Channel::divert(std::weak_ptr<Taker> taker, std::size_t max_message_bytes) {
+  {
+    const std::lock_guard lock(mutex_);
+    taker_ = std::move(taker);
+  }
+  let_in(max_message_bytes);
 }
 
 void Channel::send(View head, View body) {

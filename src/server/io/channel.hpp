@@ -10,6 +10,7 @@
 #include "server/io/local_user.hpp"
 #include "server/io/old_trunk.hpp"
 #include "server/io/pipe.hpp"
+#include "server/io/precedence.hpp"
 #include "wire/message_queue.hpp"
 
 namespace fablock::detail::server {
@@ -22,10 +23,21 @@ class Channel final : public Pipe, public std::enable_shared_from_this<Channel> 
 
   // They are called with no lock held, perhaps after close().
   struct Events {
-    std::function<void(bool served_first)> arrived;  // There are messages to take.
-    Step drained;                                    // A backlog has gone.
+    std::function<void(Precedence)> arrived;  // There are messages to take.
+    Step drained;                             // A backlog has gone.
     std::function<void(const Error&)> broke;
     OldTrunk::OnLane lane_opened;  // The caller is a relay, and has another client.
+  };
+
+  // Takes a channel's messages on its thread, in place of take_message().
+  class Taker {
+   public:
+    virtual ~Taker() = default;
+
+    // It must not flush or close the channel. If it fails, the channel breaks.
+    virtual void take(View message, Intent allowed) = 0;
+    // There are no more for now. No lock is held.
+    virtual void end_of_packet() = 0;
   };
 
   // With a lane, the socket is a closed one of the same thread.
@@ -46,6 +58,8 @@ class Channel final : public Pipe, public std::enable_shared_from_this<Channel> 
 
   std::optional<View> take_message() override;
   void let_in(std::size_t max_message_bytes) override;
+  // In place of let_in().
+  void divert(std::weak_ptr<Taker> taker, std::size_t max_message_bytes);
   // It moves when it next begins a read.
   void move_to(asio::io_context& context) override { destination_ = &context; }
   void serve_first() override { served_first_ = true; }
@@ -73,6 +87,8 @@ class Channel final : public Pipe, public std::enable_shared_from_this<Channel> 
   void go_on(const Result<bool>& has_output);
   bool abandoned();
   void parse();
+  void feed(Taker& taker);
+  std::shared_ptr<Taker> taker() const;
   void write();
   std::size_t put_on_wire(View bytes);
   // What the socket takes at once. True if that was all that it has to take for now.
@@ -107,6 +123,7 @@ class Channel final : public Pipe, public std::enable_shared_from_this<Channel> 
   word::MessageQueue inbox_, outbox_;
   std::size_t framed_bytes_ = 0;
   std::size_t max_message_bytes_ = 0;  // 0 until it is let in.
+  std::weak_ptr<Taker> taker_;
   bool stalled_ = false, backlogged_ = false;
 };
 

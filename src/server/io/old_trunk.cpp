@@ -3,9 +3,7 @@
 #include <asio/post.hpp>
 #include <asio/write.hpp>
 
-#include "platform/dial.hpp"
 #include "wire/framing.hpp"
-#include "wire/url.hpp"
 
 namespace fablock::detail::server {
 namespace {
@@ -18,7 +16,6 @@ constexpr std::size_t kLargestPiece = UINT16_MAX;
 constexpr std::size_t kFirstInputBytes = 4 << 10, kMostInputBytes = 2 * kLargestPiece;
 constexpr std::size_t kMostQueuedWhileReading = 1 << 20;
 constexpr std::uint16_t kCreditStep = 32 << 10;
-constexpr Duration kLongestUnanswered = 500ms;
 constexpr Duration kPatrolEvery = 500ms;
 
 View magic() { return std::as_bytes(std::span(kOldTrunkMagic)); }
@@ -110,7 +107,7 @@ void OldTrunk::forget(std::uint32_t lane) {
     schedule_.stop_awaiting(forgotten.mapped()->speaker_);
   }
   queue({lane, OldTrunkHead::kClose});
-  if (is_servers() && is_stranger_ && lane == 0) lanes_.clear();  // The others have no owner yet.
+  if (is_stranger_ && lane == 0) lanes_.clear();  // The others have no owner yet.
 }
 
 // The kernel drops a connection that is not read, but it sees nothing amiss with a lane that gets no credit.
@@ -123,7 +120,7 @@ void OldTrunk::patrol() {
         if (was_empty) return self->end();
         std::vector<std::shared_ptr<OldLane>> unread;
         for (const auto& [number, lane] : self->lanes_) {
-          const bool lacks_credit = self->is_servers() && lane->on_room_;
+          const bool lacks_credit = static_cast<bool>(lane->on_room_);
           if (lacks_credit && (lane->without_credit_ += kPatrolEvery) > kLinkTimeout) unread.push_back(lane);
         }
         for (const std::shared_ptr<OldLane>& lane : unread) lane->close();
@@ -143,42 +140,9 @@ std::shared_ptr<OldLane> OldTrunk::accept(View first_bytes) {
   return first;
 }
 
-std::shared_ptr<OldLane> OldTrunk::connect(asio::io_context& context, const std::string& address) {
-  const Bytes head_of_greeting =
-      word::message(OldTrunkHead{0, OldTrunkHead::kData, word::Framing::kGreetingBytes});
-  std::ranges::copy(head_of_greeting, input_.begin());
-  filled_ = head_of_greeting.size();
-  word::put_bytes(queued_, magic());
-  write_is_due_ = true;
-  unanswered_since_ = Clock::now();
-
-  const auto connected = [self = shared_from_this()](const std::error_code& code) {
-    if (code) return self->end();
-    configure(self->socket_);
-    self->read();
-    self->write();
-  };
-  const auto [host, port] = word::split_address(address);
-  look_up(context, host, port, [this, connected](const Endpoints& found) {
-    if (!ended_) dial(socket_, found, connected);
-  });
-  std::shared_ptr<OldLane> first = add_lane();
-  patrol();
-  return first;
-}
-
-std::shared_ptr<OldLane> OldTrunk::open_lane() {
-  if (const std::lock_guard lock(mutex_); unanswered_since_ < Clock::now() - kLongestUnanswered)
-    return nullptr;
-  if (lanes_.empty() || lanes_.size() >= kMaxLanes / 2 || next_lane_ == UINT32_MAX) return nullptr;
-  if (is_stranger_ && next_lane_ >= kMaxLanesOfAStranger) return nullptr;
-  queue({next_lane_, OldTrunkHead::kOpen});
-  return add_lane();
-}
-
 // A server takes no more requests or credit from a relay that lets its answers pile up.
 void OldTrunk::read() {
-  if (const std::lock_guard lock(mutex_); is_servers() && queued_.size() > kMostQueuedWhileReading) {
+  if (const std::lock_guard lock(mutex_); queued_.size() > kMostQueuedWhileReading) {
     read_awaits_write_ = true;
     return;
   }
@@ -204,7 +168,6 @@ void OldTrunk::parse() {
       take(head, reader.take_bytes(size));
     }
     const std::lock_guard lock(mutex_);
-    unanswered_since_ = kNever;
     // Credit for bytes that have not left would let them pile up.
     if (queued_.size() > 2 * (lanes_.size() + 1) * OldLane::kWindow) Reader::malformed("a trunk is not read");
   });
@@ -217,7 +180,7 @@ void OldTrunk::parse() {
 
 void OldTrunk::take_opening(std::uint32_t lane) {
   const std::uint32_t last = is_stranger_ ? kMaxLanes : UINT32_MAX - 1;
-  if (!is_servers() || lane != next_lane_ || lane > last || lanes_.empty() || lanes_.size() == kMaxLanes)
+  if (lane != next_lane_ || lane > last || lanes_.empty() || lanes_.size() == kMaxLanes)
     Reader::malformed("a lane cannot be opened");
   const std::shared_ptr<OldLane> opened = add_lane();
   if (!is_stranger_) return on_lane_(opened);
@@ -230,14 +193,13 @@ void OldTrunk::take(const OldTrunkHead& head, View data) {
   if (found == lanes_.end()) return;  // This end has closed it.
   const std::shared_ptr<OldLane> kept = found->second;
   OldLane& lane = *kept;
-  if (!is_servers() && head.lane != 0 && !data.empty()) is_stranger_ = false;
-  const bool waits = is_servers() && lane.into_.empty();
+  const bool waits = lane.into_.empty();
   if (waits && lane.arrived_.size() + data.size() > OldLane::kMostBytesWhileWaiting) return lane.close();
   if (head.kind == OldTrunkHead::kData &&
       lane.arrived_.size() + lane.credit_owed_ + head.size <= OldLane::kWindow) {
     word::put_bytes(lane.arrived_, data);
-    if (const std::lock_guard lock(mutex_); is_servers())
-      schedule_.note_question(lane.speaker_, data.size(), Clock::now());
+    const std::lock_guard lock(mutex_);
+    schedule_.note_question(lane.speaker_, data.size(), Clock::now());
   } else if (head.kind == OldTrunkHead::kCredit && lane.credit_ + head.size <= OldLane::kWindow) {
     lane.credit_ += head.size;
     if (head.size != 0) lane.without_credit_ = {};
@@ -255,10 +217,8 @@ void OldTrunk::queue(const OldTrunkHead& head) {
 }
 
 void OldTrunk::queue_data(OldLane& lane, View bytes) {
-  const auto speaker_of = [](const auto& numbered) -> auto& { return numbered.second->speaker_; };
   const std::lock_guard lock(mutex_);
-  is_servers() ? schedule_.note_answer(lane.speaker_)
-               : schedule_.note_request(lane.speaker_, lanes_, speaker_of, Clock::now());
+  schedule_.note_answer(lane.speaker_);
   for (std::size_t sent = 0; sent < bytes.size(); sent += kLargestPiece) {
     const View piece = bytes.subspan(sent, std::min(bytes.size() - sent, kLargestPiece));
     put({lane.number_, OldTrunkHead::kData, static_cast<std::uint16_t>(piece.size())}, piece);
@@ -268,8 +228,6 @@ void OldTrunk::queue_data(OldLane& lane, View bytes) {
 void OldTrunk::put(const OldTrunkHead& head, View data) {
   word::put(queued_, head);
   word::put_bytes(queued_, data);
-  const bool wants_answer = !data.empty() || head.kind == OldTrunkHead::kOpen;
-  if (wants_answer && unanswered_since_ == kNever) unanswered_since_ = Clock::now();
   if (!std::exchange(write_is_due_, true)) {
     asio::post(thread_, [self = shared_from_this()] { self->write(); });
   } else if (gathers_until_ && (schedule_.due() < *gathers_until_ || is_full())) {

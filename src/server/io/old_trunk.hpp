@@ -1,6 +1,6 @@
-// One TCP connection between a relay and a server, which carries many clients' connections as its lanes. It
-// knows nothing of their bytes, so each client keeps its own encryption, attachment and life. A lane whose
-// reader has stopped holds up no other. docs/wire-format.md has the format.
+// A server's end of the TCP connection from a relay of format 5, which carries many clients' connections as
+// its lanes. It knows nothing of their bytes, so each has its own encryption. docs/wire-format.md has the
+// format.
 //
 // To a server, a trunk is one stranger until the client of its first lane has been let in. Until then its
 // other lanes wait, and it ends with that first one. So it is under the very limits that a connection is.
@@ -86,23 +86,19 @@ class OldTrunk : public std::enable_shared_from_this<OldTrunk> {
   static constexpr std::size_t kMaxLanes = 4096;
   static constexpr std::size_t kMaxLanesOfAStranger = 128;
 
-  // Only a server's has an `on_lane`, which is given each lane but the first.
-  explicit OldTrunk(tcp::socket socket, OnLane on_lane = {});
+  // `on_lane` is given each lane but the first.
+  OldTrunk(tcp::socket socket, OnLane on_lane);
   OldTrunk(const OldTrunk&) = delete;
   ~OldTrunk();
 
-  // One of these comes first, and gives the first lane. A server has greeted the caller before it knows that
-  // it is a relay, so that greeting counts as this lane's.
+  // This comes first, and gives the first lane. A server has greeted the caller before it knows that it is a
+  // relay, so that greeting counts as this lane's.
   std::shared_ptr<OldLane> accept(View first_bytes);
-  std::shared_ptr<OldLane> connect(asio::io_context& context, const std::string& address);
-  // For a relay. Null if a new trunk would do better, as when the server has stopped answering this one.
-  std::shared_ptr<OldLane> open_lane();
 
  private:
   friend OldLane;
 
   std::shared_ptr<OldLane> add_lane();
-  bool is_servers() const { return static_cast<bool>(on_lane_); }
   void serve_lanes();
   void forget(std::uint32_t lane);
   void patrol();
@@ -110,7 +106,7 @@ class OldTrunk : public std::enable_shared_from_this<OldTrunk> {
   void parse();
   void take_opening(std::uint32_t lane);
   void take(const OldTrunkHead& head, View data);
-  // Any thread may call these two, but only a relay's own calls the second.
+  // Any thread may call these two.
   void queue(const OldTrunkHead& head);
   void queue_data(OldLane& lane, View bytes);
   // The caller of these two holds the mutex. A packet that is full waits for nobody.
@@ -125,7 +121,7 @@ class OldTrunk : public std::enable_shared_from_this<OldTrunk> {
   std::unordered_map<std::uint32_t, std::shared_ptr<OldLane>> lanes_;
   std::uint32_t next_lane_ = 0;
   bool awaits_magic_ = false, ended_ = false;
-  bool is_stranger_ = true;  // A relay learns otherwise when a second lane is answered.
+  bool is_stranger_ = true;
   bool read_awaits_write_ = false;
   Bytes input_;
   std::size_t filled_ = 0;
@@ -137,7 +133,6 @@ class OldTrunk : public std::enable_shared_from_this<OldTrunk> {
   bool write_is_due_ = false;  // A call of write() will come without another's being posted.
   PacketSchedule schedule_;
   std::optional<Time> gathers_until_;  // While the timer is to make that call.
-  Time unanswered_since_ = kNever;
 };
 
 }  // namespace fablock::detail::server

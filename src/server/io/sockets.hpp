@@ -12,6 +12,7 @@
 #include "server/io/channel.hpp"
 #include "server/io/thread_count.hpp"
 #include "server/io/threaded_loop.hpp"
+#include "server/io/trunk.hpp"
 
 namespace fablock::detail::server {
 
@@ -23,9 +24,10 @@ class Sockets : public Network {
   static constexpr std::size_t kMaxStrangers = 512;
   static constexpr std::chrono::seconds kStrangerTimeout{5};
 
-  // Binds the address at once.
+  // Binds the address at once, and adds it to the switchboard as that stripe's.
   Sockets(ThreadedLoop& loop, const tcp::endpoint& address, const word::Secret& secret,
-          Channel::Screen screen);
+          Channel::Screen screen, std::uint32_t stripe = 0,
+          std::shared_ptr<Switchboard> switchboard = std::make_shared<Switchboard>());
   ~Sockets() override;
 
   tcp::endpoint address() const { return acceptor_.local_endpoint(); }
@@ -50,6 +52,7 @@ class Sockets : public Network {
     Handler* handler = nullptr;
     bool paused = false, flush_due = false;
     bool to_mirror = false, apart = false;
+    std::shared_ptr<Trunk> trunk{};  // If it is one. Its handler then hears only of its lanes.
   };
 
   Connection* find(ConnectionId connection);
@@ -67,6 +70,10 @@ class Sockets : public Network {
   void take_in_lanes();
   void patrol();
   void drop_strangers(Time arrived_before);
+  void drop_idle_trunks();
+  void attend(Lanes lanes, Precedence precedence, bool on_own_thread);
+  void attend(const std::shared_ptr<Lane>& lane);
+  void flush_soon(ConnectionId connection, Connection& found);
   void deliver(ConnectionId connection);
   void flush();
   void broke(ConnectionId connection, const Error& error);
@@ -75,6 +82,8 @@ class Sockets : public Network {
   const word::Secret secret_;
   const Channel::Screen screen_;
   tcp::acceptor acceptor_;
+  const std::shared_ptr<Switchboard> switchboard_;
+  const Port& port_;
   Handler* listener_ = nullptr;
   std::unordered_map<ConnectionId, Connection> connections_;
   std::map<ConnectionId, Time> strangers_;
