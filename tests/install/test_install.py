@@ -1,6 +1,7 @@
 import os
 import re
 import shutil
+import socket
 import subprocess
 from pathlib import Path
 
@@ -77,6 +78,17 @@ def test_the_systemd_unit_is_sandboxed_and_leaves_its_folder_where_it_is(prefix,
     users = prefix / "lib/sysusers.d/fablock.conf"
     made = run(f"mkdir etc && systemd-sysusers --dry-run --root '{tmp_path}' '{users}' 2>&1", tmp_path)
     assert re.search("^User=(.*)", unit.read_text(), re.MULTILINE)[1] in made
+
+
+def test_the_relays_unit_is_sandboxed_and_its_command_line_relays(prefix, installed, tmp_path):
+    unit = prefix / "lib/systemd/system/fablock-relay@.service"
+    run(f"""cp '{unit}' relay@etl.service
+            systemd-analyze security --offline=true --threshold=20 ./relay@etl.service""", tmp_path)
+    command = re.search("^ExecStart=(.*)", unit.read_text(), re.MULTILINE)[1]
+    with socket.create_server(("127.0.0.1", 0)) as server:
+        url = f"tcp://127.0.0.1:{server.getsockname()[1]}"
+        assert url in run(f"read -r line < <(exec {command}); kill $!; echo $line", tmp_path,
+                          installed | {"URL": url})
 
 
 def test_lintian_finds_no_error_in_the_debian_package(tmp_path):
