@@ -20,6 +20,7 @@ class ProbedPool final : public detail::Pool {
   std::uint64_t start_name() const override { return pool_->start_name(); }
   detail::Time recovered_at() const override { return pool_->recovered_at(); }
   void note_crowd(int factor) override { pool_->note_crowd(factor); }
+  void note_quiet(bool quiet) override { pool_->note_quiet(quiet); }
   bool silent_for(std::uint32_t stripe, detail::Duration length) const override {
     return pool_->silent_for(stripe, length);
   }

@@ -188,6 +188,7 @@ class SteppedPool final : public detail::Pool, public std::enable_shared_from_th
   detail::Costs costs() const override { return pool_->costs(); }
   Time recovered_at() const override { return pool_->recovered_at(); }
   void note_crowd(int factor) override { pool_->note_crowd(factor); }
+  void note_quiet(bool quiet) override { pool_->note_quiet(quiet); }
   std::uint64_t start_name() const override {
     return pool_->start_name() + (core_.options.wild_starts ? process_.number() : 0);
   }

@@ -258,9 +258,11 @@ class Pool {
   // connection. Every peer was cut off with it, so silence before kRecoverySpread past this accuses nobody.
   // It reads no memory and never waits.
   virtual Time recovered_at() const { return Time::min(); }
-  // As Member::crowd_factor(). A crowd waits longer for a slow server, since its calls would make that
-  // slower.
+  // As crowd_factor_of(). A crowd waits longer for a slow server, since its calls would make that slower.
   virtual void note_crowd(int /*factor*/) {}
+  // Whether its peer is one of a crowd, and has a part in no domain. The stripes are then seldom asked
+  // anything.
+  virtual void note_quiet(bool /*quiet*/) {}
   // Differs after each start at which the memory may have come back from a snapshot: of a server, of a
   // mirror's lead, or of a file's machine. Processes agree on it. It is 0 for memory that has no such starts.
   virtual StartName start_name() const { return 0; }

@@ -52,11 +52,13 @@ bool HandoverLock::out_of_patience(Manner manner) {
 
 bool HandoverLock::stuck() { return !find_rival() && view_.load_record() == record_; }
 
-// It may be cut off from this stripe, and not know that it holds the domain.
+// It may be cut off from this stripe, and not know that it holds the domain. In a crowd, no other peer may be
+// counting its lease.
 std::optional<Slot> HandoverLock::find_rival() {
   const std::optional<Slot> rival = accounted_for(view_, record_, attempt_.obstacle);
-  if (rival && rival->may_hold(attempt_.obstacle, record_))
-    member_.obstacles.add(attempt_.obstacle, member_.layout.stripe_of(view_.index()));
+  if (!rival || !rival->may_hold(attempt_.obstacle, record_)) return rival;
+  member_.obstacles.add(attempt_.obstacle, member_.layout.stripe_of(view_.index()));
+  if (member_.in_a_crowd()) member_.rivals.add(attempt_.obstacle, {view_.index(), rival->request});
   return rival;
 }
 

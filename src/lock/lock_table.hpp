@@ -32,6 +32,7 @@ struct LocalLock {
 
   // How the present hold came about.
   std::shared_ptr<std::atomic<std::uint32_t>> holds;  // Counts those of the thread that asked.
+  Engagements::One engagement;
   Time granted_at{};
   Duration waited{};
   Epoch passed = 0;

@@ -13,10 +13,10 @@ namespace fablock::detail {
 class Congestion {
  public:
   // At the start of each beat. Gives the grace to ask for and to allow.
-  std::chrono::milliseconds note_beat(Time now, int crowd_factor) {
+  std::chrono::milliseconds note_beat(Time now, std::uint32_t peers) {
     unanswered_since_ = std::min(unanswered_since_, now);
     judge(now);
-    return kGrace * (now < until_ && crowd_factor > 1 ? crowd_factor : 0);
+    return now < until_ && peers >= kLeastPeers ? kGrace : std::chrono::milliseconds();
   }
   void note_answer(Time now) {
     judge(now);
@@ -24,7 +24,8 @@ class Congestion {
   }
 
  private:
-  static constexpr std::chrono::milliseconds kSlowAnswer{50}, kGrace{500};
+  static constexpr std::chrono::milliseconds kSlowAnswer{50}, kGrace{3000};
+  static constexpr std::uint32_t kLeastPeers = 128;
   static constexpr std::chrono::seconds kMemory{4};
 
   void judge(Time now) {

@@ -1,7 +1,6 @@
 #include "membership/member.hpp"
 
 #include "fabric/access.hpp"
-#include "fabric/crowd.hpp"
 #include "fabric/silence_limit.hpp"
 #include "membership/seats.hpp"
 
@@ -54,9 +53,9 @@ Duration Member::notice() const {
   return costs.network || costs.remote_peers ? beats : std::min<Duration>(beats, milliseconds(2));
 }
 
-int Member::crowd_factor() const {
-  if (!pool.costs().network) return 1;
-  return crowd_factor_of(roster.live_count() != 0 ? roster.live_count() : peers_at_join);
+bool Member::in_a_crowd() const {
+  constexpr std::uint32_t kMostPromptPeers = 32;
+  return peers() > kMostPromptPeers && pool.costs().network;
 }
 
 Duration Member::longest_lease() const {

@@ -3,6 +3,7 @@
 
 #include <algorithm>
 
+#include "membership/engagement.hpp"
 #include "membership/hush.hpp"
 #include "membership/lookout.hpp"
 #include "membership/lost_stripe.hpp"
@@ -10,6 +11,7 @@
 #include "membership/obstacles.hpp"
 #include "membership/queued_threads.hpp"
 #include "membership/repair_lives.hpp"
+#include "membership/rivals.hpp"
 #include "membership/roster.hpp"
 #include "platform/fail.hpp"
 #include "platform/yield_policy.hpp"
@@ -59,8 +61,10 @@ class Member {
   bool ask_revoked(Seat other, Life life);
   // How long a joiner waits after its ring, so that no releaser passes it over. Only fairness rests on it.
   Duration notice() const;
-  // How many times less often than usual each peer beats, so that a crowd's beats do not fill their server.
-  int crowd_factor() const;
+  // As many as it knows of, with itself.
+  std::uint32_t peers() const { return roster.live_count() != 0 ? roster.live_count() : peers_at_join; }
+  // Whether so many peers share a word server that one which holds nothing is quiet: see Beat::is_quiet().
+  bool in_a_crowd() const;
   // The longest that any live peer may be silent. It reads their beats.
   Duration longest_lease() const;
   // Reads every seat, whether or not the bell has rung.
@@ -81,6 +85,8 @@ class Member {
   Lookout lookout;
   MetFlags met_flags;
   Obstacles obstacles;
+  Rivals rivals;            // Only in a crowd.
+  Engagements engagements;  // Only over a network.
   OfficeSpaces office_spaces{layout};
   OfficeDrain* office_drain = nullptr;  // That of its LockTable, while it has one.
   Roster roster;

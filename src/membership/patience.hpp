@@ -18,6 +18,9 @@ inline constexpr std::chrono::seconds kJoin{3};
 // than this, it was not found again.
 inline constexpr std::chrono::seconds kLostStripe{1};
 
+// How long a quiet peer may be silent, if it is in nobody's way.
+inline constexpr std::chrono::seconds kQuietPeer{10};
+
 // How long a repairer may keep the others out before its repair life is revoked: if its peer is silent, and
 // if not.
 inline constexpr std::chrono::milliseconds kSilentRepairer{50};

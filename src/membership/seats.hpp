@@ -27,6 +27,8 @@ void post_door(Fabric& fabric, const Layout& layout, Seat seat, Life life,
                const RevocationCounts& revocations = {});
 std::vector<Door> read_doors(Fabric& fabric, const Layout& layout, std::span<const Seat> seats);
 
+inline constexpr std::chrono::seconds kQuietInterval{1};
+
 // Written by the seat's life alone.
 struct Beat {
   Life life = 0;
@@ -39,6 +41,9 @@ struct Beat {
   LostStripe lost_stripe{};
   bool damaged = false;  // Then only the count means anything.
 
+  // A quiet life held no lock at this beat. Its lease counts only for a caller that finds it in the way, and
+  // it beats sooner than it has said whenever that may happen.
+  bool is_quiet() const { return interval >= kQuietInterval; }
   bool operator==(const Beat&) const = default;
 };
 

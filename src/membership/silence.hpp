@@ -2,11 +2,13 @@
 #pragma once
 
 #include <algorithm>
+#include <map>
 #include <optional>
 #include <utility>
 
 #include "membership/held_up.hpp"
 #include "membership/patience.hpp"
+#include "membership/rivals.hpp"
 #include "membership/seats.hpp"
 
 namespace fablock::detail {
@@ -25,12 +27,14 @@ class Silence {
       lease_ = beat.lease;
       grace_ = beat.grace;
       interval_ = beat.interval > Duration::zero() ? beat.interval : beat_interval(lease_);
+      quiet_ = beat.is_quiet();
     }
     const Duration gap = now - last_read_;
     if (beat != last_beat_) {
       heard_ = last_beat_.has_value();
       if (now - std::exchange(changed_at_, now) >= patience::kLostStripe) forget_stripe();
-      length_ = excused_ = {};
+      length_ = excused_ = in_the_way_for_ = {};
+      holds_met_at_.clear();
     } else if (now >= recovered_at + kRecoverySpread) {
       length_ += std::min(gap, longest_gap());
     }
@@ -49,6 +53,18 @@ class Silence {
     obstructs_ |= obstructs;
   }
 
+  // After observe(). The observer's callers have found these holds of the life in their way since the last
+  // observation. A quiet life's lease runs only between two sights of one hold, since a short one needs no
+  // beat.
+  void observe_holds(const std::set<HoldName>& holds) {
+    if (!quiet_) return;
+    if (holds_met_at_.empty()) length_ = {};
+    for (const HoldName& hold : holds) {
+      const Duration met_at = holds_met_at_.try_emplace(hold, length_).first->second;
+      in_the_way_for_ = std::max(in_the_way_for_, length_ - met_at);
+    }
+  }
+
   // Until the next beat that it observes.
   void allow(Duration grace) { grace_ = std::max(grace_, grace); }
 
@@ -56,7 +72,8 @@ class Silence {
   // when the next observation could end the lease.
   void excuse_if_held_up(ProcessId neighbour) {
     const Duration longest = lease_ + kLongestExcuse;
-    if (time_left() <= longest_gap() && length_ < longest && is_held_up(neighbour))
+    const Duration left = may_be_in_the_way() ? time_for_a_hold() - length_ : time_left();
+    if (left <= longest_gap() && length_ < longest && is_held_up(neighbour))
       excused_ = std::min(length_ + longest_gap() + lease_, longest);
   }
 
@@ -68,12 +85,20 @@ class Silence {
   // Between that life's beats. Once it is late, a slower observer must look this often.
   Duration interval() const { return interval_; }
   // Whether it beats as seldom as only a peer with a lease of seconds does.
-  bool resting(int crowd_factor) const { return interval_ > 2 * beat_interval(lease_) * crowd_factor; }
+  bool resting() const { return interval_ > 2 * beat_interval(lease_); }
+  bool quiet() const { return quiet_; }
+  // It is quiet, and has not beaten since it was found in a caller's way.
+  bool may_be_in_the_way() const { return !holds_met_at_.empty(); }
+  // It is dead if a caller finds it there once more.
+  bool awaits_second_sight() const { return may_be_in_the_way() && length_ >= time_for_a_hold() && !dead(); }
   bool late() const { return late_by({}); }
   bool late_by(Duration more) const { return length_ >= 2 * interval() + more; }
   bool beating() const { return heard_ && !late(); }
   // A pause may begin just before the next beat is due, so the lease runs from then.
-  Duration time_left() const { return std::max({lease_ + interval_, grace_, excused_}) - length_; }
+  Duration time_left() const {
+    const Duration least = quiet_ ? patience::kQuietPeer : Duration{};
+    return std::max({lease_ + interval_, grace_, excused_, least}) - length_;
+  }
   // It has lost a stripe that the observer has not, and so could not tell that another life had.
   bool blind() const { return blind_since_ != kNever; }
   // It holds a domain there that the observer's callers want.
@@ -82,13 +107,22 @@ class Silence {
     const Time since = obstructs_ ? blind_since_ : needed_since_;
     return since != kNever && changed_at_ - since >= std::max<Duration>(lease_, patience::kRelease);
   }
-  bool dead() const { return cut_off() || time_left() <= Duration::zero(); }
+  bool dead() const {
+    return cut_off() || time_left() <= Duration::zero() || in_the_way_for_ >= time_for_a_hold();
+  }
 
  private:
   static constexpr std::chrono::milliseconds kLongestExcuse{350};
   static constexpr int kLeastLooks = 8;  // Behind slow memory, a long lease takes so many.
 
-  Duration longest_gap() const { return std::max(2 * interval(), lease_ / kLeastLooks); }
+  // The longest between the beats of a life that has a part in a domain.
+  Duration engaged_interval() const {
+    return std::min(lease_ / 2, kSlowestBeatsOverANetwork * beat_interval(lease_));
+  }
+  Duration time_for_a_hold() const { return std::max({lease_ + engaged_interval(), grace_, excused_}); }
+  Duration longest_gap() const {
+    return std::max(may_be_in_the_way() ? engaged_interval() : 2 * interval(), lease_ / kLeastLooks);
+  }
   void forget_stripe() {
     blind_since_ = needed_since_ = kNever;
     obstructs_ = false;
@@ -103,6 +137,9 @@ class Silence {
   Time last_read_{};
   Duration length_{};
   bool heard_ = false;
+  bool quiet_ = false;
+  std::map<HoldName, Duration> holds_met_at_;  // The length of this silence at the first sight of each.
+  Duration in_the_way_for_{};
   Time changed_at_{};
   Time blind_since_ = kNever, needed_since_ = kNever;  // The starts of those runs.
   bool obstructs_ = false;

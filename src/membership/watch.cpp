@@ -38,8 +38,8 @@ std::vector<Seat> SilenceWatch::next_seats() const {
 // A seat before them may beat again, but its new life would have to count their silence from nothing.
 std::vector<Seat> SilenceWatch::with_the_silent(std::vector<Seat> seats) const {
   for (const auto& [seat, silence] : silences_) {
-    const bool silent =
-        (!silence.beating() || silence.obstructs()) && !member_.roster.known_revoked(seat, silence.life());
+    const bool silent = (!silence.beating() || silence.obstructs() || silence.may_be_in_the_way()) &&
+                        !member_.roster.known_revoked(seat, silence.life());
     if (silent && std::ranges::find(seats, seat) == seats.end()) seats.push_back(seat);
   }
   return seats;
@@ -48,9 +48,7 @@ std::vector<Seat> SilenceWatch::with_the_silent(std::vector<Seat> seats) const {
 // Restful peers are slow to miss the seats after them, so the prompt peer before them looks past them.
 void SilenceWatch::add_a_prompt_one(std::vector<Seat>& seats) const {
   constexpr std::size_t kFurthest = 16;
-  const auto rests = [&](Seat seat) {
-    return silences_.contains(seat) && silences_.at(seat).resting(member_.crowd_factor());
-  };
+  const auto rests = [&](Seat seat) { return silences_.contains(seat) && silences_.at(seat).resting(); };
   while (!seats.empty() && seats.size() < kFurthest && std::ranges::all_of(seats, rests)) {
     std::optional<Seat> next = member_.roster.next_live(seats.back() + 1);
     if (!next) next = member_.roster.next_live(0);
@@ -63,18 +61,18 @@ void SilenceWatch::look(Duration grace, bool restful, const ExitWatch& exits) {
   restful_ = restful;
   const std::vector<Seat> next = next_seats();
   std::vector<Seat> seats = next;
-  if (!restful) add_a_prompt_one(seats);
-  for (const Seat seat : exits.seats()) {
+  if (!restful && !member_.in_a_crowd()) add_a_prompt_one(seats);
+  const auto add = [&](Seat seat) {
     if (member_.roster.state(seat).live() && std::ranges::find(seats, seat) == seats.end())
       seats.push_back(seat);
-  }
+  };
+  for (const Seat seat : exits.seats()) add(seat);
+  const Rivals::Holds rivals = member_.rivals.take();
+  for (const auto& [seat, holds] : rivals) add(seat);
   seats = with_the_silent(std::move(seats));
   const std::size_t watched = seats.size();
   std::map<Seat, Stripes> obstacles = unmatched_.add_to(member_.obstacles.take(), member_.platform.now());
-  for (const auto& [seat, stripes] : obstacles) {
-    if (member_.roster.state(seat).live() && std::ranges::find(seats, seat) == seats.end())
-      seats.push_back(seat);
-  }
+  for (const auto& [seat, stripes] : obstacles) add(seat);
   for (auto& [seat, silence] : silences_) {
     if (const auto process = exits.process_of({seat, silence.life()})) silence.excuse_if_held_up(*process);
   }
@@ -93,6 +91,7 @@ void SilenceWatch::look(Duration grace, bool restful, const ExitWatch& exits) {
                           ? known->second
                           : Silence(life, member_.layout.geometry().dead_after);
     silence.observe(beats[i], now, member_.pool.recovered_at());
+    if (rivals.contains(seats[i])) silence.observe_holds(rivals.at(seats[i]));
     const bool answers = lost.number != 0 && member_.pool.answering_for(lost.number) > Duration::zero();
     silence.observe_stripe(lost, answers, obstructs);
     silence.allow(grace);
@@ -106,6 +105,14 @@ void SilenceWatch::look(Duration grace, bool restful, const ExitWatch& exits) {
   revoke_the_dead();
   note_absences();
   ask_about_the_late();
+  // A caller that has waited for long sleeps until it has news.
+  if (std::ranges::any_of(silences_, [](const auto& one) { return one.second.awaits_second_sight(); }))
+    member_.roster.changed.raise();
+}
+
+bool SilenceWatch::judges_a_rival() const {
+  return member_.rivals.any() ||
+         std::ranges::any_of(silences_, [](const auto& one) { return one.second.may_be_in_the_way(); });
 }
 
 Duration SilenceWatch::next_look() const {
@@ -152,13 +159,13 @@ void SilenceWatch::revoke_the_dead() {
 // A beat that finds news takes several round trips, and that must not bring a second sweeper.
 void SilenceWatch::note_absences() {
   const Duration busy = 4 * member_.pool.costs().access;
-  const Duration two_prompt_beats = 2 * beat_interval(Duration::max()) * member_.crowd_factor();
+  const Duration two_prompt_beats = 2 * beat_interval(Duration::max());
   // Those round trips overlap with the wait for the next beat.
   const Duration longest_gap = std::max(two_prompt_beats + busy / 2, busy + two_prompt_beats / 2);
   for (const auto& [seat, silence] : silences_) {
     Absence absence = Absence::none;
-    if (silence.interval() > two_prompt_beats || silence.length() >= longest_gap)
-      absence = Absence::unheeding;
+    const bool slow = silence.interval() > two_prompt_beats || silence.length() >= longest_gap;
+    if (slow && !member_.in_a_crowd()) absence = Absence::unheeding;  // No death quickens a crowd's beats.
     if (silence.late_by(busy)) absence = Absence::late;
     member_.roster.note_absence({seat, silence.life()}, absence);
   }
@@ -169,8 +176,8 @@ void SilenceWatch::note_absences() {
 void SilenceWatch::ask_about_the_late() {
   std::vector<SeatedLife> late;
   for (const auto& [seat, silence] : silences_) {
-    if (restful_ || silence.late() || silence.cut_off() || silence.length() >= kLongestUnasked)
-      late.push_back({seat, silence.life()});
+    const bool asks_sooner = !member_.in_a_crowd() && (restful_ || silence.length() >= kLongestUnasked);
+    if (asks_sooner || silence.late() || silence.dead()) late.push_back({seat, silence.life()});
   }
   if (!late.empty()) spread_revocations(member_, late);
 }

@@ -26,6 +26,8 @@ class SilenceWatch {
   std::vector<Seat> late_seats() const;
   // How soon a life that is late needs another look.
   Duration next_look() const;
+  // Whether a quiet life may be in a caller's way, and so needs a look at each prompt beat.
+  bool judges_a_rival() const;
 
  private:
   static constexpr std::size_t kLeastWidth = 2;

@@ -39,9 +39,11 @@ std::vector<SeatedLife> Duties::take(std::vector<SeatedLife> deaths) {
 }
 
 std::vector<SeatedLife> Duties::take_own() {
-  if (in_a_crowd()) return {};
+  const bool crowd = in_a_crowd();
+  const std::vector<Seat> dead = dead_seats(member_.roster);
+  if (crowd && (!member_.in_a_crowd() || dead.size() > Tuning::kFewDead)) return {};
   std::vector<SeatedLife> deaths;
-  for (const Seat seat : dead_seats(member_.roster)) {
+  for (const Seat seat : dead) {
     if (sweeper_of(member_, seat) == member_.seat)
       deaths.push_back({seat, member_.roster.state(seat).revoked});
   }

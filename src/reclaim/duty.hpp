@@ -23,7 +23,8 @@ class Duties {
 
   // Gives those of the deaths that nobody has taken, which are the caller's from now on.
   std::vector<SeatedLife> take(std::vector<SeatedLife> deaths);
-  // The same for all that fall to this peer. In a crowd none does, without the baton.
+  // The same for all that fall to this peer. In a crowd none does without the baton, unless it is
+  // over a network and few have died.
   std::vector<SeatedLife> take_own();
   // A crowd stays one until all its dead have been swept.
   bool in_a_crowd();

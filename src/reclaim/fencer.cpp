@@ -48,8 +48,9 @@ std::vector<SeatedLife> Fencer::silent_among(std::span<const SeatedLife> repaire
     const bool same = before.contains(seats[i]) && before.at(seats[i]).count == beats[i].count;
     const Time since = same ? before.at(seats[i]).since : member_.platform.now();
     pulses_[seats[i]] = {beats[i].count, since};
-    if (asked - since >= patience::kSilentRepairer * member_.crowd_factor() + member_.pool.costs().access)
-      silent.push_back(repairers[i]);
+    const Duration allowed =
+        member_.in_a_crowd() ? Duration(2 * beats[i].interval) : patience::kSilentRepairer;
+    if (asked - since >= allowed + member_.pool.costs().access) silent.push_back(repairers[i]);
   }
   return silent;
 }

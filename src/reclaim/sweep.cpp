@@ -4,6 +4,7 @@
 
 #include "lock/tuning.hpp"
 #include "membership/patience.hpp"
+#include "membership/seats.hpp"
 
 namespace fablock::detail {
 namespace {
@@ -92,9 +93,26 @@ Time Sweep::take_over() {
   }
   if (overdue.empty()) return due;
   if (crowd && now < baton_due_) return std::min(due, baton_due_);
+  if (member_.in_a_crowd() && learn_of_sweeps(overdue)) return now;
   if (!baton_.held()) return std::min(due, baton_due_ = baton_.next_look());
   clearance_.add(duties_.take(crowd ? lead() : std::move(overdue)));
   return crowd ? now : due;
+}
+
+// A quiet peer would hear of them only with its next beat. True if any of those has been swept.
+bool Sweep::learn_of_sweeps(std::span<const SeatedLife> deaths) {
+  std::vector<Seat> seats;
+  for (const SeatedLife& who : deaths) seats.push_back(who.seat);
+  const ScopedDeadline bounded(member_.fabric, member_.platform.now() + patience::kSweep);
+  const std::vector<std::optional<Life>> marks = read_swept(member_.fabric, member_.layout, seats);
+  bool any = false;
+  for (std::size_t i = 0; i < deaths.size(); ++i) {
+    const auto [seat, life] = deaths[i];
+    if (marks[i] < life) continue;
+    member_.roster.update(seat, {life, life, life});
+    any = true;
+  }
+  return any;
 }
 
 // News travels slowly in a crowd, so its sweeper asks who else has died, and who has been swept already.

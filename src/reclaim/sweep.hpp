@@ -34,6 +34,7 @@ class Sweep {
   Time left_to_others_until() const;
   void sweep_share();
   Time take_over();
+  bool learn_of_sweeps(std::span<const SeatedLife> deaths);
   std::vector<SeatedLife> lead();
   void ask_for_news();
   Domains handed_to_the_dead() const;

@@ -362,7 +362,7 @@ void Peer::beat_until_leaving(const std::shared_ptr<Tenure>& tenure, Heartbeat& 
       if (!in_service) next_beat = std::min(next_beat, noticed);
     }
     // A holder that a beat pushed off a crowded core would stay off it for a whole slice.
-    const auto wait = [&] { wake_keeper_.wait(ticket, next_beat); };
+    const auto wait = [&] { heartbeat.wait_until(ticket, next_beat); };
     member.yield_policy.crowded() ? platform_.wait_politely(wait) : wait();
   }
   // It beats on while those end, since on `direct` even a peer that is closing is killed for its silence.

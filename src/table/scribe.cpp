@@ -9,6 +9,7 @@ namespace fablock::detail {
 namespace {
 
 constexpr std::chrono::milliseconds kBetweenWrites{250};
+constexpr std::chrono::seconds kBetweenWritesInACrowd{4};
 
 }  // namespace
 
@@ -24,7 +25,7 @@ Scribe::~Scribe() {
 void Scribe::look(Assistant& assistant) {
   const Time now = member_.platform.now();
   if (now < next_look_) return;
-  next_look_ = now + kBetweenWrites * member_.crowd_factor();
+  next_look_ = now + (member_.in_a_crowd() ? kBetweenWritesInACrowd : kBetweenWrites);
   std::ignore = attempt([&] {
     const Tally::Counts counts = tally_.read();
     if (std::exchange(seen_, counts) == counts) return;

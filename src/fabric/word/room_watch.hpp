@@ -38,13 +38,13 @@ class RoomWatch {
  public:
   explicit RoomWatch(Remote& remote) : remote_(remote), asked_(remote.stripes()) {}
 
-  // It waits for no answer. `links` has one for each stripe. If they have other questions queued, it is due.
-  void ask_if_due(std::span<const std::unique_ptr<StripeLink>> links, bool has_company);
+  // It waits for no answer. `links` has one for each stripe. `pause` counts from the last questions.
+  void ask_if_due(std::span<const std::unique_ptr<StripeLink>> links, Duration pause);
 
  private:
   Remote& remote_;
   std::mutex mutex_;
-  Time due_ = Time::min();
+  Time asked_at_ = Time::min();
   std::vector<RequestTicket> asked_;
 };
 

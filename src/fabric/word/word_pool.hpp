@@ -28,6 +28,7 @@ class WordPool : public Pool {
   Costs costs() const override;
   Time recovered_at() const override { return remote_.recovered_at(); }
   void note_crowd(int factor) override { remote_.note_crowd(factor); }
+  void note_quiet(bool quiet) override { quiet_ = quiet; }
   std::uint64_t start_name() const override { return remote_.start_name(); }
   bool shares_servers_with(const WordPool& other) const { return remote_.shares_servers_with(other.remote_); }
   bool silent_for(std::uint32_t stripe, Duration length) const override {
@@ -76,7 +77,7 @@ class WordPool : public Pool {
   };
 
   struct Inquiry {
-    Time next = Time::min();
+    Time last = Time::min();
     std::vector<RequestTicket> asked;  // For each stripe but 0.
   };
 
@@ -107,7 +108,7 @@ class WordPool : public Pool {
   bool start_revoking(Seat seat, const Revocation& revocation);
   void continue_revoking(Seat seat, const Revocation& revocation);
   void ask_routine_questions(Seat seat);
-  Revocation inquire(Seat seat, bool& has_queued);
+  Revocation inquire(Seat seat, Duration pause, bool& has_queued);
 
   Platform& platform_;
   const std::unique_ptr<SavedPositions> saved_;
@@ -117,6 +118,7 @@ class WordPool : public Pool {
   PoolSpec spec_;
   RegionId region_;
   std::atomic<bool> first_use_due_ = false;
+  std::atomic<bool> quiet_ = false;
   std::vector<std::atomic<Life>> revoked_;
   std::mutex mutex_;
   std::map<Seat, Revoking> revoking_;
