@@ -182,8 +182,7 @@ class Column {
   // fail with Errc::invalid_argument. docs/leaders.md is the manual.
   Column under(const Guard& guard) const;
   // The same column, for work that relies on no lock. Its changes are not bound to the guards that this
-  // process has open, so they go on while one of those is dead, and its rows can be offered. A tie still
-  // holds.
+  // process has open, so they go on while one of those is dead. A tie still holds.
   Column independent() const;
 
   // Waits until the row is committed, under this peer's grant or by the column's holder. At the deadline the

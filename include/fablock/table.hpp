@@ -199,8 +199,7 @@ class Domain {
   // The same inside a StopScope, so a stop ends the wait with Errc::cancelled.
   Result<Guard> lock(std::stop_token stop, Deadline deadline = Deadline::never()) const;
   // Takes the domain if it is free or its holder is revoked. Otherwise fails with Errc::busy, as it also
-  // does while this peer is rejoining or a word server is silent. Through a word server it gives a peer that
-  // only serves offers up to 32 round trips to leave.
+  // does while this peer is rejoining or a word server is silent.
   Result<Guard> try_lock() const;
 
   // Takes the lock, and makes the domain at least `size` bytes, wholly or not at all. Its bytes, rows,

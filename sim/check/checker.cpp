@@ -78,8 +78,7 @@ void Checker::visited(const Party& party, DomainIndex index, detail::Manner mann
   if (looked && missed >= detail::kGrantsPastALook)
     fail(fmt::format("{} only looked at domain {} again, after {} grants had passed it", party, index,
                      missed));
-  const bool got_on =
-      !looked || visit.grant || (visit.record && (visit.record->serving() || visit.record->delegated()));
+  const bool got_on = !looked || visit.grant || (visit.record && visit.record->delegated());
   missed = got_on ? 0 : missed + (visit.record ? visit.passed : 0);
 }
 

@@ -53,8 +53,6 @@ class ReportingLock final : public DomainLock {
   }
 
   bool resumes_release() const override { return lock_->resumes_release(); }
-  bool can_serve() const override { return lock_->can_serve(); }
-  void serve() override { lock_->serve(); }
   void request_bell() override { lock_->request_bell(); }
   bool wanted() override { return lock_->wanted(); }
   std::optional<Duration> at_rest() const override { return lock_->at_rest(); }

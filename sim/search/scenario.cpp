@@ -43,7 +43,7 @@ const std::vector<Scenario>& step_scenarios() {
       {"drop_by", {seated({&C::die_and_drop_by}, {&C::keep_all})}, 8},
       {"damage", {seated({&C::idle}), seated({&C::die}, {&C::keep, &C::damage})}},
       {"append", {seated({&C::append, &C::append}), seated({&C::append}), seated({&C::read_unlocked})}, 1, 1},
-      // A peer that has met a holder serves the others.
+      // Appends and submits meet a holder.
       {"serve",
        {seated({&C::append, &C::append}), seated({&C::linger, &C::submit, &C::submit, &C::collect}),
         seated({&C::hold_column, &C::append})},

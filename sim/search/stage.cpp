@@ -253,7 +253,6 @@ void Stage::calm_down() {
   checker.disturbed_until(world.now());
   checker.await_reclaim();
   // A call that timed out may have left its locks for the library's own thread to give back.
-  // And over a slow network an idle holder stays for offers, for many round trips.
   if (!world.run_until([&] { return !checker.anyone_inside(); }, at_least_round_trips(kReclaimLimit, 600))) {
     checker.fail("a live peer still holds a domain that no caller has");
   }

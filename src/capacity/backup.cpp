@@ -41,11 +41,6 @@ constexpr const char* kChangingCatalogue = "the catalogue keeps changing";
 constexpr const char* kColumnLetGo = "an office keeps letting go of columns";
 constexpr const char* kRestlessSteward = "a steward does not rest";
 
-// One that serves offers gives way to a waiter, unless it has stopped.
-bool is_same_hold(const Record& earlier, const Record& now) {
-  return earlier.holder_epoch() == now.holder_epoch() && (!now.serving() || earlier.cargo == now.cargo);
-}
-
 class Backup {
  public:
   Backup(Platform& platform, Pool& pool, const Layout& layout, Pool& target, Time deadline,
@@ -119,7 +114,7 @@ class Backup {
     long_held_.clear();
     for (const DomainEntry& entry : entries_) {
       const Record& record = copier_.record(entry.index);
-      if (!record.owned || record.serving() || record.delegated()) continue;
+      if (!record.owned || record.delegated()) continue;
       if (!earlier.contains(entry.index) || earlier.at(entry.index) != record.epoch)
         return held_by_another(entry);
       long_held_.insert(entry.index);
@@ -278,7 +273,8 @@ class Backup {
       }
       const Record record = read_record(member.fabric, layout_, entry.index);
       if (record.delegated()) return holder.reset();
-      holder = is_same_hold(holder.value_or(record), record) ? std::optional(record) : std::nullopt;
+      const bool is_same_hold = holder.value_or(record).holder_epoch() == record.holder_epoch();
+      holder = is_same_hold ? std::optional(record) : std::nullopt;
     };
     for_each(those([&](const DomainEntry& one) { return !delegated.has(one); }), try_lock);
     patience = long_hold_ / 32;  // A free lock may need a repair first, for which a mere try has no time.

@@ -10,7 +10,7 @@
 #include "fabric/job_line.hpp"
 #include "inspect/seats.hpp"
 #include "lock/office/drain.hpp"
-#include "offer/drain.hpp"
+#include "offer/holders.hpp"
 #include "platform/fail.hpp"
 #include "platform/job_inquiry.hpp"
 #include "platform/system.hpp"
@@ -51,11 +51,12 @@ class Committers {
   std::string of(const SeatView& seat) {
     if (!seat.state.needs_sweep()) return {};
     const std::uint32_t version = version_of(read_header(*fabric_, region_.pool->spec()).format);
-    if (version == 1) return {};  // It has no mailboxes.
     const EndedLives lives{seat.seat, seat.state.swept, last_ended(seat.state.revoked)};
-    if (const std::optional<Seat> holder =
-            holder_of_offers(*region_.pool, *fabric_, region_.layout, lives.seat, lives.swept, lives.revoked))
-      return text("the peer in seat ", *holder);
+    const bool had_offers = version >= 2 && version <= 5;
+    const std::optional<Seat> holder = had_offers ? holder_of_offers(*region_.pool, *fabric_, region_.layout,
+                                                                     lives.seat, lives.swept, lives.revoked)
+                                                  : std::nullopt;
+    if (holder) return text("the peer in seat ", *holder);
     return version < 4 || offices_.is_final(lives) ? "" : "a steward";
   }
 

@@ -11,7 +11,7 @@
 #pragma once
 
 #include "column/frame.hpp"
-#include "offer/parcel.hpp"
+#include "column/packed_rows.hpp"
 
 namespace fablock::detail {
 

@@ -11,7 +11,6 @@
 #include "inspect/report.hpp"
 #include "lock/census.hpp"
 #include "membership/check.hpp"
-#include "offer/drain.hpp"
 #include "platform/fail.hpp"
 #include "reclaim/baton.hpp"
 
@@ -33,12 +32,6 @@ class Checker {
     for (const std::string& fault : check_seats(fabric_, *region_.pool, layout_)) add("seat", {}, fault);
     if (baton_is_damaged(fabric_, layout_)) add("seat", {}, "the line that says who sweeps is damaged");
     for (const std::string& fault : check_catalogue(fabric_, layout_)) add("catalogue", {}, fault);
-    // If it is not known where they are, that has been named.
-    const Result<> looked = attempt([&] {
-      for (const std::string& fault : check_mailboxes(*region_.pool, fabric_, layout_))
-        add("seat", {}, fault);
-    });
-    if (!looked.is(Errc::corrupt)) looked.value();
     for (const std::string& fault : check_offices(region_)) add("office", {}, fault);
     list();
     check_extents();

@@ -22,7 +22,7 @@ Holds read_holds(const Region& region) {
     for (const DomainEntry& entry : std::span(entries).subspan(first, count)) indices.push_back(entry.index);
     for (const Census& census : take_census(*region.fabric, region.layout, indices, present, swept)) {
       const DomainEntry& entry = entries[first++];
-      if (!census.holders.empty() && !census.record.delegated() && !census.record.serving())
+      if (!census.holders.empty() && !census.record.delegated())
         holds.emplace(entry.name, census.record.holder_epoch());
     }
   }

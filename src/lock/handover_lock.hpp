@@ -22,8 +22,6 @@ class HandoverLock final : public DomainLock {
 
   void commit(Cargo cargo) override;
   void post_commit(Cargo cargo) override;
-  bool can_serve() const override { return true; }
-  void serve() override { hold_.serving = true; }
   void request_bell() override { view_.request_bell(); }
   bool wanted() override;
   std::optional<Duration> at_rest() const override { return view_.at_rest(); }
@@ -51,11 +49,9 @@ class HandoverLock final : public DomainLock {
     Seat turns_end = 0;       // The slots after this seat's, up to here, came with the last look.
     Epoch hurried = 0;        // The last epoch after the office's for which it has skipped its patience.
     AskingPace asking{};
-    bool keeps_its_place = false;  // It does not leave the queue for a holder that serves.
   };
   struct Tenancy {
     Time since{};
-    bool serving = false;
     bool released = false;
   };
   // It outlasts a call, so that a caller that comes often and briefly repairs too.
@@ -83,9 +79,6 @@ class HandoverLock final : public DomainLock {
   bool say_outside(bool outside);
   void step_outside();
   bool stays_outside() const;
-  bool served_by_the_living();
-  bool rows_are_taken();
-  void note_long_hold(Epoch ended);
   bool leave_queue();
   bool ask_office(const Call& call);
   bool needs_repair(Manner manner);

@@ -61,8 +61,6 @@ class Hold {
   // See DomainLock. If the Fabric::complete() after a posted write fails, the life must end.
   void post_commit(Cargo cargo);
   void post_release(const Grant& outcome);
-  bool can_serve() const { return local_->lock->can_serve(); }
-  void serve() { local_->lock->serve(); }
   void request_bell() { local_->lock->request_bell(); }
   bool wanted();
   // Whether a thread of this peer waits for the domain.

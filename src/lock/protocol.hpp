@@ -23,8 +23,7 @@ struct Grant {
 // A visitor that only looks goes away once this many grants have passed it.
 inline constexpr Epoch kGrantsPastALook = 4;
 
-// How a caller asks for a domain. All but `wait` return as soon as a live holder is seen to be serving, or
-// the record to be delegated.
+// How a caller asks for a domain. All but `wait` return as soon as the record is seen to be delegated.
 enum class Manner {
   wait,   // As DomainLock::acquire().
   queue,  // It announces itself, and so has the bound on bypasses.
@@ -89,11 +88,8 @@ class DomainLock {
   virtual void post_commit(Cargo cargo) { commit(cargo); }
   virtual void post_release(const Grant& outcome) { release(outcome); }
 
-  // For a caller that would rather offer its rows than wait.
+  // For a caller that has rows, which an office might take instead.
   virtual Visit visit(const Call& call) { return {.grant = acquire(call.deadline)}; }
-  virtual bool can_serve() const { return false; }
-  // From the next commit on, the record says that this hold is serving. Only its end takes that back.
-  virtual void serve() {}
   // Whether another peer may be waiting. Each call needs request_bell() and a fence before it. It reads a few
   // slots at a time, so a waiter that is not running may take several calls to find.
   virtual void request_bell() {}

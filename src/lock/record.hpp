@@ -37,7 +37,7 @@ struct Record {
   Seat seat = 0;        // The owner, or the last owner.
   Request request = 0;  // The owner's.
   bool dirty = false;
-  bool biased = false;  // Read it through favours() and serving().
+  bool biased = false;  // Read it through favours(). Up to format 5, an owner set it while it served offers.
   Seat cursor = 0;      // The next seat whose slot a releaser looks at. 0 between rounds.
   Cargo cargo{};
 
@@ -45,8 +45,6 @@ struct Record {
   Epoch holder_epoch() const { return owned ? epoch : epoch + 1; }
   // Free, and `seat` may come back without the splitter.
   bool favours() const { return !owned && biased; }
-  // The owner takes other peers' offers.
-  bool serving() const { return owned && biased; }
   // The owner is the column's office, whoever holds that. `seat` means nothing.
   bool delegated() const { return owned && request == kOfficesRequest; }
   // Free, and the last owner was the office. Its door may open late, or never: see office/column_move.hpp.

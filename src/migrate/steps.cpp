@@ -30,6 +30,7 @@ constexpr auto kConversions = std::to_array<Conversion>({
     {3, furnish_offices, true, true},
     {4, post_no_foreign_jumps},
     {5, post_missing_deeds, true},
+    {5, wipe_offered_rows, true},
 });
 
 }  // namespace

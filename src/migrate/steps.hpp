@@ -24,6 +24,8 @@ void settle_office_spaces(Fabric& fabric, const Layout& layout);
 void find_room_for_offices(Fabric& fabric, const Layout& layout);
 void furnish_offices(Fabric& fabric, const Layout& layout);
 void complete_rulings(Fabric& fabric, const Layout& layout);
+// From version 5.
+void wipe_offered_rows(Fabric& fabric, const Layout& layout);
 // To add a step, declare it here and name it in the list of steps.cpp.
 
 // Before a restore, the catalogue may not know of every domain, and so not which space is free or whose

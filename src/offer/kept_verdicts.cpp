@@ -29,17 +29,7 @@ class Log {
   std::uint64_t capacity() const { return capacity_; }
 
   std::optional<std::uint64_t> read_count(Fabric& fabric) const {
-    const Line line = read_line(fabric, start_);
-    fabric.secure(start_);
-    return count_word().get(line);
-  }
-  void write_count(Fabric& fabric, std::uint64_t count) const {
-    write_word(fabric, start_, count_word().encode(count));
-  }
-
-  void post(Fabric& fabric, KeptLine line) const {
-    line.checksum = checksum(line);
-    post_line(fabric, address(line.number), std::bit_cast<Line>(line));
+    return count_word().get(read_line(fabric, start_));
   }
   void request(Fabric& fabric, std::uint64_t number) const { request_line(fabric, address(number)); }
   std::optional<KeptLine> load(Fabric& fabric, std::uint64_t number) const {
@@ -62,7 +52,7 @@ class Log {
   std::uint64_t capacity_;
 };
 
-// One mailbox's, in the order of their slots. The ruling is read first, since it is written last.
+// One mailbox's, in the order of their slots.
 struct Slots {
   Slots(const MailboxMap& map, Seat holder, Seat sender, bool ruled)
       : address(map.verdicts(holder) + map.verdict_index(sender, 0) * kWordBytes),
@@ -82,39 +72,6 @@ struct Slots {
   std::vector<VerdictWords> verdicts;
   bool ruled;
 };
-
-// At most so many parcels lie in that head. A number that is newer than the head errs on the high side,
-// unless it is a later life's, which has made its own copies.
-std::size_t most_parcels(Fabric& fabric, const MailboxMap& map, Seat holder, Seat sender, const Head& head) {
-  const std::size_t bytes = (head.end + map.ring_bytes() - head.base) % map.ring_bytes();
-  const std::size_t most = std::min<std::size_t>(bytes / parcel_bytes(map, sizeof(RowSize)), map.window());
-  if (most <= 1 || !map.has_next_numbers()) return most;
-  const Address at = map.next_number(holder, sender);
-  std::uint64_t word = 0;
-  read_words(fabric, at, {&word, 1});
-  const std::optional<Life> next = map.decode_life(at, word);
-  return next ? std::min<std::size_t>(static_cast<std::uint16_t>(*next - head.base_number), most) : most;
-}
-
-// The last head shows every parcel that was undecided when it was written. If it cannot be read, any may be.
-// False if one of their verdicts is missing.
-bool add_undecided(Fabric& fabric, const MailboxMap& map, Seat holder, Seat sender,
-                   std::vector<VerdictWords>& into, bool& any_ruled) {
-  request_ruling(fabric, map, holder);
-  fabric.fence();
-  Slots slots(map, holder, sender, load_ruling(fabric, map, holder));
-  any_ruled |= slots.ruled;
-  const Address at = map.head(holder, sender);
-  std::uint64_t word = 0;
-  slots.request(fabric);
-  read_words(fabric, at, {&word, 1});
-  slots.load(fabric);
-  const std::optional<Head> head = Head::decode(map, at, word);
-  const std::size_t count = head ? most_parcels(fabric, map, holder, sender, *head) : map.window();
-  bool whole = true;
-  for (std::size_t i = 0; i < count; ++i) whole &= slots.add(head.value_or(Head{}).base_number + i, into);
-  return whole;
-}
 
 // False if one is missing. A seat rules its slots before anybody opens a mailbox to it.
 bool add_slots(Fabric& fabric, const MailboxMap& map, Seat sender, std::vector<VerdictWords>& into) {
@@ -159,49 +116,8 @@ bool add_kept(Fabric& fabric, const MailboxMap& map, const Trail& trail, std::ve
 
 }  // namespace
 
-KeptVerdicts::KeptVerdicts(Member& member, const MailboxMap& map) : member_(member), map_(map) {
-  const std::optional<std::uint64_t> count = Log(map, member.seat).read_count(member.fabric);
-  if (count) count_ = *count;
-  if (!count) write_count(member.platform.random());
-}
-
-void KeptVerdicts::check_openings() {
-  if (!read_ever_set(member_.fabric, map_, map_.openings(member_.seat))) leave_a_gap();
-}
-
-void KeptVerdicts::keep(std::span<const VerdictWords> verdicts) {
-  if (verdicts.empty()) return;
-  const Log log(map_, member_.seat);
-  std::uint64_t count = count_;
-  while (!verdicts.empty()) {
-    KeptLine line{.number = count++ & kCountMask};
-    const auto some = verdicts.first(std::min(verdicts.size(), line.verdicts.size()));
-    std::ranges::copy(some, line.verdicts.begin());
-    log.post(member_.fabric, line);
-    verdicts = verdicts.subspan(some.size());
-  }
-  member_.fabric.fence();
-  write_count(count);
-  member_.platform.mark("offer.verdicts_kept", member_.seat);
-}
-
-void KeptVerdicts::inherit(Seat holder) {
-  std::vector<VerdictWords> verdicts;
-  bool whole = true, ruled = false;
-  for (const MailboxMap& each : {map_, map_.of_other_back_end()})
-    whole &= add_undecided(member_.fabric, each, holder, member_.seat, verdicts, ruled);
-  if (!whole || !ruled) leave_a_gap();
-  keep(verdicts);
-}
-
-void KeptVerdicts::write_count(std::uint64_t count) {
-  Log(map_, member_.seat).write_count(member_.fabric, count);
-  member_.fabric.complete();
-  count_ = count & kCountMask;
-}
-
-// A verdict reaches the log before it leaves its slot, so looking in this order cannot miss it. Among so
-// many, a word may pass its check by chance, but hardly with a position that is in range too.
+// A verdict reached the log before it left its slot. Among so many, a word may pass its check by chance, but
+// hardly with a position that is in range too.
 Verdict find_verdict(Fabric& fabric, const MailboxMap& map, const Trail& trail, OfferName name,
                      std::uint64_t floor, std::uint64_t end) {
   std::vector<VerdictWords> verdicts;

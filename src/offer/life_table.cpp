@@ -7,8 +7,6 @@
 namespace fablock::detail {
 namespace {
 
-constexpr Life kCleared = kRetiredLife - 1;  // No sender has that life.
-
 bool load_anchor(Fabric& fabric, const MailboxMap& map, Address table) {
   return map.decode_life(map.anchor(table), load_word(fabric, map.anchor(table))).has_value();
 }
@@ -19,28 +17,11 @@ Lives load_lives(Fabric& fabric, const MailboxMap& map, Address table) {
   Lives lives;
   for (Address at = table; const std::uint64_t word : words)
     lives.push_back(map.decode_life(std::exchange(at, at + kWordBytes), word));
-  std::ranges::replace(lives, std::optional(kCleared), Life{0});
+  std::ranges::replace(lives, std::optional(kClearedLife), Life{0});
   return lives;
 }
 
 }  // namespace
-
-LifeTable::LifeTable(Fabric& fabric, const MailboxMap& map, Address address, Life if_damaged)
-    : map_(map), words_(fabric, address, map.seats(), map.granule()) {
-  fabric.invalidate(address, map.anchor(address) + kLineBytes - address);
-  fabric.fence();
-  const bool anchored = load_anchor(fabric, map, address);
-  found_ = load_lives(fabric, map, address);
-  for (Seat seat = 0; seat < map.seats(); ++seat) {
-    if (!found_[seat]) store(seat, anchored ? if_damaged : 0);
-  }
-  if (!anchored) std::ranges::replace(found_, std::optional<Life>(), Life{0});
-  post();
-  fabric.fence();
-  if (!anchored) write_word(fabric, map.anchor(address), map.encode_life(map.anchor(address), 0));
-}
-
-void LifeTable::set(Seat seat, Life life) { store(seat, life != 0 ? life : kCleared); }
 
 std::optional<std::vector<bool>> read_ever_set(Fabric& fabric, const MailboxMap& map, Address table) {
   std::vector<std::uint64_t> words(map.seats());
@@ -78,7 +59,7 @@ void count_as_set(Fabric& fabric, const MailboxMap& map, Address table, std::spa
   WordTable words(fabric, table, map.seats(), kLineBytes);
   for (const Seat seat : seats) {
     const Address at = words.address_of(seat);
-    if (words.get(seat) == map.encode_life(at, 0)) words.set(seat, map.encode_life(at, kCleared));
+    if (words.get(seat) == map.encode_life(at, 0)) words.set(seat, map.encode_life(at, kClearedLife));
   }
   words.post();
 }

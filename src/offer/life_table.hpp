@@ -10,29 +10,11 @@
 
 namespace fablock::detail {
 
+// A word that was set to 0 holds this, so that it differs from one that never was. No sender has that life.
+inline constexpr Life kClearedLife = kRetiredLife - 1;
+
 // For each seat. A life is empty where its word is damaged.
 using Lives = std::vector<std::optional<Life>>;
-
-// The side of the seat that writes it.
-class LifeTable {
- public:
-  // It reads the table, completes it if it is new, and replaces any damaged word by `if_damaged`.
-  LifeTable(Fabric& fabric, const MailboxMap& map, Address address, Life if_damaged);
-
-  // What it read.
-  const Lives& found() const { return found_; }
-  // A 0 that is set differs, to read_ever_set(), from the one that the table began with.
-  void set(Seat seat, Life life);
-  // Starts the writes of what has been set. A fence finishes them.
-  void post() { words_.post(); }
-
- private:
-  void store(Seat seat, Life life) { words_.set(seat, map_.encode_life(words_.address_of(seat), life)); }
-
-  MailboxMap map_;
-  WordTable words_;
-  Lives found_;
-};
 
 struct TablePlace {
   const MailboxMap* map;

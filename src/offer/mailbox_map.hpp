@@ -1,7 +1,8 @@
-// Where one stripe's mailboxes lie. There is one from each seat to each other, and it serves every column of
-// the stripe that the receiver holds. docs/submit.md has the protocol.
+// Up to format 5 a peer could *offer* rows to a column's holder, through a mailbox from each seat to each
+// other. Nobody writes these any more. This folder reads what they hold, so that the tokens of those offers
+// settle.
 //
-// Invariants:
+// What their writers kept to:
 //   O1  A parcel dies with the hold that it names. No other hold commits it.
 //   O2  A holder takes a sender's parcels in order, and none twice. If it cannot take one for a hold that
 //       stands, it ends that hold.
@@ -46,10 +47,6 @@ class MailboxMap {
   // The sender writes these. An opening is the life that may have parcels undecided, or 0.
   Address openings(Seat sender) const { return start_ + 2 * table_bytes_ * sender; }
   Address head(Seat holder, Seat sender) const { return heads(holder) + Address{sender} * granule(); }
-  // The next parcel's number, encoded as a life, is written before the head. Only where a head is a word is
-  // there room for it.
-  bool has_next_numbers() const { return granule_ < kLineBytes; }
-  Address next_number(Seat holder, Seat sender) const { return head(holder, seats_ + sender); }
   Address ring(Seat holder, Seat sender) const {
     return rings_ + (Address{sender} * seats_ + holder) * ring_bytes_;
   }
@@ -67,14 +64,6 @@ class MailboxMap {
   Address anchor(Address table) const { return table + table_bytes_ - kLineBytes; }
   std::uint64_t encode_life(Address at, Life life) const;
   std::optional<Life> decode_life(Address at, std::uint64_t word) const;
-
-  // Calls `visit(address, offset, size)` for `size` bytes of a ring from `from` on: twice if they wrap.
-  template <class Visit>
-  void for_each_piece(Address ring, std::uint32_t from, std::size_t size, Visit&& visit) const {
-    const std::size_t before_the_end = std::min<std::size_t>(size, ring_bytes_ - from);
-    visit(ring + from, 0, before_the_end);
-    if (before_the_end < size) visit(ring, before_the_end, size - before_the_end);
-  }
 
  private:
   // An answer takes microseconds, and one verdict for each sender keeps them all in a few lines.

@@ -1,7 +1,7 @@
 #include "offer/ruling.hpp"
 
 #include "fabric/access.hpp"
-#include "offer/life_table.hpp"
+#include "offer/word_table.hpp"
 
 namespace fablock::detail {
 namespace {
@@ -17,12 +17,6 @@ std::uint64_t ruled(const MailboxMap& map, Seat holder) {
 }  // namespace
 
 VerdictWords no_verdict() { return {encode_intent(0, 0), encode_seal(0)}; }
-
-void rule_slots(Fabric& fabric, const MailboxMap& map, Seat holder) {
-  if (read_line(fabric, line_of(map, holder))[kRulingWord] == ruled(map, holder)) return;
-  const std::vector<bool> opened = read_ever_opened_to(fabric, map, holder);
-  rule_unused_slots(fabric, map, holder, [&](const MailboxMap&, Seat sender) { return opened[sender]; });
-}
 
 void rule_unused_slots(Fabric& fabric, const MailboxMap& map, Seat holder, const WasUsed& was_used) {
   const VerdictWords none = no_verdict();

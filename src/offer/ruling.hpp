@@ -1,21 +1,19 @@
-// Before a seat first serves, it *rules* its verdicts' slots, for both back ends: it fills each with the
-// verdict of no parcel, and then says so beside the anchor of its farewells. Nobody opens a mailbox to it
+// Before a seat first served, it *ruled* its verdicts' slots, for both back ends: it filled each with the
+// verdict of no parcel, and then said so beside the anchor of its farewells. Nobody opened a mailbox to it
 // before that. So the ruling and the sender's opening each show that a blank word there is damage (O3).
 #pragma once
 
 #include <functional>
 
-#include "offer/parcel.hpp"
+#include "offer/verdict.hpp"
 
 namespace fablock::detail {
 
 VerdictWords no_verdict();
 inline bool has_blank(const VerdictWords& words) { return words[0] == 0 || words[1] == 0; }
 
-// Returns once the slots are ruled. It keeps the verdicts that are there, and the blanks of a mailbox that
-// has ever been open, which can only be wiped verdicts.
-void rule_slots(Fabric& fabric, const MailboxMap& map, Seat holder);
-// The same, for slots that have no ruling, if the caller knows better which mailboxes have been used.
+// For a migration. It keeps the verdicts that are there, and the blanks of a mailbox that has been used,
+// which can only be wiped verdicts.
 using WasUsed = std::function<bool(const MailboxMap& back_end, Seat sender)>;
 void rule_unused_slots(Fabric& fabric, const MailboxMap& map, Seat holder, const WasUsed& was_used);
 

@@ -4,9 +4,10 @@
 // is decided from them. A parcel proves itself, and the sender writes the same bytes until it has a seal.
 #pragma once
 
+#include "column/packed_rows.hpp"
 #include "lock/office/seal.hpp"
+#include "lock/record.hpp"
 #include "offer/name.hpp"
-#include "offer/parcel.hpp"
 
 namespace fablock::detail {
 

@@ -51,7 +51,6 @@ class SubmitContext {
   QueueMutex mutex{platform};
   Demand demand;
   AppendCounts counts;                            // The mutex guards it.
-  std::atomic<bool> lock_can_serve{true};         // Not so under a lock that knows nothing of offers.
   std::atomic<std::uint32_t> threads_serving{0};  // Offices, on memory.
   std::atomic<std::uint32_t> visits{0};           // Those that have a task, or wait for one.
   TaskSet tasks{platform};

@@ -5,9 +5,9 @@
 #include <list>
 
 #include "column/owner.hpp"
+#include "column/packed_rows.hpp"
 #include "column/tied_call.hpp"
 #include "fablock/submit.hpp"
-#include "offer/parcel.hpp"
 #include "packed/packer.hpp"
 #include "platform/prefetch.hpp"
 #include "submit/losses.hpp"
@@ -69,8 +69,6 @@ struct Job : CallRecord {
     Fate found = Fate::open;
     return fate.compare_exchange_strong(found, wanted);
   }
-  // To a peer that serves its column. Only a steward takes one that is bound to a guard.
-  bool may_offer_to_peer() const { return may_offer && !fence.has_guards(); }
   bool joint() const { return !other_parts.empty(); }
   template <class Visit>
   void for_each_part(Visit&& visit) const {

@@ -3,12 +3,26 @@
 #include "catalogue/rebuild.hpp"
 #include "fabric/access.hpp"
 #include "fabric/locate.hpp"
-#include "offer/drain.hpp"
+#include "lock/office/drain.hpp"
 #include "reclaim/baton.hpp"
 #include "region/header.hpp"
 #include "table/open_domain.hpp"
 
 namespace fablock::detail {
+namespace {
+
+// For whoever would mark the seat's lives up to `life` as swept. False if a steward may still commit for
+// them.
+bool drain_offices(Member& member, Seat seat, Life life) {
+  const Life swept = member.roster.state(seat).swept;
+  const bool is_leaving = seat == member.seat && life == member.life;
+  const EndedLives ended{seat, swept, is_leaving ? swept : life};
+  if (!member.office_drain->finish(ended, life)) return false;  // [sweep-drains]
+  member.fabric.fence();
+  return true;
+}
+
+}  // namespace
 
 Layout plan_layout(Platform& platform, const FormatOptions& options, const Protocol& protocol) {
   constexpr std::chrono::milliseconds kTooLong = std::chrono::years(100);  // Any more would overflow.
@@ -46,7 +60,7 @@ void format_table(Pool& pool, const Layout& layout, const Protocol& protocol, co
 Table open_table(Platform& platform, std::shared_ptr<Pool> pool, const Protocol& protocol,
                  const OpenOptions& options) {
   refuse_copy(*pool);  // A joiner that finds no seat ends the jobs of those who are silent in it.
-  return Access::table(Peer::join(platform, std::move(pool), protocol, options, drain_and_erase));
+  return Access::table(Peer::join(platform, std::move(pool), protocol, options, drain_offices));
 }
 
 Table open_table(Platform& platform, const std::string& region, OpenOptions options) {

@@ -4,7 +4,7 @@
 // F1  A change that is bound to a guard of its own peer is written, or sent to a steward, only in that
 // guard's
 //     life. After a revocation the guard's domain is reclaimed only once it has landed or never can: see
-//     lock/office/drain.hpp. It is never offered to another peer.
+//     lock/office/drain.hpp.
 // F2  A change that takes its own locks, and is bound to no guard of its own peer, takes them in the life of
 //     the other Table's guard. Every other Table's life is also asked while the change's domain is held. If
 //     it still has access, no successor has begun, and whatever one does to that domain comes after the

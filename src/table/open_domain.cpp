@@ -42,8 +42,6 @@ bool Holding::acquire(Time deadline) { return visit({.deadline = deadline}).gran
 Visit Holding::visit(const Call& call) {
   for (;;) {
     Visit visit = visit_unless_deleted(call);
-    if (visit.grant || visit.record)
-      seen_served.store(visit.record && visit.record->serving(), std::memory_order_relaxed);
     kept_by_office.store(visit.kept_by_office, std::memory_order_relaxed);
     if (!visit.grant || keep(Hold(local_, *visit.grant), call.deadline)) return visit;
     visit.grant.reset();
@@ -367,16 +365,12 @@ std::shared_ptr<Holding> OpenDomain::bound() {
   return holding_;
 }
 
-// On memory it stays for microseconds.
 Duration OpenDomain::time_to_make_way() {
   using namespace std::chrono_literals;
   const std::shared_ptr<Holding> holding = bound();
-  const Costs costs = peer_->pool().costs();
+  if (!holding || !holding->kept_by_office) return {};
   // That is enough to revoke a steward that has died, and to stand in for it.
-  if (holding && holding->kept_by_office)
-    return kLongestStewardGrace + std::clamp<Duration>(64 * costs.access, 280ms, 1s);
-  if (!holding || !holding->seen_served || !costs.network) return {};
-  return std::clamp<Duration>(32 * costs.access, 50ms, 1s);
+  return kLongestStewardGrace + std::clamp<Duration>(64 * peer_->pool().costs().access, 280ms, 1s);
 }
 
 std::string OpenDomain::not_granted() {

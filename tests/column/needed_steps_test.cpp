@@ -6,9 +6,7 @@
 #include "column/frame.hpp"
 #include "column/ring_copy.hpp"
 #include "fablock/raw.hpp"
-#include "offer/kept_verdicts.hpp"
-#include "offer/outbox.hpp"
-#include "tests/submit/serving.hpp"
+#include "tests/submit/table_of_four.hpp"
 
 namespace fablock::test {
 namespace {
@@ -22,7 +20,7 @@ const Bytes kRow = bytes("row");
 
 class NeededColumnStep : public testing::Test, public Scene {
  protected:
-  NeededColumnStep() : Scene(1, table_with_offers()) {}
+  NeededColumnStep() : Scene(1, table_of_four()) {}
 
   const detail::Layout& layout = world.layout();
   Fabric& memory = world.memory();
@@ -169,7 +167,6 @@ class NeededColumnStepBesideANeighbour : public NeededColumnStep {
   detail::Member member{process.platform(), *pool, layout, pool->attach(seat, 1), seat, 1};
   const std::unique_ptr<Fabric> neighbour = world.start_process(kHost).pool()->attach(seat, 1);
   const Ring ring{member.fabric, layout, domain};
-  const detail::MailboxMap map{layout, detail::offer_space(memory, layout, 0), {}};
 };
 
 TEST_F(NeededColumnStepBesideANeighbour, SecuresATail) {
@@ -193,25 +190,6 @@ TEST_F(NeededColumnStepBesideANeighbour, SecuresWhatDecidesAProposedTruncation) 
 
 TEST_F(NeededColumnStepBesideANeighbour, SecuresThePlaceOfTheRedoAreas) {
   expect_secured(offers_line(layout, 0), [&] { reserved_on(member.fabric, layout, 0); });
-}
-
-TEST_F(NeededColumnStepBesideANeighbour, SecuresTheCountThatATokenCarries) {
-  const detail::KeptVerdicts first(member, map);
-  expect_secured(map.ring(seat, seat), [&] { const detail::KeptVerdicts next(member, map); });
-}
-
-TEST_F(NeededColumnStepBesideANeighbour, SecuresTheVerdictsThatANewMailboxStartsFrom) {
-  const detail::Seat holder = peer.process.identity().seat;
-  const Address verdict = map.verdicts(holder) + map.verdict_index(seat, 0) * detail::kWordBytes;
-  expect_secured(verdict - verdict % detail::kLineBytes,
-                 [&] { detail::Outbox(map, holder, seat, 1).load_verdicts(member.fabric); });
-}
-
-TEST_F(NeededColumnStepBesideANeighbour, GivesNoTokenACountThatARevocationKeptFromLanding) {
-  detail::KeptVerdicts kept(member, map);
-  process.revoke();
-  world.run_for(1ms);
-  EXPECT_TRUE(detail::attempt([&] { kept.leave_a_gap(); }).is(Errc::revoked));
 }
 
 }  // namespace

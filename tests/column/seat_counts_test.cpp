@@ -1,7 +1,7 @@
 // The counts that a seat keeps for operators.
 #include "table/seat_counts.hpp"
 
-#include "tests/submit/serving.hpp"
+#include "tests/submit/table_of_four.hpp"
 
 namespace fablock::test {
 namespace {
@@ -13,7 +13,7 @@ detail::Tally::Counts counts_of(sim::World& world, detail::Seat seat) {
 
 TEST(SeatCounts, HaveTheLastAppendOfAPeerThatHasLeft) {
   for (const bool network : {false, true}) {
-    Scene scene(1, table_with_offers());
+    Scene scene(1, table_of_four());
     sim::Process& process = scene.world.start_process();
     if (network) process.state_latency(detail::Latency{});
     Peer{process, process.open().value()}.column("x").append(bytes("row")).value();
@@ -22,7 +22,7 @@ TEST(SeatCounts, HaveTheLastAppendOfAPeerThatHasLeft) {
 }
 
 TEST(SeatCounts, HaveTheAppendOfAPeerThatStays) {
-  Scene scene(1, table_with_offers());
+  Scene scene(1, table_of_four());
   const Peer& peer = scene.join();
   peer.column("x").append(bytes("row")).value();
   scene.world.run_for(1s);
@@ -31,7 +31,7 @@ TEST(SeatCounts, HaveTheAppendOfAPeerThatStays) {
 
 TEST(SeatCounts, NeverShowTheGarbageUnderTheirFirstWrite) {
   sim::World world({.hazard_one_in = 1});
-  world.format(table_with_offers());
+  world.format(table_of_four());
   const detail::Address place = find_seat_counts(world.memory(), world.layout());
   for (detail::Seat seat = 0; seat < world.layout().seats(); ++seat) {
     world.on_landing([&world, seat](const sim::Landing& /*landing*/) {

@@ -2,11 +2,9 @@
 
 #include "catalogue/column_lines.hpp"
 #include "catalogue/lines.hpp"
-#include "catalogue/offer_space.hpp"
 #include "catalogue/offices.hpp"
 #include "column/annex.hpp"
 #include "lock/office/map.hpp"
-#include "offer/mailbox_map.hpp"
 
 namespace fablock::test {
 
@@ -14,7 +12,6 @@ using namespace detail;
 
 LineKinds::LineKinds(Fabric& memory, const Layout& layout) {
   add_table(layout);
-  for (const Extent space : offer_spaces(memory, layout)) add_mailboxes(layout, space);
   for (std::uint32_t stripe = 0; stripe < layout.geometry().stripes; ++stripe) {
     if (const OfficeSpace space = read_office_space(memory, layout, stripe)) add_offices(layout, space);
   }
@@ -68,23 +65,6 @@ void LineKinds::add_offices(const Layout& layout, const OfficeSpace& space) {
     add(sources.address, sources.size, kSources, "a table of sources", index);
   }
   add(space.start, extent_of(layout, space).size, kOtherOfficeLine, "a line of an office");
-}
-
-void LineKinds::add_mailboxes(const Layout& layout, Extent space) {
-  const MailboxMap on_memory(layout, space, {});
-  for (Seat seat = 0; seat < layout.seats(); ++seat) {
-    const std::uint64_t table_bytes = on_memory.farewells(seat) - on_memory.openings(seat);
-    add(on_memory.openings(seat), table_bytes, kOpenings, "an opening");
-    add(on_memory.farewells(seat), table_bytes, kFarewells, "a farewell");
-    add(on_memory.ring(seat, seat), kLineBytes, kKeptCount, "the count of kept verdicts");
-    add(on_memory.ring(seat, seat), on_memory.ring_bytes(), kKeptVerdicts, "kept verdicts");
-    for (const MailboxMap& map : {on_memory, on_memory.of_other_back_end()}) {
-      add(map.head(seat, 0), std::uint64_t{map.granule()} * map.seats(), kMailboxHead, "a mailbox's head");
-      add(map.head(seat, 0), map.verdicts(seat) - map.head(seat, 0), kNextNumber, "a parcel's number");
-      add(map.verdicts(seat), map.verdict_words() * kWordBytes, kVerdicts, "a verdict");
-    }
-  }
-  add(space.address, space.size, kParcels, "a parcel");
 }
 
 }  // namespace fablock::test

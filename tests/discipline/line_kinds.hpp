@@ -21,14 +21,6 @@ enum LineKind : std::uint32_t {
   kBucket = 1U << 8,
   kSeatLine = 1U << 9,
   kOtherTableLine = 1U << 10,
-  kOpenings = 1U << 11,
-  kFarewells = 1U << 12,
-  kMailboxHead = 1U << 13,
-  kNextNumber = 1U << 14,
-  kVerdicts = 1U << 15,
-  kParcels = 1U << 16,
-  kKeptVerdicts = 1U << 17,
-  kKeptCount = 1U << 18,
   kSlot = 1U << 19,
   kOfficeSlot = 1U << 20,
   kTerm = 1U << 21,
@@ -58,7 +50,6 @@ class LineKinds {
            detail::DomainIndex index = 0);
   void add_table(const detail::Layout& layout);
   void add_offices(const detail::Layout& layout, const detail::OfficeSpace& space);
-  void add_mailboxes(const detail::Layout& layout, detail::Extent space);
 
   std::vector<Part> parts_;  // The first that has an address counts.
 };

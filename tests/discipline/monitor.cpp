@@ -30,8 +30,8 @@ struct Order {
 };
 
 constexpr auto kOrders = std::to_array<Order>({
-    {kData | kHeadLine | kDeliveries | kVerdicts, kRecord, "a record commits what came before it"},
-    {kRecord, kData | kHeadLine | kVerdicts, "what follows a commit must not overtake it"},
+    {kData | kHeadLine | kDeliveries, kRecord, "a record commits what came before it"},
+    {kRecord, kData | kHeadLine, "what follows a commit must not overtake it"},
     {kRecord | kEntryState | kOfficeSlot, kCatalogueRecord,
      "the catalogue's record says which entries exist"},
     {~std::uint32_t{0}, kRoot, "the root says that a change is whole"},
@@ -42,10 +42,6 @@ constexpr auto kOrders = std::to_array<Order>({
     {kEntryState, kBucket, "a bucket leads only to entries that exist"},
     {kBucket | kHeadLine | kDeliveries | kOtherTableLine, kCreation,
      "an entry is whole once it is live, and linked only then"},
-    {kParcels | kOpenings | kNextNumber, kMailboxHead, "a head announces whole parcels in an open mailbox"},
-    {kVerdicts, kFarewells, "a farewell makes the verdicts final, and a ruling says that none is blank"},
-    {kKeptVerdicts, kKeptCount, "the count covers only lines that are there"},
-    {kParcels, kSeatLine, "a life is swept only once its parcels have been erased"},
     {kOfficeSlot, kDelegation, "a repairer must find the office behind a torn record"},
     {kData, kJournal, "a journal commits the frames"},
     {kJournal, kRecord, "a record shows only rows that the journal has committed"},

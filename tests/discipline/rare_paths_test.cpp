@@ -2,13 +2,9 @@
 #include "catalogue/deeds.hpp"
 #include "catalogue/erase.hpp"
 #include "catalogue/floors.hpp"
-#include "catalogue/offer_space.hpp"
 #include "column/redo.hpp"
 #include "column/ring_copy.hpp"
 #include "fablock/raw.hpp"
-#include "offer/kept_verdicts.hpp"
-#include "offer/outbox.hpp"
-#include "offer/ruling.hpp"
 #include "table/seat_counts.hpp"
 #include "tests/discipline/watched_scene.hpp"
 
@@ -89,10 +85,6 @@ TEST_F(DisciplineOfRarePaths, IsKeptByATransactionWhoseSecondRedoMeetsAFullDisk)
 
 class DisciplineOfParts : public DisciplineOfRarePaths {
  protected:
-  detail::MailboxMap mailboxes(const detail::Costs& costs = {}) {
-    return {layout, detail::offer_space(world.memory(), layout, 0), costs};
-  }
-
   const Column column = peer.column("x");
   const detail::DomainEntry domain = entry("x");
   detail::Member& member = join_by_hand();
@@ -137,16 +129,6 @@ TEST_F(DisciplineOfParts, IsKeptByASeatsCounts) {
   counts.tally[0] = 7;
   write_seat_counts(member.fabric, layout, place, member.seat, counts);
   EXPECT_EQ(read_seat_counts(member.fabric, layout, place, std::array{member.seat})[0].tally[0], 7U);
-}
-
-TEST_F(DisciplineOfParts, IsKeptByTheLogOfVerdicts) {
-  detail::KeptVerdicts(member, mailboxes()).keep(std::vector(1, detail::no_verdict()));
-}
-
-TEST_F(DisciplineOfParts, IsKeptByAMailboxWhoseHeadIsAWord) {
-  const detail::Outbox outbox(mailboxes({.network = true, .store_granule = 8}), 0, member.seat, member.life);
-  outbox.post_head(member.fabric);
-  member.fabric.fence();
 }
 
 }  // namespace

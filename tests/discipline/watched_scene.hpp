@@ -4,7 +4,7 @@
 #include "membership/member.hpp"
 #include "table/assemble.hpp"
 #include "tests/discipline/monitor.hpp"
-#include "tests/submit/serving.hpp"
+#include "tests/submit/table_of_four.hpp"
 
 namespace fablock::test {
 
@@ -49,7 +49,7 @@ class WatchedScene : public Scene {
   }
 
   static FormatOptions two_stripes() {
-    FormatOptions options = table_with_offers();
+    FormatOptions options = table_of_four();
     options.stripes = 2;
     options.size = 32 << 20;
     return options;

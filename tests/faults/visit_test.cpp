@@ -1,4 +1,4 @@
-// Asking without a place in the queue, and holds that serve.
+// Asking without a place in the queue.
 #include "table/open_domain.hpp"
 #include "tests/faults/trio.hpp"
 
@@ -24,9 +24,9 @@ Visit visit(const Peer& peer, Time deadline, Manner manner = Manner::look,
 
 Hold& hold_of(const Guard& guard) { return Access::holding(guard)->hold(); }
 
-Guard serve(const Peer& peer) {
+// So that the record names it.
+Guard lock_and_commit(const Peer& peer) {
   Guard guard = peer.lock();
-  hold_of(guard).serve();
   hold_of(guard).commit(hold_of(guard).grant().cargo);
   return guard;
 }
@@ -66,22 +66,14 @@ TEST_P(Visiting, AHeldDomainLeavesNoTrace) {
   EXPECT_EQ(trio.marks("lock.announced") + trio.repairs(), 0U);
 }
 
-TEST_P(Visiting, AServedDomainReturnsAtOnce) {
-  Guard held = serve(trio.ann);
-  EXPECT_TRUE(visit(trio.bob, kNever).record.value().serving());
-  held.unlock().value();
-  EXPECT_FALSE(trio.record().serving());
-}
-
-TEST_P(Visiting, ADeadServersDomainRepairsItEvenInShortVisits) {
+TEST_P(Visiting, ADeadHoldersDomainIsRepairedEvenInShortVisits) {
   trio.stall_sweepers();
-  const Guard dead = serve(trio.ann);
+  const Guard dead = lock_and_commit(trio.ann);
   trio.crash(trio.ann);
   trio.world.run_for(30ms);
   Visit last;
   for (int call = 0; call < 1000 && !last.grant; ++call) last = visit(trio.bob, trio.world.now() + 10us);
   EXPECT_TRUE(last.grant.value().dirty);
-  EXPECT_FALSE(trio.record().serving());
 }
 
 TEST_P(Visiting, ABusyDomainEndsALookAfterFourGrants) {
@@ -96,14 +88,14 @@ TEST_P(Visiting, ABusyDomainEndsALookAfterFourGrants) {
   EXPECT_EQ(looking.get().passed, 5U);
 }
 
-TEST_P(Visiting, AQueueEndsOnceTheHolderServes) {
+TEST_P(Visiting, AHolderIsWantedWhileAVisitQueues) {
   const Guard held = trio.ann.lock();
-  auto queued = trio.bob.process.async([&] { return visit(trio.bob, kNever, Manner::queue); });
+  std::atomic<bool> cancel = false;
+  auto queued = trio.bob.process.async([&] { return visit(trio.bob, kNever, Manner::queue, &cancel); });
   trio.await_mark("lock.announced");
   EXPECT_TRUE(wanted(held));
-  hold_of(held).serve();
-  hold_of(held).commit(hold_of(held).grant().cargo);
-  EXPECT_TRUE(queued.get().record.value().serving());
+  cancel = true;
+  EXPECT_FALSE(queued.get().grant);
   EXPECT_FALSE(wanted(held));
 }
 
@@ -119,8 +111,8 @@ TEST_P(Visiting, EndsWhenCancelledBehindAPeerOrAThread) {
   }
 }
 
-TEST_P(Visiting, AServerFindsAPausedWaiterWhoseRingWasOverwritten) {
-  Guard held = serve(trio.bob);
+TEST_P(Visiting, AHolderFindsAPausedWaiterWhoseRingWasOverwritten) {
+  Guard held = lock_and_commit(trio.bob);
   Asking first = trio.queue(trio.ann);
   trio.ann.process.pause();
   EXPECT_THAT(trio.eve.domain.lock(1ms), FailsWith(Errc::timeout));
@@ -132,8 +124,8 @@ TEST_P(Visiting, AServerFindsAPausedWaiterWhoseRingWasOverwritten) {
   first.get().value();
 }
 
-TEST_P(Visiting, AServerIsNotWantedByAWaiterThatHasGone) {
-  const Guard held = serve(trio.ann);
+TEST_P(Visiting, AHolderIsNotWantedByAWaiterThatHasGone) {
+  const Guard held = lock_and_commit(trio.ann);
   EXPECT_THAT(trio.eve.domain.lock(1ms), FailsWith(Errc::timeout));
   EXPECT_FALSE(wanted(held));
   EXPECT_FALSE(hold_of(held).wanted_locally());

@@ -215,47 +215,6 @@ TEST(Bystanders, NoTruncationInDoubtLandsAfterItsThreadsUnlock) {
       [](const Column& column) { return column.bounds().value().head; });
 }
 
-// It would go on serving for as long as rows came.
-// False if the two writers never meet, or the cut comes at a moment when the holder does not take the row.
-bool unlock_behind_a_serving_holder(Duration rivals_delay) {
-  Trial trial;
-  const Column busy(trial.table.domains(Texts{"busy", "other"}, 256 * kPage)->front());
-  bool serving = false, ended = false;
-  trial.process.at_mark("offer.serving", [&] { serving = true; });
-  const auto keep_busy = [&](const Column& column, const bool& enough) {
-    do {
-      std::ignore = column.submit(bytes("row"));
-    } while (!trial.world.run_until([&] { return enough; }, 2ms));
-  };
-  auto own = trial.process.async([&] { keep_busy(busy, ended); });
-  trial.world.run_for(rivals_delay);
-  auto rivals =
-      trial.rivals_process.async([&] { keep_busy(Column(trial.rival.find("busy").value()), serving); });
-  bool staged = trial.world.run_until([&] { return serving; }, 200ms);
-  if (staged) {
-    Guard leading = trial.near_bystander.lock().value();
-    trial.world.run_for(5ms);
-    sim::Servers& servers = trial.world.servers();
-    servers.wires().cut(trial.process.number(), servers.server(1).machine(), 3s);
-    const detail::Time back = trial.world.now() + 3s;
-    staged = busy.append(bytes("new"), kTimeout).outcome == Outcome::unknown && trial.world.now() > back - 1s;
-    // An unlock rightly gives up on a stripe that stays silent for 2 s.
-    trial.world.run_until(std::max(trial.world.now(), back - 1s));
-    const Result<> unlocked = trial.process.async([&] { return leading.unlock(); }).get(3s);
-    EXPECT_TRUE(unlocked) << unlocked.error().what();
-  }
-  ended = serving = true;
-  own.get();
-  rivals.get();
-  return staged;
-}
-
-TEST(Bystanders, AServingHolderEndsTheGrantThatAnUnlockWaitsFor) {
-  int staged = 0;
-  for (Duration delay{}; delay < 1ms; delay += 100us) staged += unlock_behind_a_serving_holder(delay) ? 1 : 0;
-  EXPECT_GT(staged, 0);
-}
-
 // To the rival this looks like a dead holder and a stripe that is out, which is why such a domain must wait.
 TEST(Bystanders, NobodySucceedsAHolderThatCanStillWriteToAnotherStripe) {
   Trial trial;

@@ -1,7 +1,7 @@
 // Deadlines behind a silent word server, in the simulator.
 #include "fabric/access.hpp"
 #include "sim/net/servers.hpp"
-#include "tests/submit/serving.hpp"
+#include "tests/submit/table_of_four.hpp"
 
 namespace fablock::test {
 namespace {

@@ -5,7 +5,7 @@
 #include "fablock/raw.hpp"
 #include "sim/net/servers.hpp"
 #include "table/open_domain.hpp"
-#include "tests/submit/serving.hpp"
+#include "tests/submit/table_of_four.hpp"
 #include "tests/support/every_step.hpp"
 
 namespace fablock::test {

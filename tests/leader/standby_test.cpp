@@ -1,6 +1,6 @@
 // Waiters that are parked behind a long hold, in the simulator: on memory, and on each stripe of a network.
 #include "table/open_domain.hpp"
-#include "tests/submit/serving.hpp"
+#include "tests/submit/table_of_four.hpp"
 
 namespace fablock::test {
 namespace {

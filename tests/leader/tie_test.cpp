@@ -1,6 +1,6 @@
 // Columns that are tied to a guard, in the simulator.
 #include "column/tied_call.hpp"
-#include "tests/submit/serving.hpp"
+#include "tests/submit/table_of_four.hpp"
 
 namespace fablock::test {
 namespace {
@@ -17,7 +17,7 @@ class Ties : public testing::Test {
     return rows_locked(bob.column(name));
   }
 
-  Scene scene{1, table_with_offers()};
+  Scene scene{1, table_of_four()};
   Peer& ann = scene.join();
   Peer& bob = scene.join();
   Guard leading = ann.table.domain("leader", kPage)->lock().value();
@@ -207,21 +207,6 @@ TEST_F(Ties, AGuardThatCannotFenceTheColumnIsRefused) {
   const Guard second = ann.table.domain("second", kPage)->lock().value();
   both[1] = both[1].under(second);
   EXPECT_TRUE(append_all(both, pair).is(Errc::invalid_argument));
-}
-
-TEST(TiedRows, AreNeverOffered) {
-  Scene scene(1, table_with_offers());
-  Serving serving(scene);
-  Domain office = serving.sender.table.domain("leader", kPage).value();
-  Guard leading = serving.sender.process.async([&] { return office.lock().value(); }).get();
-  serving.start();
-  serving.sender.process.at_mark("offer.sent", [] { ADD_FAILURE() << "it was offered"; });
-  const Submission submission = serving.sent.under(leading).submit(bytes("tied")).value();
-  scene.world.run_for(1ms);
-  serving.resume();
-  submission.wait()->value();
-  EXPECT_EQ(append_counts(serving.sender.table).offered, 0U);
-  EXPECT_THAT(rows_locked(serving.other), ElementsAre("first", "tied"));
 }
 
 }  // namespace

@@ -28,6 +28,7 @@
 #include "restore/rehearsal.hpp"
 #include "server/server.hpp"
 #include "sim/world.hpp"
+#include "tests/submit/old_mailboxes.hpp"
 #include "tests/support/every_step.hpp"
 #include "tests/support/temporary.hpp"
 
@@ -386,7 +387,7 @@ TEST(FromVersion3, AClosedMailboxCountsAsUsedAndAWipedVerdictStaysBlank) {
   world.format({.peers = 4, .domains = 8, .size = 8 << 20});
   Fabric& memory = world.memory();
   const MailboxMap map(world.layout(), offer_space(memory, world.layout(), 0), {});
-  for (const Address table : {map.openings(1), map.farewells(2)}) LifeTable(memory, map, table, 0).post();
+  for (const Address table : {map.openings(1), map.farewells(2)}) test::write_life_table(memory, map, table);
   const Address anchor = map.anchor(map.farewells(2));
   write_line(memory, anchor, {map.encode_life(anchor, 0), map.encode_life(map.verdicts(2), 0)});
   const auto [intent, seal] = no_verdict();

@@ -1,6 +1,6 @@
 // What fablock/source.hpp promises. tests/submit/conformance_test.cpp holds each path of a row to it.
 #include "tests/source/feeding.hpp"
-#include "tests/submit/serving.hpp"
+#include "tests/submit/table_of_four.hpp"
 
 namespace fablock::test {
 namespace {
@@ -9,7 +9,7 @@ using testing::HasSubstr;
 
 class SourceTest : public testing::Test {
  protected:
-  Scene scene{1, table_with_offers()};
+  Scene scene{1, table_of_four()};
   Peer& peer = scene.join();
   Column column = peer.column("x", 8 * kPage);
   Column other = scene.join().column("x");
@@ -141,23 +141,6 @@ TEST_F(SourceTest, ADatasetsOffsetsOutlastPackingAndDrops) {
   dataset.drop_before(dataset.bounds()->end).value();
   EXPECT_EQ(dataset.sources().value(), all);
   EXPECT_EQ(dataset.source("bulk")->offset(), 600U);
-}
-
-TEST(SourceOffer, AHolderOnMemoryCommitsOnlyTheCurrentOpening) {
-  for (const bool shut_out : {false, true}) {
-    Scene scene(1, table_with_offers());
-    Serving serving(scene);
-    const Column::Source source = serving.sent.source("a").value();
-    if (shut_out) std::ignore = serving.other.source("a").value();
-    serving.start();
-    const Submission stamped = source.submit(bytes("stamped"), 1).value();
-    EXPECT_FALSE(stamped.done());  // Which sends it.
-    serving.resume();
-    EXPECT_EQ(stamped.wait()->is(Errc::source_closed), shut_out);
-    EXPECT_EQ(append_counts(serving.sender.table).offered, shut_out ? 0U : 1U);
-    EXPECT_EQ(serving.other.source("a")->offset(), shut_out ? 0U : 1U);
-    EXPECT_EQ(rows_locked(serving.other).back(), shut_out ? "first" : "stamped");
-  }
 }
 
 }  // namespace

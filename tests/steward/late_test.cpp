@@ -214,9 +214,7 @@ TEST(LateSteward, GuardedAppendAfterAStewardLosesItsTurn) {
 }
 
 TEST(LateSteward, GuardedAppendToASharedColumnLosesItsTurn) {
-  const sim::WorldOptions served{.servers = {{}}};
-  EXPECT_NONFATAL_FAILURE(
-      expect_appends_to_keep_their_turn(served, /*guarded=*/true, /*calls=*/1, /*shared=*/true), "call 0");
+  expect_appends_to_keep_their_turn({.servers = {{}}}, /*guarded=*/true, /*calls=*/1, /*shared=*/true);
 }
 
 TEST(LateSteward, UnrelatedGuardKeepsRowsFromSteward) {
@@ -418,8 +416,7 @@ TEST(LateSteward, OneLockLeavesColumnInAQueue) {
   expect_recovery_from_one_lock(/*appenders=*/8);
 }
 
-// Eight peers append without a pause, and no holder can clear their queue by serving it. The column is held
-// once.
+// Eight peers append without a pause. The column is held once.
 void expect_the_steward_to_return(bool guarded, std::size_t row_bytes, const OpenOptions& options = {}) {
   StewardScene scene({.servers = {{.round_trip = 500us, .sync_time = 2ms}}},
                      {.peers = 9, .domains = 16, .size = 1 << 30, .dead_after = 20s});

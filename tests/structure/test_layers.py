@@ -85,5 +85,5 @@ def test_the_queue_sees_no_path():
             if header.startswith("submit/paths/")] == []
 
 
-def test_the_router_depends_on_nothing():
-    assert reached_from("src/submit/router.cpp") == {"submit/router.hpp"}
+def test_place_depends_on_nothing():
+    assert reached_from("src/submit/place.cpp") == {"submit/place.hpp"}

@@ -1,4 +1,4 @@
-// A table that closes while it serves a column, through a word server, in the simulator.
+// A table that closes with a column in use, through a word server, in the simulator.
 #include "fablock/submit.hpp"
 #include "sim/net/servers.hpp"
 #include "tests/column/scene.hpp"
@@ -12,10 +12,9 @@ struct Closing {
     return world.start_process();
   }
 
-  // Two peers take turns until the first holds the column and serves.
+  // Two peers take turns at the column.
   Closing() {
-    process.at_mark("offer.serving", [this] { serving = true; });
-    while (!serving) {
+    for (int turn = 0; turn < 2; ++turn) {
       append_all({&theirs, 1}, bytes("row")).value();
       column->submit(bytes("row"))->wait()->value();
     }
@@ -31,7 +30,6 @@ struct Closing {
   std::optional<Column> column{table->domain("x", 64 * kPage).value()};
   Table rival = world.start_process().open().value();
   Column theirs{rival.find("x").value()};
-  bool serving = false;
 };
 
 TEST(Close, OverASlowLinkLeavesNoColumnDirty) {

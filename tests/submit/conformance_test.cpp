@@ -12,7 +12,7 @@ namespace {
 using detail::Duration;
 using testing::ElementsAreArray;
 
-enum class Kind : std::uint8_t { visits, mailboxes, own_office, others_office, row_by_row };
+enum class Kind : std::uint8_t { visits, own_office, others_office, row_by_row };
 
 struct Setting {
   const char* name;
@@ -35,7 +35,6 @@ class Rig {
       third_ = path.get();
       submitter.prefer(std::move(path));
     }
-    if (setting.kind == Kind::mailboxes) make_holder_serve();
     if (setting.kind == Kind::others_office) make_holder_a_steward();
     if (setting.kind == Kind::others_office || setting.kind == Kind::own_office) use_offices(*table);
   }
@@ -67,7 +66,7 @@ class Rig {
 
  private:
   static sim::WorldOptions options_for(const Setting& setting) {
-    sim::WorldOptions options{.office_seats = setting.kind != Kind::mailboxes};
+    sim::WorldOptions options;
     if (setting.network) options.servers.emplace();
     return options;
   }
@@ -93,27 +92,14 @@ class Rig {
     ASSERT_TRUE(world.run_until([&] { return append_counts(peer).served != 0; }));
   }
 
-  // It finds the column taken, and from then on has a steady stream of its own rows.
-  void make_holder_serve() {
-    holder.at_mark("offer.serving", [this] { serving_ = true; });
-    Guard blocker = watched.domain().lock().value();
-    start_pump(holder.open().value());
-    world.run_for(5ms);
-    append(blocker, bytes("other")).value();
-    blocker.unlock().value();
-    ASSERT_TRUE(world.run_until([&] { return serving_; }));
-    world.run_for(2ms);
-  }
-
   const Setting setting_;
   RowByRowPath* third_ = nullptr;
-  bool serving_ = false, ended_ = false;
+  bool ended_ = false;
 
  public:
   sim::World world;
   sim::Process& sender = formatted(world);
   sim::Process& holder = world.start_process();
-  // With so long a lease it never serves.
   std::optional<Table> table = sender.open({.lease = 1s}).value();
   std::optional<Column> column{table->domain("x", 32 * kPage).value()};
   Column watched{world.start_process().open()->find("x").value()};
@@ -261,8 +247,7 @@ TEST_P(PathConformance, RowsOutlastLostAnswers) {
 
 TEST_P(PathConformance, RowsOutlastTheHoldersRevocation) {
   expect_exactly_once([](Rig& rig) {
-    if (GetParam().kind == Kind::mailboxes || GetParam().kind == Kind::others_office)
-      return rig.holder.revoke();
+    if (GetParam().kind == Kind::others_office) return rig.holder.revoke();
     // Where nobody serves, another peer takes the column between two of the rows, and is revoked with it.
     const Guard held = rig.holder.open()->find("x")->lock().value();
     rig.holder.revoke();
@@ -317,11 +302,9 @@ TEST_P(PathConformance, ACloseWaitsForTheLastRows) {
   EXPECT_FALSE(rig.watched.domain().lock()->dirty());
 }
 
-// On memory a holder serves for microseconds, so tests/submit/offer_test.cpp pauses one to reach its mailbox.
 INSTANTIATE_TEST_SUITE_P(Of, PathConformance,
                          testing::Values(Setting{"VisitsOnMemory", Kind::visits, false},
                                          Setting{"VisitsThroughAServer", Kind::visits, true},
-                                         Setting{"MailboxesThroughAServer", Kind::mailboxes, true},
                                          Setting{"OwnOfficeOnMemory", Kind::own_office, false},
                                          Setting{"OwnOfficeThroughAServer", Kind::own_office, true},
                                          Setting{"OthersOfficeOnMemory", Kind::others_office, false},

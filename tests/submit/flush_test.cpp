@@ -1,7 +1,7 @@
 // Who hears of a row that was not committed.
 #include "submit/flush.hpp"
 
-#include "tests/submit/serving.hpp"
+#include "tests/submit/table_of_four.hpp"
 
 namespace fablock::test {
 namespace {
@@ -16,7 +16,7 @@ class Flushes : public testing::Test {
     return ann.process.async([&] { return flush(ann.table); }).get();
   }
 
-  Scene scene{1, table_with_offers()};
+  Scene scene{1, table_of_four()};
   Peer& ann = scene.join();
   Peer& bob = scene.join();
   Column column = ann.column("x");

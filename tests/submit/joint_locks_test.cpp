@@ -1,5 +1,5 @@
 // How a row for several columns gets their locks among peers that nest them.
-#include "tests/submit/serving.hpp"
+#include "tests/submit/table_of_four.hpp"
 #include "tests/support/known.hpp"
 
 namespace fablock::test {

@@ -1,5 +1,5 @@
 // Submitted rows outlast any number of their peer's lives.
-#include "tests/submit/serving.hpp"
+#include "tests/submit/table_of_four.hpp"
 
 namespace fablock::test {
 namespace {
@@ -9,7 +9,7 @@ using testing::ElementsAre;
 // Another task keeps the core, so whole lives begin and end while the row's task waits for its turn.
 TEST(Lives, TwoPausesDropSubmittedRow) {
   for (std::uint64_t seed = 1; seed <= 8; ++seed) {
-    Scene scene(seed, table_with_offers());
+    Scene scene(seed, table_of_four());
     const Column held = scene.join().column("x");
     Guard blocker = held.domain().lock().value();
     Peer& ann = scene.join();

@@ -1,7 +1,7 @@
 // A call takes its place when it is made.
 #include "submit/calls.hpp"
 #include "submit/place_keeper.hpp"
-#include "tests/submit/serving.hpp"
+#include "tests/submit/table_of_four.hpp"
 #include "tests/support/known.hpp"
 
 namespace fablock::test {
@@ -282,8 +282,7 @@ TEST_F(Order, AppendPassedMoreThanNTimes) {
 
 constexpr int kLockers = 4, kPeers = kLockers + 2;
 
-// A submitter has queued behind long holds, and so serves once it has the lock. The append leaves the queue
-// for that hold, and then loses its core until the hold is over. Its own turn would have been the next.
+// A submitter and lockers take turns at the column, and the submitter sits in the seat before the append's.
 int most_grants_past_an_append(detail::Duration hold) {
   Scene scene(1, {.peers = kPeers, .domains = 4, .size = 64 << 20, .dead_after = 2s});
   std::array<const Peer*, kPeers> by_seat{};
@@ -293,7 +292,7 @@ int most_grants_past_an_append(detail::Duration hold) {
   }
   const Peer &submitter = *by_seat[kLockers], &appender = *by_seat[kLockers + 1];
   const Column column = appender.column("x");
-  bool ended = false, left_the_queue = false;
+  bool ended = false;
   int grants = 0;
   std::vector<sim::Task<void>> rivals;
   rivals.push_back(submitter.process.async([&] {
@@ -315,17 +314,12 @@ int most_grants_past_an_append(detail::Duration hold) {
   }
   scene.world.on_mark([&](sim::Process& process, std::string_view branch, std::uint64_t) {
     if (&process == &submitter.process && branch == "submit.granted") ++grants;
-    if (&process != &appender.process || branch != "lock.left_queue") return;
-    left_the_queue = true;
-    process.sleep_for(1ms);
   });
   int most_grants = 0;
   for (int call = 0; call < 8; ++call) {
     scene.world.run_for(call * hold * 7 / 12);
     grants = 0;
-    left_the_queue = false;
     column.append(bytes("mine")).value();
-    EXPECT_LE(grants, left_the_queue ? 3 * kPeers : kPeers) << "a known issue has become worse";
     most_grants = std::max(most_grants, grants);
   }
   ended = true;
@@ -341,8 +335,7 @@ TEST(LeavingTheQueue, AppendThatIsNotServedIsPassedMoreThanNTimes) {
 
 TEST(LeavingTheQueue, AppendAmongShortHoldsIsPassedMoreThanNTimes) {
   if (kSanitized) GTEST_SKIP() << "too slow under a sanitizer";
-  const int most_grants = most_grants_past_an_append(500us);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(most_grants, kPeers), "most_grants");
+  EXPECT_LE(most_grants_past_an_append(500us), kPeers);
 }
 
 TEST_F(Order, AnAppendUnderAGuardGivesUpBehindItsOwnRowForSeveralColumns) {

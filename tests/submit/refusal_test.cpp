@@ -1,11 +1,11 @@
 // A refusal costs only its row, and says what is wrong.
-#include "tests/submit/serving.hpp"
+#include "tests/submit/table_of_four.hpp"
 
 namespace fablock::test {
 namespace {
 
 TEST(Refusals, RefusedAppendClearsDirty) {
-  Scene scene(1, table_with_offers());
+  Scene scene(1, table_of_four());
   const Peer& ann = scene.join();
   const Column plain(ann.table.domain("plain", kPage).value(), OnDirty::mark_clean);
   const std::array both{Column(ann.table.domain("rows", kPage).value(), OnDirty::mark_clean), plain};
@@ -25,7 +25,7 @@ TEST(Refusals, RefusedAppendClearsDirty) {
 }
 
 TEST(Refusals, OversizedRowSaysFull) {
-  Scene scene(1, table_with_offers());
+  Scene scene(1, table_of_four());
   const Peer& ann = scene.join();
   const Column column = ann.column("x");
   const std::string fills = pattern(kPage - 32), half = pattern(kPage / 2), too_large = fills + "!";
@@ -44,7 +44,7 @@ TEST(Refusals, OversizedRowSaysFull) {
 }
 
 TEST(Refusals, FullColumnKeepsLock) {
-  Scene scene(1, table_with_offers());
+  Scene scene(1, table_of_four());
   Peer &ann = scene.join(), &bob = scene.join();
   const Column column = ann.column("x");
   column.append(bytes(pattern(kPage - 32))).value();
@@ -63,7 +63,7 @@ TEST(Refusals, FullColumnKeepsLock) {
 // A visit is held up just after it has asked for a life, and has got the last one or none.
 TEST(Refusals, NewLifesRowRefusedAsRevoked) {
   for (const bool between_lives : {false, true}) {
-    Scene scene(1, table_with_offers());
+    Scene scene(1, table_of_four());
     Peer& ann = scene.join();
     const Column column = ann.column("x");
     const Domain own = ann.table.domain("own").value();

@@ -15,7 +15,7 @@ class RowByRowPath final : public detail::Path {
   RowByRowPath(detail::SubmitContext& context, detail::RowSource& rows) : context_(context), rows_(rows) {}
 
   bool accepts(const ColumnState& column, const Job& job) const override {
-    return job.may_offer_to_peer() && !job.blocking && !job.step && job.row_count == 1 &&
+    return job.may_offer && !job.fence.has_guards() && !job.blocking && !job.step && job.row_count == 1 &&
            !column.entry().dataset;
   }
 

@@ -1,6 +1,6 @@
 #include <poll.h>
 
-#include "tests/submit/serving.hpp"
+#include "tests/submit/table_of_four.hpp"
 
 namespace fablock::test {
 namespace {
@@ -11,7 +11,7 @@ using testing::IsEmpty;
 
 class Submits : public testing::Test {
  protected:
-  Scene scene{1, table_with_offers()};
+  Scene scene{1, table_of_four()};
   Peer& ann = scene.join();
   Peer& bob = scene.join();
   Column column = ann.column("x");

@@ -1,13 +1,12 @@
-// A holder that only waits for offers is in nobody's way, in the simulator.
+// A steward that only waits for rows is in nobody's way, in the simulator.
 #include "sim/net/servers.hpp"
-#include "tests/submit/serving.hpp"
+#include "tests/submit/table_of_four.hpp"
 
 namespace fablock::test {
 namespace {
 
-class Tries : public testing::TestWithParam<bool> {
+class Tries : public testing::Test {
  protected:
-  static bool has_stewards() { return GetParam(); }
   static sim::Process& formatted(sim::World& world) {
     world.format({.peers = 4, .domains = 8, .size = 16 << 20, .dead_after = 5s});
     world.servers().wires().set_distance(world.servers().server(0).machine(), 4ms);
@@ -30,14 +29,14 @@ class Tries : public testing::TestWithParam<bool> {
     return append_counts(tables[0]).offered + append_counts(tables[1]).offered;
   }
 
-  sim::World world{{.servers = {{}}, .office_seats = has_stewards()}};
+  sim::World world{{.servers = {{}}}};
   sim::Process& first = formatted(world);
   sim::Process& second = world.start_process();
   std::array<Table, 3> tables{first.open().value(), second.open().value(),
                               world.start_process().open().value()};
 };
 
-TEST_P(Tries, IdleColumnRefusesTries) {
+TEST_F(Tries, IdleColumnRefusesTries) {
   for (const Table& trier : tables) {
     append_side_by_side();
     EXPECT_TRUE(trier.find("x")->try_lock());
@@ -45,19 +44,16 @@ TEST_P(Tries, IdleColumnRefusesTries) {
 }
 
 // A steward has a short lease of its own, so the try revokes it and gets the column.
-TEST_P(Tries, ATryDoesNotOutwaitAHolderThatIsPaused) {
+TEST_F(Tries, ATryDoesNotOutwaitAHolderThatIsPaused) {
   append_side_by_side();
   const Domain domain = tables[2].find("x").value();
   for (sim::Process* process : {&first, &second}) process->pause();
   const detail::Time began = world.now();
   const Result<Guard> tried = domain.try_lock();
-  EXPECT_TRUE(has_stewards() ? bool(tried) : tried.is(Errc::busy));
+  EXPECT_TRUE(tried);
   EXPECT_LT(world.now() - began, 500ms);
   for (sim::Process* process : {&first, &second}) process->resume();
 }
-
-INSTANTIATE_TEST_SUITE_P(Beside, Tries, testing::Bool(),
-                         [](const auto& info) { return info.param ? "ASteward" : "AServingPeer"; });
 
 }  // namespace
 }  // namespace fablock::test

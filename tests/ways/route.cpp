@@ -26,10 +26,6 @@ Stage::Stage(const Route& its_route, std::uint64_t seed, const std::string& back
     steward_.emplace(process, offices_on(spaces, world.memory(), process.pool()->costs(), 0).at(0));
     EXPECT_TRUE(world.run_until([&] { return steward_->serves(); }));
   }
-  world.on_mark([this](sim::Process& process, std::string_view branch, std::uint64_t) {
-    if (branch == "offer.serving" && &process == &helper.process && std::exchange(pauses_helper_, false))
-      route.network ? world.at(world.now() + 1ms, [&] { process.pause(); }) : process.pause();
-  });
 }
 
 Peer Stage::join() {
@@ -43,46 +39,27 @@ Peer Stage::join_restored(const std::string& backup) {
   return join();
 }
 
-// A peer serves a column that it has had to wait for. It is then paused, or it would soon leave.
-Submission Stage::prime_and_serve(const std::function<Submission()>& prime) {
-  Guard blocker = owner.table.find("events")->lock().value();
-  Submission primer = helper.process.async(prime).get();
-  world.run_for(150ms);
-  pauses_helper_ = true;
-  blocker.unlock().value();
-  world.run_for(20ms);
-  pauses_helper_ = false;
-  return primer;
-}
-
 std::pair<Submission, Receipt> Stage::carry(const std::function<Submission()>& prime,
                                             const std::function<Receipt()>& send, bool stalled) {
-  const bool by_mailbox = route.carrier == Carrier::mailbox;
-  const Submission primer = by_mailbox ? prime_and_serve(prime) : helper.process.async(prime).get();
-  if (!helper.process.paused()) {
-    EXPECT_TRUE(helper.process.async([&] { return primer.wait(); }).get());
-  }
+  const Submission primer = helper.process.async(prime).get();
+  EXPECT_TRUE(helper.process.async([&] { return primer.wait(); }).get());
   if (route.carrier == Carrier::visit) world.run_for(200ms);  // Peers that keep meeting turn to an office.
   if (stalled && steward_) steward_->process.pause();
   auto sending = sender.process.async(send);
   stalled ? void(world.run_until([&] { return sending.done(); })) : world.run_for(2ms);
-  if (helper.process.paused()) helper.process.resume();
   if (stalled && steward_) steward_->process.resume();
   const Receipt receipt = sending.get();
-  world.run_for(by_mailbox ? 100ms : 10ms);
+  world.run_for(10ms);
   return {primer, receipt};
 }
 
 std::uint64_t Stage::carried() const {
   const AppendCounts sent = append_counts(sender.table);
-  const std::uint64_t by_helper = append_counts(helper.table).served;
   switch (route.carrier) {
     case Carrier::guard:
       return under_guards;
     case Carrier::visit:
       return sent.rows - sent.offered;
-    case Carrier::mailbox:
-      return by_helper;
     default:
       return sent.offered;
   }

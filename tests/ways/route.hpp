@@ -6,7 +6,7 @@
 
 namespace fablock::test {
 
-enum class Carrier : std::uint8_t { guard, visit, mailbox, own_steward, other_steward };
+enum class Carrier : std::uint8_t { guard, visit, own_steward, other_steward };
 
 struct Route {
   const char* name;
@@ -21,16 +21,14 @@ inline constexpr auto kRoutes = std::to_array<Route>({
     {"GuardThroughServer", Carrier::guard, true},
     {"VisitOnMemory", Carrier::visit, false},
     {"VisitThroughServer", Carrier::visit, true},
-    {"MailboxOnMemory", Carrier::mailbox, false},
-    {"MailboxThroughServer", Carrier::mailbox, true},
     {"OwnStewardOnMemory", Carrier::own_steward, false},
     {"OwnStewardThroughServer", Carrier::own_steward, true},
     {"OtherStewardOnMemory", Carrier::other_steward, false},
     {"OtherStewardThroughServer", Carrier::other_steward, true},
 });
 
-// One region between two restores. The `sender`'s rows take the route, for which the `helper` may have to
-// serve them. The `owner` does everything else.
+// One region between two restores. The `sender`'s rows take the route, and the `helper` sends
+// one before each of them. The `owner` does everything else.
 class Stage {
  public:
   // With a `backup`, the region is restored from that.
@@ -38,8 +36,8 @@ class Stage {
   Stage(const Stage&) = delete;
   ~Stage() { world.shut_down(); }
 
-  // Has the helper send one row by `prime`, in such a way that the sender's next rows take the route. Then it
-  // runs `send` as the sender. With `stalled`, any other process that carries them is paused until that ends.
+  // Has the helper send one row by `prime`. Then it runs `send` as the sender. With `stalled`, any other
+  // process that carries them is paused until that ends.
   std::pair<Submission, Receipt> carry(const std::function<Submission()>& prime,
                                        const std::function<Receipt()>& send, bool stalled);
   // How many of the sender's rows have gone by the route.
@@ -56,10 +54,8 @@ class Stage {
   bool has_steward() const { return route.carrier >= Carrier::own_steward; }
   Peer join();
   Peer join_restored(const std::string& backup);
-  Submission prime_and_serve(const std::function<Submission()>& prime);
 
   std::optional<TestSteward> steward_;
-  bool pauses_helper_ = false;
 };
 
 }  // namespace fablock::test

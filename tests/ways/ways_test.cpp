@@ -93,9 +93,7 @@ class History {
     count("after a restore", restored_);
     if (!guarded) count("of a source", offset != 0);
     // A dataset's append with a deadline always takes the lock.
-    if (!model_.is_dataset &&
-        (route_.carrier == Carrier::mailbox || route_.carrier == Carrier::other_steward))
-      count("in doubt", !receipt);
+    if (!model_.is_dataset && route_.carrier == Carrier::other_steward) count("in doubt", !receipt);
     model_.is_dataset ? count("with an added column", model_.wide) : count("dropping", drops);
   }
 
@@ -261,20 +259,18 @@ INSTANTIATE_TEST_SUITE_P(, Ways, testing::ValuesIn(kRoutes),
 std::optional<Carrier> carrier_of(detail::Way way) {
   using enum detail::Way;
   if (way == office) return Carrier::other_steward;
-  if (way == offer || way == look_for_holder) return Carrier::mailbox;
   if (way == callers_visit || way == first_visit || way == patient_visit || way == brief_visit)
     return Carrier::visit;
   return std::nullopt;
 }
 
-// The router's every input is one byte, so this reaches those that are added later too.
-TEST(TableOfWays, HasEveryWayThatTheRouterChooses) {
+// Each input of place() is one byte, so this reaches those that are added later too.
+TEST(TableOfWays, HasEveryWayThatPlaceChooses) {
   for (unsigned bits = 0; bits < 1U << sizeof(detail::Situation); ++bits) {
     std::array<std::uint8_t, sizeof(detail::Situation)> inputs{};
     for (std::size_t i = 0; i < inputs.size(); ++i) inputs[i] = bits >> i & 1;
-    auto situation = std::bit_cast<detail::Situation>(inputs);
-    situation.preferred_path_accepts = false;  // Only tests have such a path.
-    const detail::Way way = choose_way(situation);
+    const auto situation = std::bit_cast<detail::Situation>(inputs);
+    const detail::Way way = place(situation);
     const auto takes_it = [&](const Route& route) {
       return route.carrier == carrier_of(way) && route.network == situation.over_network;
     };

@@ -4,7 +4,6 @@
 #include <thread>
 
 #include "fabric/access.hpp"
-#include "offer/drain.hpp"
 #include "platform/interruption.hpp"
 #include "platform/proc.hpp"
 
@@ -19,12 +18,10 @@ constexpr std::chrono::seconds kSignOfAStranger{1};
 constexpr std::chrono::seconds kLongestLook{10};
 
 // Of the seat's lives that have ended.
-bool are_final(Pool& pool, Fabric& fabric, const Layout& layout, OfficeDrain& offices,
-               const Lineage& lineage) {
+bool are_final(OfficeDrain& offices, const Lineage& lineage) {
   if (!lineage.state.peer_needs_sweep()) return true;
   const EndedLives lives{lineage.seat, lineage.state.swept, last_ended(lineage.state.revoked)};
-  return !holder_of_offers(pool, fabric, layout, lives.seat, lives.swept, lives.revoked) &&
-         offices.is_final(lives);
+  return offices.is_final(lives);
 }
 
 class LastJob {
@@ -38,7 +35,7 @@ class LastJob {
     for (const Lineage& lineage : read_lineages(member_.fabric, seats)) {
       if (!lineage.may_be_under(domain_)) continue;
       all_final &= (lineage.life <= lineage.state.revoked || is_a_stranger(lineage)) &&
-                   are_final(member_.pool, member_.fabric, member_.layout, *member_.office_drain, lineage);
+                   are_final(*member_.office_drain, lineage);
     }
     return all_final;
   }
@@ -90,7 +87,7 @@ void drain_revoked_peers(Pool& pool, Fabric& fabric, const Layout& layout, Offic
     const ScopedDeadline bounded(fabric, deadline);
     bool all_final = true;
     for (const Lineage& lineage : read_lineages(fabric, read_seats(fabric, pool, layout))) {
-      if (lineage.may_be_under(domain)) all_final &= are_final(pool, fabric, layout, offices, lineage);
+      if (lineage.may_be_under(domain)) all_final &= are_final(offices, lineage);
     }
     return all_final;
   };

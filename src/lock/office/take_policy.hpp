@@ -16,9 +16,7 @@ class TakePolicy {
   bool awaits_asker(Time now) const { return now < awaited_until_; }
 
   void taken() { retry_after_ = {}; }
-  // A holder that `serves` is clearing the lock's queue for the office, and will soon leave.
-  void found_occupied(Time now, bool serves = false) {
-    if (serves) retry_after_ = {};
+  void found_occupied(Time now) {
     retry_after_ = std::clamp<Duration>(2 * retry_after_, kFirstRetry, kLongestRetry);
     if (keeps_out(now)) return;
     next_try_ = now + retry_after_;

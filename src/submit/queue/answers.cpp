@@ -19,11 +19,6 @@ void RowQueue::answer(Lock& lock, ColumnState& column, JobRun run, const RunAnsw
       if (!answer.by_steward)
         context_.demand.note_commit(waited, run.front().serial, last_serial(), lock.now());
     }
-    if (context_.over_network && !run.empty()) {
-      const Job& last = *jobs.back();
-      column.own_rows.note_commit(run.front().receipt.position, last.receipt.position + last.lines,
-                                  lock.now());
-    }
     return backlog.commit(lock, jobs);
   }
   if (answer.token && answer.cause && answer.cause->code() != Errc::revoked && run.sending_) {

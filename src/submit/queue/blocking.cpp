@@ -176,8 +176,7 @@ std::optional<Receipt> RowQueue::withdraw(Job& job, const std::string& trouble, 
                    .error = timeout("the holder of domain '", column.entry().name,
                                     "' has not answered, and may still commit the row"),
                    .token = job.offer_token,
-                   .epoch = hold_in(job.offer_token).epoch,
-                   .dirty = offer_in(job.offer_token) && column.target && column.target->dirty};
+                   .epoch = hold_in(job.offer_token).epoch};
   }
   const bool leads = job.state == Job::kLeading;
   backlog.refuse_if(lock, column, timeout("domain '", column.entry().name, "' is held by another owner"),

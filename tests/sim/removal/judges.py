@@ -100,7 +100,7 @@ NEAREST = {
     "catalogue": (DISCIPLINE, COLUMNS, CAPACITY, CATALOGUE_CRASHES),
     "column": (DISCIPLINE, COLUMNS, CAPACITY),
     "fabric": (Judge("incoherent_tests", "*"),),
-    "offer": (DISCIPLINE, SUBMISSIONS, OFFERS),
+    "offer": (SUBMISSIONS,),
     "raw": (DISCIPLINE, RAW, TRANSACTIONS),
     "reclaim": (SWEEPS,),
     "steward": (STEWARDS,),

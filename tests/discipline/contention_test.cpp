@@ -1,13 +1,10 @@
-// Peers that commit each other's rows keep the rules of monitor.hpp, and so do those that outlive one of
-// them.
-#include "catalogue/offer_space.hpp"
-#include "offer/life_table.hpp"
+// Peers that contend for a column keep the rules of monitor.hpp, and so do those that outlive one of them.
 #include "tests/discipline/watched_scene.hpp"
 
 namespace fablock::test {
 namespace {
 
-class DisciplineOfOffers : public testing::TestWithParam<Paths> {
+class DisciplineOfContention : public testing::TestWithParam<Paths> {
  protected:
   // Three peers append to one column, and then idle.
   static void contend(const std::function<void(sim::World&)>& prepare) {
@@ -19,27 +16,20 @@ class DisciplineOfOffers : public testing::TestWithParam<Paths> {
     tasks.reserve(peers.size());
     for (Peer* peer : peers) tasks.push_back(peer->process.async([&, peer] { append_rows(scene, *peer); }));
     ASSERT_TRUE(scene.world.run_until([&] { return std::ranges::all_of(tasks, &sim::Task<void>::done); }));
-    std::uint64_t offered = 0;
-    for (const Peer* peer : peers) offered += append_counts(peer->table).offered;
-    EXPECT_GT(offered, 0U) << "the scene was not set";
 
     scene.world.run_for(3s);
     scene.monitor.note_rest();
-    for (const Peer* peer : peers) {
-      if (peer->process.alive()) expect_shut(scene, peer->process.identity().seat);
-    }
   }
 
  private:
   static void append_rows(WatchedScene& scene, const Peer& peer) {
     const Column column = peer.column("x");
-    // For long enough that a holder hears of a death while it has parcels.
     for (const detail::Time end = scene.world.now() + 6ms; scene.world.now() < end && peer.process.alive();) {
       const Receipt receipt = column.append(bytes("row"));
       EXPECT_TRUE(receipt || !peer.process.alive() || settle(peer.table, receipt.token));
       scene.monitor.note_return();
     }
-    // With gaps of many lengths, so that some rows find the holder known and some must look for it again.
+    // With gaps of many lengths, so that some rows find the lock free and some do not.
     for (int row = 0; row < 60 && peer.process.alive(); ++row) {
       std::ignore = column.submit(bytes("row"));
       scene.monitor.note_return();
@@ -47,27 +37,14 @@ class DisciplineOfOffers : public testing::TestWithParam<Paths> {
     }
     EXPECT_TRUE(flush(peer.table) || !peer.process.alive());
   }
-
-  // Or the sweep of one peer would wait for another that has nothing of it.
-  static void expect_shut(Scene& scene, detail::Seat seat) {
-    detail::Fabric& memory = scene.world.memory();
-    for (const detail::Extent space : detail::offer_spaces(memory, scene.world.layout())) {
-      const detail::MailboxMap map(scene.world.layout(), space, {});
-      const std::array<detail::TablePlace, 2> tables{
-          {{&map, map.openings(seat)}, {&map, map.farewells(seat)}}};
-      const std::vector<detail::Lives> lives = read_life_tables(memory, tables);
-      EXPECT_THAT(lives[0], testing::Each(0)) << "seat " << seat << " has a mailbox open";
-      EXPECT_EQ(lives[1][seat], 0) << "seat " << seat << " says that it serves";
-    }
-  }
 };
 
-TEST_P(DisciplineOfOffers, IsKeptWithNoFault) {
+TEST_P(DisciplineOfContention, IsKeptWithNoFault) {
   contend([](sim::World& /*world*/) {});
 }
 
-TEST_P(DisciplineOfOffers, IsKeptAfterTheDeathOfASenderOrAHolder) {
-  for (const std::string_view mark : {"offer.sent", "offer.serving"}) {
+TEST_P(DisciplineOfContention, IsKeptAfterTheDeathOfAWaiterOrAHolder) {
+  for (const std::string_view mark : {"lock.announced", "submit.granted"}) {
     for (const std::uint64_t steps : {0, 3, 9, 27}) {
       SCOPED_TRACE(detail::text(steps, " steps after ", mark));
       bool armed = false;
@@ -77,11 +54,12 @@ TEST_P(DisciplineOfOffers, IsKeptAfterTheDeathOfASenderOrAHolder) {
           process.at_step(steps, [&process] { process.kill(sim::Fate::lost), process.revoke(); });
         });
       });
+      EXPECT_TRUE(armed) << "the scene was not set";
     }
   }
 }
 
-INSTANTIATE_TEST_SUITE_P(DisciplineOfEachPath, DisciplineOfOffers,
+INSTANTIATE_TEST_SUITE_P(DisciplineOfEachPath, DisciplineOfContention,
                          testing::Values(Paths::memory, Paths::network), name_of);
 
 }  // namespace

@@ -1,12 +1,9 @@
-#include "offer/parcel.hpp"
+#include "offer/verdict.hpp"
 
 #include "platform/hash.hpp"
 
 namespace fablock::detail {
 namespace {
-
-constexpr unsigned kOffsetBits = MailboxMap::kRingOffsetBits;
-constexpr unsigned kHeadBits = 2 * kOffsetBits + 16;
 
 std::uint64_t with_check(std::uint64_t value, unsigned bits, std::uint64_t context, std::uint64_t seed) {
   const std::array covered{value, context};
@@ -41,24 +38,6 @@ std::optional<std::uint64_t> decode_intent(std::uint64_t checksum, std::uint64_t
 }
 
 }  // namespace
-
-std::uint64_t parcel_checksum(const MailboxMap& map, Address ring, std::span<const std::byte> parcel) {
-  return hash(parcel.subspan(sizeof(ParcelHeader::checksum)), map.salt() + ring);
-}
-
-std::uint64_t Head::encode(const MailboxMap& map, Address at) const {
-  const std::uint64_t value =
-      base / kWordBytes | end / kWordBytes << kOffsetBits | std::uint64_t{base_number} << 2 * kOffsetBits;
-  return with_check(value, kHeadBits, at, map.salt());
-}
-
-std::optional<Head> Head::decode(const MailboxMap& map, Address at, std::uint64_t word) {
-  const Head head{static_cast<std::uint32_t>((word & low_bits(kOffsetBits)) * kWordBytes),
-                  static_cast<std::uint32_t>((word >> kOffsetBits & low_bits(kOffsetBits)) * kWordBytes),
-                  static_cast<std::uint16_t>(word >> 2 * kOffsetBits)};
-  const bool inside = head.base < map.ring_bytes() && head.end < map.ring_bytes();
-  return inside && head.encode(map, at) == word ? std::optional(head) : std::nullopt;
-}
 
 std::uint64_t encode_intent(std::uint64_t checksum, std::uint64_t position) {
   return with_check(position & low_bits(32), 32, 0, offer_name(checksum));

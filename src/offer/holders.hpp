@@ -1,0 +1,17 @@
+// For a region of formats 2 to 5, whose peers may still be running: who may commit an ended life's offers
+// (O4).
+#pragma once
+
+#include <optional>
+
+#include "fabric/fabric.hpp"
+#include "offer/mailbox_map.hpp"
+
+namespace fablock::detail {
+
+// A holder that may still commit what the seat's lives after `swept` and up to `life` offered, if there is
+// one. It needs no seat, and waits for nobody. Those lives must be revoked, or have stopped offering.
+std::optional<Seat> holder_of_offers(Pool& pool, Fabric& fabric, const Layout& layout, Seat seat, Life swept,
+                                     Life life);
+
+}  // namespace fablock::detail
