@@ -246,6 +246,7 @@ void complete(const CLI::App& app, Command& command) {
   if (served && settings.lock != "fablock") {
     throw CLI::ValidationError("a running word server's table is formatted for --lock fablock");
   }
+  settings.only_prepares = command.prepare;
   if (command.prepare) settings.parts = 1;
   if (command.part.empty()) return;
   settings.part = command.part[0];

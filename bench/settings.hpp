@@ -87,6 +87,7 @@ struct Settings {
   std::uint32_t parts = 0;
   // Gives a report though a machine's history is lost; there is no gain to measure. It is off because that
   // machine's calls then go unchecked. Turn it on when a run destroys machines. See journal/switches.md.
+  bool only_prepares = false;  // It makes the columns, and runs no load.
   bool allow_lost_parts = false;
   double patience_s = 120;  // For the other parts.
 

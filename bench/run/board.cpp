@@ -69,6 +69,7 @@ Board::Board(const Plan& plan, Time origin, std::size_t log_capacity)
     here.push_back(peer);
     peer_logs_[peer] = std::span(logs_).last(each);
   }
+  if (settings.only_prepares) here.clear();
   in_parallel(std::thread::hardware_concurrency(), here,
               [&](std::uint32_t peer) { used_[peer] = plan.domains_used_by(peer); });
   for (std::size_t log = 0; log < closers; ++log) logs_.emplace_back(log_capacity, 1);

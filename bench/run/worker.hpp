@@ -15,7 +15,6 @@ class Worker {
 
  private:
   void create_columns();
-  void set_retention();
   void meet_other_parts();
   void serve_arrivals();
   void submit_arrivals(Feeder& feeder);

@@ -167,6 +167,12 @@ class Column {
 
   explicit Column(Domain domain, OnDirty on_dirty = OnDirty::keep);
 
+  // As Table::domains(), and then keep() for each column that has other limits. A new column gets them as it
+  // is created, which takes no lock, so this is the quick way to make thousands.
+  static Result<std::vector<Column>> open_all(const Table& table, std::span<const std::string> names,
+                                              std::uint64_t size, const Retention& retention,
+                                              Deadline deadline = Deadline::never());
+
   const Domain& domain() const noexcept { return domain_; }
   OnDirty on_dirty() const noexcept { return on_dirty_; }
   // The most bytes of the extent that a row of this size takes, when it is appended to one column. It takes

@@ -178,10 +178,13 @@ std::optional<DomainEntry> decode_extent_copy(const Layout& layout, DomainIndex 
   return decode_name(layout, index, generation, with_staged_extent(line, {}));
 }
 
-void post_empty_column(Fabric& fabric, const Layout& layout, const DomainEntry& entry) {
+void post_empty_column(Fabric& fabric, const Layout& layout, const DomainEntry& entry, bool has_annex) {
   post_line(fabric, head_line(layout, entry.index),
             encode_head_line(layout, entry,
-                             {.head = entry.origin, .never_promised = true, .phase_shows_promises = true}));
+                             {.head = entry.origin,
+                              .never_promised = true,
+                              .has_annex = has_annex,
+                              .phase_shows_promises = true}));
   Line line{};
   put_deliveries(layout, entry, {}, line);
   put_blank_start(layout, entry, 0, line);

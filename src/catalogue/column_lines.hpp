@@ -82,6 +82,7 @@ std::optional<DomainEntry> decode_extent_copy(const Layout& layout, DomainIndex 
                                               std::uint64_t generation, const Line& line);
 
 // Starts the writes of both lines for a domain that has nothing in it.
-void post_empty_column(Fabric& fabric, const Layout& layout, const DomainEntry& entry);
+void post_empty_column(Fabric& fabric, const Layout& layout, const DomainEntry& entry,
+                       bool has_annex = false);
 
 }  // namespace fablock::detail

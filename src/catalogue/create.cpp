@@ -1,4 +1,5 @@
 #include "catalogue/column_lines.hpp"
+#include "catalogue/erase.hpp"
 #include "catalogue/foreign_jumps.hpp"
 #include "catalogue/gathering_fabric.hpp"
 #include "catalogue/offer_space.hpp"
@@ -84,6 +85,8 @@ class Creator {
     reserve_lines(highest);
     Result<> prepared;
     while_changing(member_.fabric, layout_, plan.root, [&] {
+      // The timekeeper looks again for as long as the root says that a change is under way.
+      if (!limited_.empty()) write_word(member_.fabric, kRetentionBell, member_.platform.random() | 1);
       prepared =
           prepare_or_leave_unsettled(member_, plan.root, stripes_to_write(), [&] { prepare(plan, highest); });
       if (!prepared) return;
@@ -95,6 +98,7 @@ class Creator {
   }
 
   void prepare(Plan& plan, DomainIndex highest) {
+    erase_annexes(plan);
     post_locks_and_columns(highest, plan.root.epoch_floor);
     plan.change.write_to_other_stripes();
   }
@@ -113,9 +117,13 @@ class Creator {
       Plan plan = make_plan(member_, catalogue_, names, kEveryStripe, [&](Plan& attempt) { fill(attempt); });
       hear_from_stripes();
       const std::size_t known = busy_.size();
-      side_by_side(member_, added_.size(), [&](std::size_t i) {
-        if (added_[i].index <= highest_) renew_unless_busy(added_[i], plan.root.epoch_floor);
-      });
+      std::vector<DomainEntry> reused;
+      std::ranges::copy_if(added_, std::back_inserter(reused),
+                           [&](const DomainEntry& entry) { return entry.index <= highest_; });
+      if (!reused.empty()) {
+        side_by_side(member_, reused.size(),
+                     [&](std::size_t i) { renew_unless_busy(reused[i], plan.root.epoch_floor); });
+      }
       if (busy_.size() == known) return plan;
     }
   }
@@ -123,7 +131,7 @@ class Creator {
   // A stripe that is out already need not be left unsettled. The wait for it is left to the caller.
   void hear_from_stripes() {
     if (!member_.pool.costs().network) return;
-    const Stripes stripes = stripes_to_write();
+    const Stripes stripes = stripes_to_write() & ~heard_;
     std::vector<Address> lines;
     for (std::uint32_t stripe = 1; stripe < layout_.geometry().stripes; ++stripe) {
       if ((stripes & only_stripe(stripe)) != 0) lines.push_back(stripe * layout_.stripe_bytes());
@@ -137,9 +145,12 @@ class Creator {
   void fill(Plan& plan) {
     added_.clear();
     answers_.clear();
+    limited_.clear();
+    heard_ = 0;
     std::unordered_map<std::string_view, DomainEntry> made;
     for (const Creation* creation : creations_) {
       Creation& answer = answers_.emplace_back(*creation);
+      answer.got_limits = false;
       const auto known = attempt([&] { return Chain(plan.change, creation->entry.name).find(); });
       if (known.is(Errc::corrupt)) {
         plan.met_damage = true;
@@ -148,11 +159,43 @@ class Creator {
         answer.entry = *known ? **known : made.at(creation->entry.name);
       } else if (answer.refusal = add(plan, answer.entry); !answer.refusal) {
         made.emplace(creation->entry.name, answer.entry);
+        answer.got_limits = answer.post_limits && annex_of(answer.entry).size != 0;
+        if (answer.got_limits) limited_.emplace(answer.entry.index, answer.post_limits);
       }
     }
   }
 
+  // One round trip reads what placing the domains usually needs, and so also hears from their stripes.
+  void look_ahead(Plan& plan) {
+    const std::uint32_t stripes = layout_.geometry().stripes;
+    const std::size_t left = creations_.size() + 1 - answers_.size();
+    std::vector<Address> lines;
+    bool follows_lists = false;
+    for (std::uint32_t turn = 1; turn <= std::min<std::size_t>(left, stripes); ++turn) {
+      const std::uint32_t stripe = (plan.root.creations + turn) % stripes;
+      ExtentAllocator allocator(plan.change, stripe);
+      std::ranges::copy(allocator.lines_of_gaps(), std::back_inserter(lines));
+      follows_lists |= allocator.has_freed_index();
+      heard_ |= only_stripe(stripe);
+    }
+    if (follows_lists) prefetch_free_lists(member_, plan, left);
+    std::optional<UnlessSilent> briefly;
+    if (heard_ != only_stripe(0)) briefly.emplace(member_.platform, member_.fabric);
+    plan.change.prefetch(lines);
+  }
+
+  OfficeSpace space_of(const DomainEntry& entry) const {
+    return locks_.office_spaces().on(member_.fabric, layout_.stripe_of(entry.index));
+  }
+
+  // It is empty if the region has no room for one, or if damage hides its place.
+  Extent annex_of(const DomainEntry& entry) const {
+    const Result<OfficeSpace> space = attempt([&] { return space_of(entry); });
+    return space.is(Errc::corrupt) ? Extent{} : annex_extent(layout_, *space, entry.index);
+  }
+
   std::optional<Error> add(Plan& plan, DomainEntry& entry) {
+    if (heard_ == 0 && member_.pool.costs().network) look_ahead(plan);
     if (entry.extent.size == 0) {
       if (default_bytes_ == 0) default_bytes_ = default_domain_bytes(member_.fabric, layout_);
       entry.extent.size = default_bytes_;
@@ -204,6 +247,37 @@ class Creator {
     }
   }
 
+  // A creation that was cut short may have left a label and limits, which would pass for those of this
+  // generation. It has rung the bell first. On memory it is cheaper to erase only the label, if that will do.
+  void erase_annexes(Plan& plan) {
+    const bool may_have_labels = plan.change.line(kRetentionBell) != Line{};
+    std::vector<AddressRange> ranges;
+    for (const DomainEntry& entry : added_) {
+      const bool gets_limits = limited_.contains(entry.index);
+      const Extent annex = gets_limits || may_have_labels ? annex_of(entry) : Extent{};
+      if (annex.size == 0) continue;
+      if (member_.pool.costs().network) {
+        const Extent last = refusal_lines(layout_, space_of(entry), entry.index);
+        ranges.push_back({annex.address, last.address + last.size});
+      } else {
+        erase(member_.pool, member_.fabric,
+              {annex.address, annex.address + (gets_limits ? annex.size : kLineBytes)});
+      }
+    }
+    discard_together(std::move(ranges));
+  }
+
+  // A server takes a long range of holes as quickly as a short one.
+  void discard_together(std::vector<AddressRange> ranges) {
+    std::ranges::sort(ranges, {}, &AddressRange::begin);
+    for (auto next = ranges.begin(); next != ranges.end();) {
+      AddressRange run = *next++;
+      while (next != ranges.end() && next->begin == run.end) run.end = next++->end;
+      member_.fabric.catch_up(run.begin);
+      member_.fabric.discard(run.begin, run.end - run.begin);
+    }
+  }
+
   // Makes garbage into locks and columns. Nobody looks at a new index until the catalogue's cargo covers it.
   void post_locks_and_columns(DomainIndex highest, Epoch floor) {
     std::vector<Cargo> cargoes(highest - highest_,
@@ -221,7 +295,9 @@ class Creator {
     writes.fence();
     for (const DomainEntry& entry : added_) {
       member_.fabric.catch_up(layout_.domain(entry.index).record());
-      post_empty_column(writes, layout_, entry);
+      const auto limits = limited_.find(entry.index);
+      post_empty_column(writes, layout_, entry, limits != limited_.end());
+      if (limits != limited_.end()) limits->second(member_, writes, entry);
     }
     writes.fence();
   }
@@ -235,7 +311,8 @@ class Creator {
     }
     writes.fence();
     for (int write = 0; write < kWritesToOutlastDamage; ++write) {
-      catalogue_.commit({.value = highest, .stamp = catalogue_.grant().cargo.stamp});
+      catalogue_.post_commit({.value = highest, .stamp = catalogue_.grant().cargo.stamp});
+      member_.fabric.fence();
     }
   }
 
@@ -271,7 +348,9 @@ class Creator {
   std::uint64_t default_bytes_ = 0;
   std::vector<Creation> answers_;
   std::vector<DomainEntry> added_;
-  std::vector<DomainIndex> busy_;  // Free indices whose locks could not be had.
+  std::unordered_map<DomainIndex, PostLimits> limited_;  // Those of them that get limits.
+  Stripes heard_ = 0;                                    // Those that have answered this plan.
+  std::vector<DomainIndex> busy_;                        // Free indices whose locks could not be had.
 };
 
 }  // namespace

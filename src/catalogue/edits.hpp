@@ -9,10 +9,15 @@
 
 namespace fablock::detail {
 
+// Starts the writes that give a new column its limits, in an annex that holds zeros. Nobody can open it yet.
+using PostLimits = std::function<void(Member& member, Fabric& writes, const DomainEntry& entry)>;
+
 struct Creation {
   DomainEntry entry;   // Its name, and its size or 0 for the default. Afterwards, the domain of that name.
   bool begun = false;  // If the creation then fails, it may or may not have happened.
   std::optional<Error> refusal{};
+  PostLimits post_limits{};
+  bool got_limits = false;  // This creation has made the domain, which has an annex, with those limits.
 };
 
 // The deleter holds the domain's lock.

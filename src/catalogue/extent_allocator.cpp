@@ -22,6 +22,15 @@ std::vector<Address> ExtentAllocator::lines() const {
   return lines;
 }
 
+std::vector<Address> ExtentAllocator::lines_of_gaps() {
+  std::vector<Address> lines{line_of(kOffices)};
+  for (std::size_t size_class = 0; size_class <= class_of(pages_for(layout_.data(stripe_).size));
+       ++size_class) {
+    if (const Node node = first_in_class(size_class)) lines.push_back(line_of(node));
+  }
+  return lines;
+}
+
 Address ExtentAllocator::class_line(std::size_t size_class) const {
   return indices_line() + (2 + size_class / kClassesPerLine) * kLineBytes;
 }

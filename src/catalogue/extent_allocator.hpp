@@ -25,6 +25,10 @@ class ExtentAllocator {
 
   // The lines that taking an index and pages always reads.
   std::vector<Address> lines() const;
+  // Those that it usually reads next. One of them lies in the stripe itself.
+  std::vector<Address> lines_of_gaps();
+  // Whether a deleted domain has left an index.
+  bool has_freed_index() { return change_.get<Indices>(indices_line()).first_free != 0; }
   // The index that take() would use. 0 if the stripe has none left.
   DomainIndex next_index();
   // The extent whose gap has room. 0 if none has.

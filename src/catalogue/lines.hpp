@@ -17,7 +17,10 @@ static_assert(kMaxDomains <= low_bits(kIndexBits));
 constexpr Address kRootLine = Layout::catalogue(31);
 // The default size of a domain, once every stripe has set space aside for offers.
 constexpr Address kShareLine = Layout::catalogue(32);
-// Where that space starts. The line after it has its neighbours. They lie in the stripe itself.
+// It changes whenever a policy of retention is set, and the timekeeper then looks at every column again. It
+// is zero until the first.
+constexpr Address kRetentionBell = Layout::catalogue(48);
+// Where the space for offers starts. The line after it has its neighbours. They lie in the stripe itself.
 inline Address offers_line(const Layout& layout, std::uint32_t stripe) {
   return stripe * layout.stripe_bytes() + Layout::catalogue(33);
 }

@@ -32,21 +32,25 @@ Plan begin_plan(const Member& member, DomainIndex highest, std::span<const std::
 }  // namespace
 
 Plan::Plan(const Member& member, DomainIndex highest, std::span<const std::string_view> names)
-    : change(member.fabric, member.layout) {
+    : change(member.fabric, member.layout), highest(highest) {
   std::vector<Address> lines{kRootLine};
   for (const std::string_view name : names)
     lines.push_back(bucket_line(member.layout, bucket_of(member.layout, name)));
   if (member.pool.costs().network) {
     for (std::uint32_t stripe = 0; stripe < member.layout.geometry().stripes; ++stripe)
       std::ranges::copy(ExtentAllocator(change, stripe).lines(), std::back_inserter(lines));
-    // Following the free lists costs a few round trips for each name, in which this many entries could
-    // travel.
-    constexpr std::size_t kEntriesWorthAName = 256;
-    if (names.size() > 1 && highest <= names.size() * kEntriesWorthAName) change.prefetch_entries(highest);
+    lines.push_back(kRetentionBell);
   }
   change.prefetch(lines);
   root = decode_root(member.layout, change.line(kRootLine));
   Chain::prefetch(change, names);
+}
+
+void prefetch_free_lists(const Member& member, Plan& plan, std::size_t names) {
+  // Following them costs a few round trips for each name, in which this many entries could travel.
+  constexpr std::size_t kEntriesWorthAName = 256;
+  if (member.pool.costs().network && names > 1 && plan.highest <= names * kEntriesWorthAName)
+    plan.change.prefetch_entries(plan.highest);
 }
 
 Plan make_plan(Member& member, const Hold& catalogue, std::span<const std::string_view> names,

@@ -12,9 +12,14 @@ struct Plan {
   Plan(const Member& member, DomainIndex highest, std::span<const std::string_view> names);
 
   Change change;
+  DomainIndex highest;
   Root root;
   bool met_damage = false;
 };
+
+// For a change that follows the lists of free space for so many names. Over a network it may read every
+// entry.
+void prefetch_free_lists(const Member& member, Plan& plan, std::size_t names);
 
 // Has `fill` work out a change to these names, and to the space of those stripes, on a catalogue that is
 // whole. If a change was cut short, or `fill` meets damage, it recovers the catalogue first. It may throw

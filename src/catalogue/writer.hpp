@@ -31,6 +31,13 @@ class CatalogueWriter {
  public:
   // The most that one call may bring. It keeps a grant short.
   static constexpr std::size_t kMostAtOnce = 1024;
+  // Several servers write their parts of a creation side by side, so a grant for more is no longer.
+  std::size_t most_creations() const {
+    constexpr std::uint32_t kMostFactor = 4;
+    const Member& member = locks_.member();
+    return kMostAtOnce *
+           std::min(member.layout.geometry().stripes, member.pool.costs().network ? kMostFactor : 1);
+  }
 
   explicit CatalogueWriter(LockTable& locks) : locks_(locks), changed_(locks.member().platform) {}
 

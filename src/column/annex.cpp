@@ -30,6 +30,13 @@ Annex parts_of(const Extent& whole) {
           .retention = {whole.address + whole.size - retention, retention}};
 }
 
+// A steward reads these of every annex, and a full disk may refuse to read a page that nobody has written.
+void post_first_lines(Fabric& fabric, const Annex& annex, const Line& policy) {
+  post_line(fabric, annex.sources.address, {});
+  post_line(fabric, annex.retention.address, policy);
+  post_line(fabric, annex.retention.address + kLineBytes, {});
+}
+
 }  // namespace
 
 Annex annex_in(const Layout& layout, const OfficeSpace& space, DomainIndex index) {
@@ -50,10 +57,15 @@ void post_new_annex(Pool& pool, const Ring& ring, const Annex& annex) {
   erase(pool, ring.fabric, {annex.whole.address, annex.whole.address + annex.whole.size});
   ring.fabric.fence();
   post_label(ring, annex);
-  // A steward reads these of every annex, and a full disk may refuse to read a page that nobody has written.
-  for (const Address line :
-       {annex.sources.address, annex.retention.address, annex.retention.address + kLineBytes})
-    post_line(ring.fabric, line, {});
+  post_first_lines(ring.fabric, annex, {});
+}
+
+void post_limits_in_new_annex(const Ring& ring, const Annex& annex, const Line& policy) {
+  Line label;
+  label.fill(label_of(ring));
+  label.back() = ~label.back();
+  post_line(ring.fabric, annex.whole.address, label);
+  post_first_lines(ring.fabric, annex, policy);
 }
 
 bool has_labelled_annex(const Ring& ring, const std::optional<OfficeSpace>& space) {

@@ -26,6 +26,8 @@ Annex annex_of(const Ring& ring);
 
 // Zeroes it, and labels it as this column's. A fence finishes that.
 void post_new_annex(Pool& pool, const Ring& ring, const Annex& annex);
+// The same for one that holds zeros, of a column that is being created with that line of limits.
+void post_limits_in_new_annex(const Ring& ring, const Annex& annex, const Line& policy);
 // Only labels it.
 void post_label(const Ring& ring, const Annex& annex);
 // What HeadLine::has_annex said, for whoever replaces a damaged head line.

@@ -5,6 +5,13 @@
 #include "platform/hash.hpp"
 
 namespace fablock::detail {
+namespace {
+
+RetentionLines::Words words_of(const RetentionPolicy& policy) {
+  return {policy.bytes, static_cast<std::uint64_t>(policy.age.count())};
+}
+
+}  // namespace
 
 AddressRange RetentionLines::holds() const {
   constexpr std::uint64_t kShare = 8, kMostLines = 64;
@@ -31,12 +38,17 @@ std::optional<RetentionPolicy> RetentionLines::decode_policy(const Line& line) c
   return std::nullopt;
 }
 
+Line RetentionLines::encode_policy(const RetentionPolicy& wanted) const {
+  return std::bit_cast<Line>(
+      NoteLine{seal(policy(), words_of(wanted)), seal(policy() + sizeof(Note), words_of(wanted))});
+}
+
 // The second goes first, unless it is the only one that is intact.
 void RetentionLines::write_policy(Fabric& fabric, const RetentionPolicy& wanted) const {
   std::array copies{policy() + sizeof(Note), policy()};
   if (!unseal(policy(), read_notes(fabric, {policy(), expiry()}).front())) std::swap(copies[0], copies[1]);
   for (const Address copy : copies) {
-    post_note(fabric, copy, seal(copy, {wanted.bytes, static_cast<std::uint64_t>(wanted.age.count())}));
+    post_note(fabric, copy, seal(copy, words_of(wanted)));
     fabric.fence();
   }
 }

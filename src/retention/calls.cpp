@@ -1,11 +1,12 @@
 // The public calls of a column. A dataset makes the first two through its log.
+#include "catalogue/side_by_side.hpp"
 #include "column/scan.hpp"
 #include "column/tied_call.hpp"
 #include "column/unlocked.hpp"
 #include "fabric/order.hpp"
 #include "membership/seats.hpp"
 #include "retention/retention.hpp"
-#include "table/doubt.hpp"
+#include "table/open_all.hpp"
 
 namespace fablock {
 
@@ -27,7 +28,7 @@ RetentionPolicy policy_for(const Retention& wanted) {
 void tell_timekeeper(Member& member) {
   unordered_if_it_fails(member.fabric, [&] {
     member.fabric.catch_up(kRetentionBell);
-    write_word(member.fabric, kRetentionBell, member.platform.random());
+    write_word(member.fabric, kRetentionBell, member.platform.random() | 1);
     member.fabric.complete();
   });
 }
@@ -126,6 +127,55 @@ auto while_it_exists(const Ring& ring, Read&& read) {
   return std::move(result).value();
 }
 
+std::vector<Column> create_with_limits(Peer& peer, std::span<const std::string> names, std::uint64_t size,
+                                       const RetentionPolicy& policy, Time until, CallDoubt& doubt,
+                                       std::vector<std::size_t>& lacking) {
+  const std::shared_ptr<Tenure> tenure = peer.tenure(until);
+  peer.during(*tenure, [&] {
+    const ScopedDeadline bounded(tenure->member->fabric, until);
+    tell_every_peer(tenure->locks, until);
+  });
+  const auto post_limits = [policy](Member& member, Fabric& writes, const DomainEntry& entry) {
+    const Layout& layout = member.layout;
+    const Annex annex =
+        annex_in(layout, member.office_spaces.on(member.fabric, layout.stripe_of(entry.index)), entry.index);
+    post_limits_in_new_annex({writes, layout, entry}, annex,
+                             RetentionLines(layout, entry, annex).encode_policy(policy));
+  };
+  OpenedDomains opened = open_or_create_all(peer, names, size, post_limits, until, doubt);
+  peer.timekeeping.start();
+  std::vector<Column> columns;
+  for (Domain& domain : opened.domains) {
+    require_no_dataset(Access::open(domain)->entry());
+    if (!opened.got_limits[columns.size()]) lacking.push_back(columns.size());
+    columns.emplace_back(std::move(domain));
+  }
+  return columns;
+}
+
+bool has_policy(const Column& column, const RetentionPolicy& policy, Time until) {
+  return with_seat(
+             *Access::open(column.domain()), until,
+             [&](const Ring& ring) { return read_policy(ring.fabric, retention_lines(ring)) == policy; })
+      .value();
+}
+
+// keep() answers to the guards of the thread that calls it, so only the reads go side by side.
+void keep_each(std::span<const Column> columns, std::span<const std::size_t> places,
+               const Retention& retention, Time until, CallDoubt& doubt) {
+  if (places.empty()) return;
+  Peer& peer = Access::open(columns.front().domain())->peer();
+  std::vector<bool> agree(places.size());
+  side_by_side(peer.platform(), peer.pool(), places.size(), [&](std::size_t i) {
+    agree[i] = has_policy(columns[places[i]], policy_for(retention), until);
+  });
+  for (std::size_t i = 0; i < places.size(); ++i) {
+    if (agree[i]) continue;
+    columns[places[i]].keep(retention, until).value();
+    doubt.begin();
+  }
+}
+
 Position find_position(Platform& platform, const Ring& ring, Date time) {
   require_no_dataset(ring.entry);
   // The tail is read first, or it could be past rows that came after a time which is about to come.
@@ -138,6 +188,25 @@ Position find_position(Platform& platform, const Ring& ring, Date time) {
 
 Result<> Column::keep(const Retention& retention, Deadline deadline) const {
   return attempt([&] { Keeping(*this, policy_for(retention), deadline).run().value(); });
+}
+
+Result<std::vector<Column>> Column::open_all(const Table& table, std::span<const std::string> names,
+                                             std::uint64_t size, const Retention& retention,
+                                             Deadline deadline) {
+  Peer& peer = Access::peer(table);
+  CallDoubt doubt;
+  const auto open = [&] {
+    const RetentionPolicy policy = policy_for(retention);
+    const Time until = deadline.from(peer.platform().now());
+    std::vector<std::size_t> others;
+    std::vector<Column> columns =
+        peer.call([&] { return create_with_limits(peer, names, size, policy, until, doubt, others); })
+            .value();
+    const Result<> kept = attempt([&] { keep_each(columns, others, retention, until, doubt); });
+    doubt.judge(kept).value();
+    return columns;
+  };
+  return doubt.in_memory([&] { return attempt(open); });
 }
 
 Result<Retention> Column::retention(Deadline deadline) const {

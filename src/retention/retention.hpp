@@ -4,12 +4,10 @@
 // steward/served_retention.hpp. The timekeeper sees to age.
 #pragma once
 
+#include "catalogue/lines.hpp"
 #include "column/owner.hpp"
 
 namespace fablock::detail {
-
-// It changes whenever a policy is set, and the timekeeper then looks at every column again.
-inline constexpr Address kRetentionBell = Layout::catalogue(48);
 
 // For the owner. Drops the rows before `expired`, and those beyond the limit of bytes, but none that is held.
 // False if a hold has kept some.

@@ -174,7 +174,10 @@ class Timekeeper {
       const ScopedDeadline bounded = patiently();
       const Line bell = read_line(member_.fabric, kRetentionBell);
       if (bell == bell_answered_) return;
-      search_ = Search{bell, 1, highest_index(member_.fabric, member_.layout) + 1, true};
+      // A creation rings before its columns exist, so a search that begins during one is made again.
+      const Result<Root> root = attempt([&] { return read_root(member_.fabric, member_.layout); });
+      const bool is_final = root.is(Errc::corrupt) || !root->changing();
+      search_ = Search{bell, 1, highest_index(member_.fabric, member_.layout) + 1, is_final};
     }
     Search& search = *search_;
     for (const Time until = platform_.now() + round_length(); search.next < search.end;) {

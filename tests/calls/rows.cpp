@@ -212,6 +212,8 @@ Calls calls_of_columns() {
       {"Column::sources", kReads, CALL(my.events.sources(by))},
       {"Column::remove_source", kChanges, CALL(my.events.remove_source("old", by))},
       {"Column::keep", kChanges, CALL(my.events.keep({.bytes = 8 * kPage}, by))},
+      {"Column::open_all", kChanges,
+       CALL(Column::open_all(my.table, Texts{"new", "events"}, kPage, {.bytes = 8 * kPage}, by))},
       {"Column::bounds", kReads, CALL(my.events.bounds(by))},
       {"Column::read", kReads, CALL(my.events.read({}, by))},
       {"Column::retention", kReads, CALL(my.events.retention(by))},

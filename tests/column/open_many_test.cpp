@@ -64,5 +64,88 @@ TEST(ManyNames, ShareTheirRoundTripsToFourStripes) {
   EXPECT_LE(round_trips_to_open(), 45);
 }
 
+Texts numbered_names(std::size_t first, std::size_t count) {
+  Texts names;
+  for (std::size_t number = first; number < first + count; ++number) names.push_back(std::to_string(number));
+  return names;
+}
+
+class ManyServedNames : public testing::Test {
+ protected:
+  static constexpr auto kRoundTrip = 10ms;
+
+  ManyServedNames() {
+    world.format({.peers = 4, .domains = 16'384, .size = 1 << 30, .dead_after = 10s, .stripes = 4});
+  }
+
+  Table open() { return world.start_process().open().value(); }
+  std::int64_t round_trips_of(const std::function<void()>& call) {
+    const auto start = world.now();
+    call();
+    return (world.now() - start) / kRoundTrip;
+  }
+
+  sim::World world{{.servers = {{.round_trip = kRoundTrip}}}};
+};
+
+TEST_F(ManyServedNames, OneCreationTakesFewRoundTrips) {
+  const Table table = open();
+  for (const std::string& name : numbered_names(0, 8)) table.domain(name, kPage).value();
+  for (const std::string& name : numbered_names(8, 4))
+    EXPECT_LE(round_trips_of([&] { table.domain(name, kPage).value(); }), 12) << name;
+}
+
+// So many names are not bound at their opening, and the catalogue is read once, in ranges.
+TEST_F(ManyServedNames, AreCreatedAndOpenedInFewRoundTrips) {
+  const Texts names = numbered_names(0, 12'000);
+  const Table creator = open(), opener = open();
+  std::vector<Domain> made, opened;
+  EXPECT_LE(round_trips_of([&] { made = creator.domains(names, kPage).value(); }), 75);
+  EXPECT_LE(round_trips_of([&] { opened = opener.domains(names).value(); }), 50);
+  for (std::size_t i = 0; i < names.size(); ++i) ASSERT_EQ(opened[i].name(), names[i]);
+  Column(made.back()).append(bytes("row")).value();
+  EXPECT_EQ(rows_unlocked(Column(opened.back())), Texts{"row"});
+  EXPECT_THAT(detail::check_catalogue(world.memory(), world.layout()), testing::IsEmpty());
+}
+
+// A memory that says that it is a network counts the lines that are read.
+TEST(ManyNames, ALaterBatchReadsNoMoreThanTheFirst) {
+  sim::World world({.stated_latency = detail::Latency{}});
+  world.format({.peers = 2, .domains = 8192, .size = 1 << 28, .dead_after = 10s});
+  const Table table = world.start_process().open().value();
+  const auto accesses_to_create = [&](std::size_t first, std::size_t count) {
+    const std::uint64_t before = world.thread_accesses();
+    table.domains(numbered_names(first, count), kPage).value();
+    return world.thread_accesses() - before;
+  };
+  const std::uint64_t at_first = accesses_to_create(0, 100);
+  accesses_to_create(100, 2000);
+  EXPECT_LT(accesses_to_create(2100, 100), 3 * at_first / 2);
+}
+
+TEST_F(ManyServedNames, AreFoundWhileOthersComeAndGo) {
+  const Texts names = numbered_names(0, 300);
+  sim::Process& churner = world.start_process();
+  const Table theirs = churner.open().value(), mine = open();
+  const std::vector<Domain> made = theirs.domains(names, kPage).value();
+  for (const std::size_t number : {0, 150, 299}) Column(made[number]).append(bytes(names[number])).value();
+  bool done = false;
+  auto churn = churner.async([&] {
+    while (!done) {
+      theirs.domain("passing", kPage).value();
+      made[150].grow(made[150].size() + kPage).value();
+      theirs.remove("passing").value();
+    }
+  });
+  for (int round = 0; round < 20; ++round) {
+    const std::vector<Domain> opened = mine.domains(names).value();
+    for (const std::size_t number : {0, 150, 299})
+      EXPECT_EQ(rows_unlocked(Column(opened[number])), Texts{names[number]});
+  }
+  done = true;
+  churn.get();
+  EXPECT_EQ(mine.list()->size(), names.size());
+}
+
 }  // namespace
 }  // namespace fablock::test
