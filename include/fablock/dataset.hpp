@@ -22,6 +22,7 @@
 namespace fablock {
 
 namespace detail {
+class DatasetNews;
 class DatasetSource;
 struct ScanState;
 struct SnapshotData;
@@ -79,6 +80,7 @@ class Snapshot {
 
  private:
   friend class DatasetReader;
+  friend class detail::DatasetNews;
   explicit Snapshot(std::shared_ptr<const detail::SnapshotData> data) : data_(std::move(data)) {}
 
   std::shared_ptr<const detail::SnapshotData> data_;

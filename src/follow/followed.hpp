@@ -3,6 +3,7 @@
 
 #include "column/unlocked.hpp"
 #include "fablock/follow.hpp"
+#include "follow/dataset_news.hpp"
 
 namespace fablock::detail {
 
@@ -12,6 +13,12 @@ struct Onlooker {
 
   // Those names' entries, in a few round trips however many there are.
   std::vector<std::optional<DomainEntry>> find_all(std::span<const std::string_view> names) const;
+  // Calls `job` with each number below `count`. Over a network the calls share their round trips. They keep
+  // the thread's deadline, and the first error is thrown.
+  void for_each(std::size_t count, const std::function<void(std::size_t)>& job) const;
+  // Calls `see(number, line)` with a fresh read of `address_of(number)` for each number below `count`.
+  void read_lines(std::size_t count, const std::function<Address(std::size_t)>& address_of,
+                  const std::function<void(std::size_t, const Line&)>& see) const;
 
   Platform& platform;
   const std::shared_ptr<Pool> pool;
@@ -22,16 +29,36 @@ struct Onlooker {
 
 class Followed {
  public:
-  enum class Fetched : std::uint8_t { not_yet, rows, nothing };
+  // What its record was last judged to need.
+  enum class Standing : std::uint8_t {
+    settled,      // All that it tells of has been given.
+    unread,       // It has to be read again.
+    behind,       // The frames up to `fetch_to` are all its news.
+    torn,         // Those have been given, but a write of it has not finished.
+    unconfirmed,  // The catalogue must say whether the entry still holds.
+    slow,         // Only an ordinary read can tell.
+  };
 
   // It reads a dataset's schema.
   Followed(const Onlooker& onlooker, const DomainEntry& entry, std::uint64_t from);
 
   const DomainEntry& entry() const { return *domain_->entry(); }
-  // Whether the frames from `next` up to that record's tail are all its news, if the entry still holds.
+  Ring ring() const { return {*onlooker_.fabric, onlooker_.layout, entry(), onlooker_.pool.get()}; }
+  // Where its unread frames start. In a dataset that is known only after an ordinary read.
+  std::optional<Position> position() const { return dataset_ ? dataset_->position_of(next) : next; }
+  // Whether the frames from there up to that record's tail are all its news, if the entry still holds.
   bool has_plain_news(const Record& record) const;
   // Whether a growth or a deletion may lie between that record and the last look at the catalogue.
   bool needs_the_catalogue(const Record& record) const;
+
+  // How many bytes of frames are known to be there, and how many are known or said to be.
+  std::uint64_t committed_bytes() const { return bytes_up_to(fetch_to); }
+  std::uint64_t wanted_bytes() const;
+  // What a dataset's frames need beside them. It must be read after them.
+  ReadSlot add_companion(AccessBatch& batch) const;
+  // Gives the rows among bytes that were read from position(), after a record that shows `fetch_to`.
+  void take_frames(Bytes frames, Bytes companion, std::vector<Update>& news);
+
   // As the public calls read, in several round trips. It fails only if that may be tried again.
   std::optional<Update> read_slowly(std::size_t max_bytes, Time deadline);
   // If so, read_slowly() may give what it read before `last_line`.
@@ -44,25 +71,37 @@ class Followed {
 
   std::uint64_t next;
   Cell cell;
-  Line last_line{};  // Of the record.
+  Line last_line{};       // Of the record.
+  Record record;          // What that was last judged to say.
+  bool is_whole = false;  // No write of it was under way.
   Time changed_at{};
-  bool settled = false;                // All that `last_line` tells of has been given.
-  std::optional<Epoch> found_at;       // The entry was still true after a record of this epoch.
-  Position fetch_to = 0;               // Frames up to here are committed, and lie where the entry says.
-  Fetched fetched = Fetched::not_yet;  // Since its record was last judged.
+  Standing standing = Standing::unread;
+  std::optional<Epoch> found_at;  // The entry was still true after a record of this epoch.
+  Position fetch_to = 0;          // Frames up to here are committed, and lie where the entry says.
+  Position told_to = 0;           // Where the news says that they end. It is only a guess.
+  std::uint64_t frame_bytes = 0;  // Of the last frame that a fetch cut short.
+
+  // What the news has said since its record was read.
+  enum class Told : std::uint8_t { nothing, growth, change };
+  Told told = Told::nothing;
+  bool is_open = false;                        // It is in its stripe's list of those that need work.
+  std::uint64_t fetched_in = 0, given_in = 0;  // The last looks that did so.
   Time read_slowly_at{};
+  std::uint8_t probes_owed = 0;
   bool shares_rows = false;  // Its head line has said that another column may decide one of its rows.
   bool ended = false;        // It has been removed, or has failed.
 
  private:
+  std::uint64_t bytes_up_to(Position end) const;
   std::optional<Update> read_news(std::optional<std::uint64_t> from, std::size_t max_bytes,
                                   Time deadline) const;
   // Gives where the rows go on, which is at `least` or later.
   std::uint64_t read_ahead(std::uint64_t least, std::size_t max_bytes, Time deadline);
   std::uint64_t where_to_go_on(Time deadline) const;
 
+  const Onlooker& onlooker_;
   const std::shared_ptr<SeatlessDomain> domain_;
-  std::shared_ptr<DatasetSource> dataset_;
+  std::unique_ptr<DatasetNews> dataset_;
   bool was_overtaken_ = false;     // The last update was an error.
   std::optional<Update> in_hand_;  // It comes after the error that tells where it starts.
 };

@@ -16,19 +16,14 @@ constexpr Duration kAmongSeveralLooks = 500us, kBesideOneLook = 16ms;
 
 // A domain of plain bytes would pass for a column that has had no row.
 void require_no_plain_bytes(const Onlooker& onlooker, std::span<const std::shared_ptr<Followed>> domains) {
-  Fabric& fabric = *onlooker.fabric;
-  for (const auto& domain : domains)
-    request_line(fabric, delivery_line(onlooker.layout, domain->entry().index));
-  fabric.fence();
-  std::vector<const DomainEntry*> written;
-  for (const auto& domain : domains) {
-    const DomainEntry& entry = domain->entry();
-    const Line line = load_line(fabric, delivery_line(onlooker.layout, entry.index));
+  const auto address_of = [&](std::size_t i) {
+    return delivery_line(onlooker.layout, domains[i]->entry().index);
+  };
+  onlooker.read_lines(domains.size(), address_of, [&](std::size_t i, const Line& line) {
+    const DomainEntry& entry = domains[i]->entry();
     const auto blank = attempt([&] { return decode_blank_start(onlooker.layout, entry, line); });
-    if (!entry.dataset && blank && blank->value_or(0) != 0) written.push_back(&entry);
-  }
-  for (const DomainEntry* const entry : written)
-    column_bounds({fabric, onlooker.layout, *entry, onlooker.pool.get()});
+    if (!entry.dataset && blank && blank->value_or(0) != 0) column_bounds(domains[i]->ring());
+  });
 }
 
 std::shared_ptr<Pool> open_pool_by(Platform& platform, Time deadline, const std::string& region,
@@ -76,11 +71,16 @@ void Following::add(std::span<const Cursor> cursors, Deadline deadline) {
   std::vector<std::string_view> names;
   for (const Cursor& cursor : cursors) check_name(names.emplace_back(cursor.name));
   const std::vector<std::optional<DomainEntry>> entries = onlooker_.find_all(names);
-  std::vector<std::shared_ptr<Followed>> added;
+  std::vector<std::shared_ptr<Followed>> added(cursors.size());
+  const auto make = [&](std::size_t i) {
+    added[i] = std::make_shared<Followed>(onlooker_, *entries[i], cursors[i].next);
+  };
+  std::vector<std::size_t> datasets;  // Their schemas have to be read.
   for (std::size_t i = 0; i < cursors.size(); ++i) {
     if (!entries[i]) fail(Errc::not_found, "there is no domain named '", names[i], "'");
-    added.push_back(std::make_shared<Followed>(onlooker_, *entries[i], cursors[i].next));
+    entries[i]->dataset ? datasets.push_back(i) : make(i);
   }
+  onlooker_.for_each(datasets.size(), [&](std::size_t i) { make(datasets[i]); });
   require_no_plain_bytes(onlooker_, added);
 
   const std::scoped_lock lock(looking_, giving_);

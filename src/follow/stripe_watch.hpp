@@ -1,8 +1,13 @@
-// Looks for news in a follower's domains on one stripe. journal/following.md has the reasons.
+// Looks for news in a follower's domains on one stripe. journal/following.md and following-many.md have the
+// reasons.
 //
-//   look    one batch: the frames that the last look showed to be committed, and every domain's record
-//   judge   a record that only shows more frames: fetch them in the next look;  any other change: read slowly
+//   look    one batch: the stripe's news;  the records that the last news named;  the frames that are known
+//   or
+//           said to be there
+//   judge   a record that only shows more frames: give those that have come;  any other change: read slowly
 //   probe   once a second, a quiet column that shares rows: if a row at its tail names a decider, read slowly
+//
+// On memory, and for a few domains, there is no news, and each look reads every record.
 //
 // Frames are read after the record that commits them, and their checksums cover their positions. So those
 // that pass are the committed rows, whatever has happened since, if the record was of the extent that the
@@ -11,6 +16,8 @@
 
 #include "fabric/batch_stream.hpp"
 #include "follow/followed.hpp"
+#include "follow/news_reader.hpp"
+#include "follow/slow_work.hpp"
 
 namespace fablock::detail {
 
@@ -21,8 +28,8 @@ class StripeWatch {
 
   // It is forgotten once it has ended.
   void add(std::shared_ptr<Followed> domain);
-  // Begins a look if one is due, or if none has begun since `asked_at`, and takes in one that has ended. Adds
-  // at most one update for a domain. Only a slow read waits for a server.
+  // Begins a look if one is due, or if it is not up to `asked_at`, and takes in one that has ended. Adds at
+  // most one update for a domain. Only a slow read waits for a server.
   void advance(std::vector<Update>& news, Time asked_at);
 
   // Whether it has given all that was committed before then.
@@ -35,42 +42,49 @@ class StripeWatch {
   struct Read {
     Followed* domain;
     ReadSlot slot;
-  };
-  struct Sight {
-    Followed* domain;
-    Record record;
+    ReadSlot companion{};
   };
 
+  void admit_added();
+  void forget_ended();
+  void open(Followed& domain);
+  void tell(Followed& domain, Followed::Told told);
+  void take_news(Time now);
+
   void begin_look(Time now);
+  void plan_probes();
+  void add_records(Time now, bool thorough);
   void add_fetches();
   void add_probe(Followed& domain);
-  void take_probe(Followed& domain, Bytes seen);
+
   void end_look(std::vector<Update>& news);
-  void take_frames(Followed& domain, Bytes frames, std::vector<Update>& news);
   void judge(Followed& domain, Bytes seen, Time now);
-  void ask_the_catalogue();
-  void read_slowly(std::vector<Update>& news, Time deadline);
-  void try_slow_work(std::vector<Update>& news, Time now);
-  Duration pause(Time now) const;
-  Ring ring_of(const Followed& domain) const;
+  void take_probe(Followed& domain, Bytes seen);
+  bool review_open(bool slow_work_is_answered);
+  Duration pause(Time now, bool has_more) const;
 
   const Onlooker& onlooker_;
   const std::shared_ptr<BatchStream> stream_;
   AccessBatch batch_;
-  std::vector<std::shared_ptr<Followed>> domains_;
-  std::size_t looked_at_ = 0;  // So many of the first are known to a look, which has plain pointers to them.
 
+  // Only a look's beginning takes any out of `domains_`, so the other lists have plain pointers to those.
+  std::vector<std::shared_ptr<Followed>> added_, domains_;
+  std::size_t forget_at_ = 0;        // A size of `domains_`.
+  std::vector<Followed*> by_place_;  // See NewsLines::place_of().
+  std::vector<Followed*> open_;      // All that are not settled, or that the news has named.
+  std::size_t next_to_check_ = 0;
+
+  std::unique_ptr<NewsReader> news_;  // Null while each look reads every record.
   std::optional<BatchTicket> look_;
+  std::uint64_t looks_ = 0;
   Time look_began_{};
-  std::vector<Read> fetches_, records_, probes_;
+  std::vector<Read> records_, fetches_, probes_;
+  std::vector<Followed*> wanting_;
+  bool has_backlog_ = false;  // The last look had no room for all frames.
 
-  // What the last look left to do.
-  std::vector<Followed*> behind_, slow_;
-  std::vector<Sight> unconfirmed_;
-  bool look_again_ = false;
-
-  Time due_at_{}, changed_at_{}, slow_work_at_{};
-  int slow_patience_ = 1;  // As a multiple of the usual.
+  SlowWork slow_work_;
+  Time due_at_{}, changed_at_{};
+  Time told_at_ = Time::min();  // Each domain that had changed by then has been opened.
   Time up_to_ = Time::min();
 };
 

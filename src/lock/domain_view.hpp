@@ -46,6 +46,7 @@ class DomainView {
   void write_record(const Record& record) {
     record_.post(fabric(), pack(record));
     fence();
+    if (record.cargo != cargo_) tell_followers(fabric(), record);
   }
 
   // A repair's writes that must not land late go through its repair life (I1, I6).
@@ -53,6 +54,7 @@ class DomainView {
     if (open_door) write_word(through, lines_.door(), Sign::open_door(record).word());
     record_.post(through, pack(record));
     through.fence();
+    tell_followers(through, record);
   }
 
   void request_slot(Seat seat) const { request_line(fabric(), lines_.slot(seat)); }
@@ -164,6 +166,7 @@ class DomainView {
   Fabric& fabric() const { return member_.fabric; }
   Record examine(const Bits& bits) {
     const auto record = unpack<Record>(bits);
+    cargo_ = record.cargo;
     if (std::exchange(holder_epoch_, record.holder_epoch()) != record.holder_epoch()) {
       flag_met_at_ = kNever;
       met_the_office_ = false;
@@ -175,6 +178,8 @@ class DomainView {
     }
     return record;
   }
+  // See region/news.hpp.
+  void tell_followers(Fabric& through, const Record& record);
   void meet_flag(SeatedLife repairer);
   void limit_tear(TearWatch& watch, std::uint64_t version, Address line) const;
 
@@ -184,6 +189,8 @@ class DomainView {
   Cell record_;
   Cell my_slot_;
   Slot mine_;
+  Cargo cargo_;  // At the last look or write.
+  std::uint64_t chimes_ = 0;
   Epoch holder_epoch_ = 0;     // At the last look.
   Time flag_met_at_ = kNever;  // First, in that epoch.
   bool met_the_office_ = false;

@@ -84,8 +84,9 @@ std::shared_ptr<const StoredShape> read_original(const Ring& log) {
 
 void request_heads(const Ring& log) { request_line(log.fabric, heads_line(log.entry)); }
 
-Heads load_heads(const Ring& log) {
-  const Line line = load_line(log.fabric, heads_line(log.entry));
+Heads load_heads(const Ring& log) { return decode_heads(log, load_line(log.fabric, heads_line(log.entry))); }
+
+Heads decode_heads(const Ring& log, const Line& line) {
   const std::optional<std::uint64_t> tag = shape_tag_in(log, line);
   Heads heads{.shape_tag = tag.value_or(0), .cleared = head_word(log, kClearedWord).get(line).value_or(0)};
   for (std::size_t word = 0; word < kHeadFields.size(); ++word) {

@@ -35,6 +35,7 @@ struct Heads {
 // These need no schema. The first starts a read, and the second fails with Errc::corrupt if they are damaged.
 void request_heads(const Ring& log);
 Heads load_heads(const Ring& log);
+Heads decode_heads(const Ring& log, const Line& line);
 // Empty if it is damaged.
 std::optional<std::uint64_t> load_shape_tag(const Ring& log);
 

@@ -2,6 +2,7 @@
 // order of the writes, and the reasons. It keeps its buffers, so a row costs no allocation.
 #pragma once
 
+#include "lock/office/change_list.hpp"
 #include "lock/office/journal.hpp"
 #include "steward/cursor_table.hpp"
 #include "steward/served_columns.hpp"
@@ -12,7 +13,8 @@ namespace fablock::detail {
 // From the first judge() until its batch is posted, no column may be lent or let go. Not thread-safe.
 class StewardPass {
  public:
-  StewardPass(const OfficeMap& map, ServedColumns& columns, CursorTable& cursors, bool takes_fenced_rows);
+  StewardPass(const OfficeMap& map, ServedColumns& columns, CursorTable& cursors, ChangeWriter& changes,
+              bool takes_fenced_rows);
 
   std::size_t parcels() const { return parcels_.size(); }
   bool may_carry(const RunHeader& run) const {
@@ -69,6 +71,7 @@ class StewardPass {
   const ParcelLimits limits_;
   ServedColumns& columns_;
   CursorTable& cursors_;
+  ChangeWriter& changes_;
   const bool takes_fenced_rows_;
 
   std::vector<JudgedParcel> parcels_;

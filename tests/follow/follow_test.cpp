@@ -53,9 +53,24 @@ struct FollowScene {
   std::vector<Update> errors;
 };
 
-class Follow : public testing::TestWithParam<bool>, public FollowScene {
+// A follower of many columns goes by the stripes' news.
+enum class Setting : std::uint8_t { memory, mirrors, many_columns };
+
+std::string name_of(const testing::TestParamInfo<Setting>& info) {
+  return std::array{"memory", "mirrors", "many_columns"}.at(static_cast<std::size_t>(info.param));
+}
+
+class Follow : public testing::TestWithParam<Setting>, public FollowScene {
  protected:
-  Follow() : FollowScene(GetParam()) { follow({{"a"}, {"b"}}); }
+  Follow() : FollowScene(GetParam() != Setting::memory, 1, GetParam() == Setting::many_columns ? 60 : 20) {
+    std::vector<Cursor> cursors{{"a"}, {"b"}};
+    Texts idle;
+    while (GetParam() == Setting::many_columns && idle.size() < 40)
+      cursors.push_back({idle.emplace_back(std::to_string(idle.size()))});
+    writer->table.domains(idle, kPage).value();
+    follow(cursors);
+    if (!idle.empty()) catch_up();
+  }
 
   const Column a = writer->column("a"), b = writer->column("b");
 };
@@ -104,7 +119,8 @@ TEST_P(Follow, SeesARowWithinTwentyMillisecondsAfterALongQuiet) {
     ASSERT_TRUE(read(10s));
     const detail::Time seen_at = world.now();
     writing.get();
-    EXPECT_LT(seen_at - committed_at, GetParam() ? 35ms : 20ms) << "three replicated round trips come on top";
+    EXPECT_LT(seen_at - committed_at, GetParam() != Setting::memory ? 35ms : 20ms)
+        << "three replicated round trips come on top";
   }
 }
 
@@ -167,8 +183,8 @@ TEST_P(Follow, NamesACursorThatIsNoRowsPosition) {
   EXPECT_EQ(errors[1].error->code(), Errc::out_of_range);
 }
 
-INSTANTIATE_TEST_SUITE_P(, Follow, testing::Bool(),
-                         [](const auto& info) { return info.param ? "mirrors" : "memory"; });
+INSTANTIATE_TEST_SUITE_P(, Follow, testing::Values(Setting::memory, Setting::mirrors, Setting::many_columns),
+                         name_of);
 
 TEST(FollowFaults, GivesExactlyTheColumnsRowsWhereverTheirWriterIsKilled) {
   bool struck = true;
