@@ -76,6 +76,7 @@ class AccessBatch {
     bool after_fence;
     Kind kind;
     bool discards = false;  // A write that has no bytes among written().
+    bool continues = false;
   };
 
   AccessBatch(const PoolSpec& spec, std::uint32_t stripe)
@@ -103,6 +104,9 @@ class AccessBatch {
   void write_volatile(Address address, std::span<const std::byte> bytes) {
     std::ranges::copy(bytes, write_volatile(address, bytes.size()).begin());
   }
+  // The last write starts where one of this life's has ended, whose bytes are still there. So the page that
+  // the two share needs no more room on a disk.
+  void note_that_write_continues() { items_.back().continues = true; }
   // As Fabric::discard(). It is strict.
   void discard(Address address, std::size_t size) {
     add(address, size, /*writes=*/true, Kind::strict);
