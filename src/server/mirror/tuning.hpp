@@ -79,9 +79,10 @@ struct Tuning {
   Ticks long_silence = 3000;
 
   // While any is out, entries leave this many times in the time that one takes to commit, and so do rounds.
-  // Each costs all three mirrors some packets and wake-ups, however little it carries.
+  // Each costs all three mirrors some packets and wake-ups, however little it carries, and an entry costs
+  // them a sync too. So a stripe whose machines are busy, and whose commits are slow, makes fewer.
   int in_a_commit = 4;
-  Duration shortest_gap = std::chrono::microseconds(300), longest_gap = std::chrono::milliseconds(2);
+  Duration shortest_gap = std::chrono::microseconds(300), longest_gap = std::chrono::milliseconds(5);
   std::size_t depth = 64;  // Of each.
   // A follower applies a backlog for so long at a time, since commits wait for its answers.
   Duration longest_apply = std::chrono::milliseconds(1);
