@@ -94,6 +94,7 @@ int serve(ServeArguments& arguments) {
   warn_of_open_secret(options.secret_file);
   options.known_secret = options.secret();
   StewardProcesses stewards(options.known_secret, tell);
+  if (!arguments.no_steward) options.steward_door = std::bind_front(&StewardProcesses::door, &stewards);
   const auto run = [&](auto&& servers) {
     // A lone server of one stripe among several does not know where the others are.
     const bool knows_region =

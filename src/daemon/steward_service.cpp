@@ -19,16 +19,16 @@ constexpr Duration kReportAfter = 10s;
 constexpr Duration kTimeToClose = 1s;
 
 // A file is opened only to be read, so that it can still be restored or served.
-std::shared_ptr<Pool> open_to_watch(const StewardServiceOptions& options) {
+std::shared_ptr<Pool> open_to_watch(const StewardServiceOptions& options, Network& network) {
   if (!word::is_remote(options.region)) return open_pool(options.region, options.open, Intent::read);
-  return word::open_pool(system_platform(), system_network(), options.region, options.secret);
+  return word::open_pool(system_platform(), network, options.region, options.secret);
 }
 
 }  // namespace
 
 struct StewardService::OpenRegion {
-  explicit OpenRegion(const StewardServiceOptions& options)
-      : pool(open_to_watch(options)),
+  OpenRegion(const StewardServiceOptions& options, Network& network)
+      : pool(open_to_watch(options, network)),
         served(dynamic_cast<word::WordPool*>(pool.get())),
         layout(read_layout(*pool->observe(), pool->spec())) {
     if (pool->spec().backend == Backend::direct) table = Table::open(options.region, options.open).value();
@@ -54,6 +54,7 @@ struct StewardService::OpenRegion {
 StewardService::StewardService(StewardServiceOptions options)
     : options_(std::move(options)),
       platform_(system_platform()),
+      network_(options_.beside, options_.door),
       lead_(options_.beside.empty() ? kAlwaysLeading : kNotLeading),
       keeper_(platform_.start_thread("fablock-offices", [this] {
         keep();
@@ -64,10 +65,10 @@ StewardService::StewardService(StewardServiceOptions options)
 StewardService::~StewardService() { stop(Time::min()); }
 
 void StewardService::check(const StewardServiceOptions& options) {
-  const std::uint32_t stripes =
-      (word::is_remote(options.region) ? open_to_watch(options) : open_pool(options.region, options.open))
-          ->spec()
-          .stripes;
+  const std::uint32_t stripes = (word::is_remote(options.region) ? open_to_watch(options, system_network())
+                                                                 : open_pool(options.region, options.open))
+                                    ->spec()
+                                    .stripes;
   if (options.stripe >= stripes)
     fail(Errc::invalid_argument, "the region has no stripe ", *options.stripe, ": its last is ", stripes - 1);
 }
@@ -92,7 +93,7 @@ void StewardService::keep() {
   for (Duration pause = kShortestPause; !stopping_; pause = std::min(2 * pause, kLongestPause)) {
     Time opened = kNever;
     const Result<> worked = attempt([&] {
-      const OpenRegion region(located);
+      const OpenRegion region(located, network_);
       if (options_.servers_region && options_.servers_region() != region.served->id())
         fail(Errc::refused, "its server's URL leads to another region");
       opened = platform_.now();

@@ -5,6 +5,7 @@
 #include <mutex>
 #include <optional>
 
+#include "daemon/network_with_door.hpp"
 #include "platform/signal.hpp"
 #include "steward/standby.hpp"
 #include "wire/secret.hpp"
@@ -18,6 +19,7 @@ struct StewardServiceOptions {
   std::optional<std::uint32_t> stripe{};  // Or all of them.
   // The address of that stripe's server on this machine. If there is one, it works only while that leads.
   std::string beside{};
+  std::optional<int> door{};  // To that server, as in server/io/steward_door.hpp. Without it, it uses TCP.
   // For one beside a mirror, since the others may have moved, and left their addresses to another region. The
   // first gives the id of that mirror's region, and the second that region's URL as it is now.
   std::function<std::uint64_t()> servers_region{};
@@ -60,6 +62,7 @@ class StewardService {
 
   const StewardServiceOptions options_;
   Platform& platform_;
+  NetworkWithDoor network_;
   std::atomic<std::uint64_t> lead_;
   std::atomic<bool> stopping_ = false;
   std::atomic<bool> ended_ = false;

@@ -32,6 +32,9 @@ class Network {
  public:
   virtual ~Network() = default;
 
+  // A network that leads only to that server, and that nobody else can reach or hear. It may be null.
+  virtual Network* private_way(const std::string& /*address*/) { return nullptr; }
+
   // Only for tasks. It looks the host up afresh, and `choice` picks among its addresses, round and round.
   // `ready` is raised when a send() that took too little, or a receive() that gave nothing, is worth
   // repeating.
@@ -45,5 +48,7 @@ class Network {
 
 // TCP, on the loop of the calling task.
 Network& system_network();
+// The same, for a Unix socket that is connected and does not block. The descriptor stays its caller's.
+std::unique_ptr<Socket> adopt_socket(int connected, Signal& ready);
 
 }  // namespace fablock::detail

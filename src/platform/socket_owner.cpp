@@ -41,6 +41,10 @@ void put_address(const tcp::endpoint& endpoint, __be32* into) {
 
 // It asks the kernel, as ss(8) does.
 std::optional<uid_t> owner_of_other_end(int socket) {
+  ucred unix_peer{};
+  socklen_t size = sizeof unix_peer;
+  if (getsockopt(socket, SOL_SOCKET, SO_PEERCRED, &unix_peer, &size) == 0 && unix_peer.pid != 0)
+    return unix_peer.uid;
   const tcp::endpoint ours = end_of(socket, getsockname), theirs = end_of(socket, getpeername);
   if (!ours.address().is_loopback() && !theirs.address().is_loopback()) return std::nullopt;
   struct {

@@ -56,7 +56,9 @@ struct ServerOptions {
   std::uint32_t stripe = 0;
   unsigned threads = 0;  // For sockets. 0 means one for every two cores that it may use, up to 8.
   std::size_t max_connections = 8192;
-  bool has_steward = false;   // The caller runs one beside it. Senders then leave the office to that.
+  bool has_steward = false;  // The caller runs one beside it. Senders then leave the office to that.
+  // Gives the server's end of the door of that stripe's steward, as in io/steward_door.hpp. It may be empty.
+  std::function<int(std::uint32_t stripe)> steward_door{};
   std::size_t log_bytes = 0;  // From 4 to 256 MiB, when the file is first served. 0 picks a size.
   // How many of the region's stripes are served on this machine, and may share its disk. 0 means all of them.
   std::uint32_t stripes_here = 0;

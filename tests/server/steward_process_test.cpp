@@ -1,4 +1,6 @@
 // The steward that `fablock serve` starts, and `fablock steward`.
+#include <sys/xattr.h>
+
 #include "submit/submitter.hpp"
 #include "tests/server/served.hpp"
 #include "tests/support/stewards.hpp"
@@ -66,6 +68,20 @@ TEST_F(StewardBesideServer, FindsEveryEarlierLifeRevokedAfterARestore) {
   ASSERT_EQ(first, detail::kLifeStep);
   run({"restore", server_.url()});
   EXPECT_GT(join(), first);
+}
+
+TEST_F(StewardBesideServer, ReachesItWithNoTcp) {
+  OfficeUser(server_.url()).await_steward(Rank::beside_leader);
+  const std::string process = detail::text("/proc/", steward_of(server_.child().pid()));
+  int sockets = 0;
+  for (const auto& descriptor : std::filesystem::directory_iterator(process + "/fd")) {
+    std::array<char, 32> protocol{};
+    if (getxattr(descriptor.path().c_str(), "system.sockprotoname", protocol.data(), protocol.size()) <= 0)
+      continue;
+    ++sockets;
+    EXPECT_THAT(protocol.data(), testing::Not(testing::StartsWith("TCP")));
+  }
+  EXPECT_GT(sockets, 2);
 }
 
 TEST(StewardWithASecret, NeedsNoFileForIt) {

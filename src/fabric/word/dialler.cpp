@@ -20,6 +20,8 @@ Trunks* Dialler::trunks_of(Route route) {
 
 std::unique_ptr<Connection> Dialler::connect(const Endpoint& endpoint, Route route, Signal& ready) {
   const auto& [address, choice] = endpoint;
+  if (Network* const own = network_.private_way(address))
+    return std::make_unique<SocketConnection>(*own, address, choice, Secret{}, ready, users_);
   if (route == Route::relayed) {
     if (std::unique_ptr<Connection> lane = relay_.connect(address, ready, users_)) return lane;
   }

@@ -10,6 +10,7 @@
 #include <unordered_map>
 
 #include "server/io/channel.hpp"
+#include "server/io/steward_door.hpp"
 #include "server/io/thread_count.hpp"
 #include "server/io/threaded_loop.hpp"
 #include "server/io/trunk.hpp"
@@ -41,6 +42,9 @@ class Sockets : public Network {
   void serve_apart(ConnectionId connection) override;
   void set_paused(ConnectionId connection, bool paused) override;
   void close(ConnectionId connection) override;
+
+  // For a socket that has come through the steward's door, and so is no stranger.
+  void adopt(const Descriptor& socket);
 
   // Moves the clients' connections to so many of the loop's threads. It does that by itself as the load
   // changes.
