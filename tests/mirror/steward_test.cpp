@@ -19,5 +19,53 @@ TEST(StewardsOfMirrors, FollowTheLeadAwayFromAMachineThatStandsStill) {
   EXPECT_GT(user.await_steward(detail::Rank::beside_leader, first.id).holder.life, first.holder.life);
 }
 
+// Waits for one of the servers to have a child of that name for stripe 0.
+pid_t child_named(const std::vector<pid_t>& servers, const std::string& name, pid_t other_than = 0) {
+  using namespace std::string_literals;
+  pid_t found = 0;
+  const auto first_line = [](const std::filesystem::path& file) {
+    std::string line;
+    std::getline(std::ifstream(file), line);
+    return line;
+  };
+  EXPECT_TRUE(eventually([&] {
+    return std::ranges::any_of(std::filesystem::directory_iterator("/proc"), [&](const auto& entry) {
+      found = std::atoi(entry.path().filename().c_str());
+      return found > 0 && found != other_than &&
+             std::ranges::count(servers, state_and_parent(entry).second) != 0 &&
+             first_line(entry.path() / "comm") == name &&
+             first_line(entry.path() / "cmdline").find("--stripe\0"s + "0") != std::string::npos;
+    });
+  }));
+  return found;
+}
+
+TEST(StewardsOfMirrors, ASpareTakesTheOfficeOfOneThatIsKilledAndIsItselfReplaced) {
+  const Cluster cluster({"--mirrors", "3", "--stripes", "2"});
+  const detail::server::mirror::LocalPorts ports(2);
+  std::vector<std::unique_ptr<Child>> servers;
+  std::vector<pid_t> all;
+  for (const Number mirror : {0, 1, 2}) {
+    servers.push_back(cluster.spawn({"serve", cluster.file(mirror), "--memory", "--threads", "1", "--mirror",
+                                     std::to_string(mirror), "--cluster", ports.url()},
+                                    cluster.file(mirror) + ".log"));
+    all.push_back(servers.back()->pid());
+  }
+  child_named(all, "fablock-spare");  // Somebody leads.
+  OfficeUser user(ports.url());
+  const std::uint64_t term = user.await_steward(detail::Rank::beside_leader).id;
+  const pid_t spare = child_named(all, "fablock-spare");
+  const pid_t server = state_and_parent(detail::text("/proc/", spare)).second;
+  const pid_t first = child_named({server}, "fablock-steward");
+
+  kill(first, SIGKILL);
+
+  EXPECT_EQ(child_named({server}, "fablock-steward", first), spare);
+  user.await_steward(detail::Rank::beside_leader, term);
+  const pid_t next_spare = child_named(all, "fablock-spare");
+  servers.clear();
+  EXPECT_TRUE(eventually([&] { return has_exited(spare) && has_exited(next_spare); }));
+}
+
 }  // namespace
 }  // namespace fablock::test
