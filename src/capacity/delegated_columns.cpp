@@ -28,7 +28,11 @@ DelegatedColumns::Records DelegatedColumns::read_those_delegated(const Records& 
 
 void DelegatedColumns::find_among(const Entries& entries) {
   Records all;
-  for (const DomainEntry* entry : entries) all.try_emplace(entry->index);
+  dataset_heads_.clear();
+  for (const DomainEntry* entry : entries) {
+    all.try_emplace(entry->index);
+    if (entry->dataset) dataset_heads_.emplace(entry->index, entry->extent.address + entry->ring_bytes());
+  }
   found_ = read_those_delegated(all);
 }
 
@@ -49,12 +53,17 @@ DelegatedColumns::Instant DelegatedColumns::find_instant(Duration patience,
   keep();
   Platform& platform = locks_.member().platform;
   const Layout& layout = locks_.member().layout;
-  for (const auto& [index, record] : found_)
+  for (const auto& [index, record] : found_) {
     source_.invalidate(head_line(layout, index), DomainLines::kColumnLines * kLineBytes);
+    if (dataset_heads_.contains(index)) request_line(source_, dataset_heads_.at(index));
+  }
   source_.fence();
-  for (const auto& [index, record] : found_)
-    lines_[index] = {load_line(source_, head_line(layout, index)),
-                     load_line(source_, delivery_line(layout, index))};
+  for (const auto& [index, record] : found_) {
+    lines_[index] = {{},
+                     load_line(source_, head_line(layout, index)),
+                     load_line(source_, delivery_line(layout, index)),
+                     dataset_heads_.contains(index) ? load_line(source_, dataset_heads_.at(index)) : Line{}};
+  }
 
   request_.value().set_resting(true);
   const Time until = platform.now() + patience;
@@ -74,8 +83,9 @@ DelegatedColumns::Instant DelegatedColumns::find_instant(Duration patience,
 }
 
 bool DelegatedColumns::copy(Copier& copier, const DomainEntry& entry) const {
-  const auto& [head, deliveries] = lines_.at(entry.index);
-  return copier.copy_as_it_was(entry.index, {found_.at(entry.index), head, deliveries});
+  Copier::Lines then = lines_.at(entry.index);
+  then.record = found_.at(entry.index);
+  return copier.copy_as_it_was(entry.index, then);
 }
 
 }  // namespace fablock::detail

@@ -40,7 +40,8 @@ class DelegatedColumns {
   LockTable& locks_;
   Fabric& source_;
   Records found_;
-  std::map<DomainIndex, std::pair<Line, Line>> lines_;  // Their head and deliveries, from before the instant.
+  std::map<DomainIndex, Address> dataset_heads_;
+  std::map<DomainIndex, Copier::Lines> lines_;  // From before the instant. They have no records.
   std::optional<RestRequest> request_;
 };
 

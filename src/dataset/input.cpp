@@ -164,8 +164,6 @@ Receipt DatasetInput::append(Deadline deadline) const {
     job.step = step;
     if (bulk_) return job.lend_bulk(bulk_);
     job.add_row(frame_);
-    // An offer that its caller has left can be settled only from its frame, which the log soon overwrites.
-    if (deadline.from({}) != kNever) job.may_offer = false;
   });
 }
 

@@ -45,7 +45,7 @@ void keep_offsets_of_blocks(const Store& store, const Manifest& manifest, const 
   keep_dropped_offsets(table, records, last_stamps_in(store, manifest, blocks, records));
 }
 
-void keep_offsets_left_out(const Store& store, const Log& log, const Manifest& packed) {
+void keep_offsets_left_out(const Store& store, const Log& log, bool writes_a_block) {
   const Position from = log.manifest_at.value() + 1;
   if (log.every_stamp.empty() || log.every_stamp.back().at < from || !store.log.read_head_line().has_annex)
     return;
@@ -57,7 +57,7 @@ void keep_offsets_left_out(const Store& store, const Log& log, const Manifest& p
   if (dropped != 0)
     keep_dropped_offsets(table, table.read_records(),
                          log.stamps_within({from, log.position_of_loose(dropped)}));
-  if (packed.blocks != log.manifest.blocks) return;
+  if (writes_a_block) return;
   keep_offsets(store.log, sources, log.stamps);
   store.log.fabric.complete();
   table.persist();

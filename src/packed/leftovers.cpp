@@ -3,6 +3,7 @@
 #include "catalogue/truncation.hpp"
 #include "column/chore_hold.hpp"
 #include "column/redo.hpp"
+#include "packed/drops.hpp"
 #include "packed/packer.hpp"
 
 namespace fablock::detail {
@@ -27,12 +28,7 @@ bool has_redo_that_drops(const Ring& ring, Position head) {
 
 // A dataset that is still being made has no heads, which passes for damage.
 bool has_leftovers(const Ring& ring) {
-  if (ring.entry.dataset) {
-    const Heads heads = load_heads(ring);
-    if (heads.erased != heads.first_block) return true;
-    // A drop may have ended before it moved the first block, or may have been of loose rows alone.
-    return heads.first_row != heads.cleared && heads.first_row != ring.entry.origin;
-  }
+  if (ring.entry.dataset) return has_unfinished_drop(ring, load_heads(ring));
   const HeadLine line = decode_head_line(ring.layout, ring.entry,
                                          load_line(ring.fabric, head_line(ring.layout, ring.entry.index)));
   if (line.erasing && !settles_tokens(ring, {line.head, std::max(line.head, tail_of(ring.read_cargo()))}))

@@ -4,6 +4,7 @@
 #include "column/gaps.hpp"
 #include "packed/block_stamps.hpp"
 #include "packed/dropped_offsets.hpp"
+#include "packed/drops.hpp"
 #include "packed/holds.hpp"
 #include "packed/seek.hpp"
 #include "packed/surplus.hpp"
@@ -78,35 +79,6 @@ Position commit_manifest(Holding& holding, const Manifest& manifest) {
   return at;
 }
 
-// Moves the first block past those that have been dropped (D3). They may then be erased. A restore keeps
-// the rest of an append only if it knows that the start was dropped, so the disk must have the heads first.
-Heads pass_dropped_blocks(const Holding& holding, const Store& store, Heads heads, const Manifest& manifest) {
-  const Place place = seek(store, manifest, heads, heads.first_row);
-  const Position kept = place.block;
-  if (kept <= heads.first_block) return heads;
-  if (holding.on_disk && place.splits_an_append) {
-    store.log.fabric.complete();
-    store.log.pool->persist_part(store.row_heads());
-  }
-  keep_offsets_of_blocks(store, manifest, {heads.first_block, kept});  // [offsets-before-blocks]
-  heads.first_block = kept;
-  store.write_heads(heads);
-  return heads;
-}
-
-Heads erase_up_to(Holding& holding, const Store& store, Heads heads, Position end) {
-  if (end == heads.erased) return heads;
-  // From the start of a page, unless the next lap has come that far, or many small drops would never free
-  // one.
-  const Address address = store.ranges(heads.erased, end).front().begin;
-  const std::uint64_t free = store.capacity() - std::min(store.capacity(), heads.written - heads.erased);
-  const std::uint64_t in_page = std::min({address % Layout::kPageBytes / kLineBytes, free, heads.erased});
-  store.erase(holding.tenure().member->pool, heads.erased - in_page, end);
-  heads.erased = end;
-  store.write_heads(heads);
-  return heads;
-}
-
 // One step of a chore. It ends where a page does, so that whole pages are freed.
 bool erase_some(Holding& holding, const StoredShape& stored) {
   const Store store(Owner(holding).ring, stored);
@@ -115,20 +87,7 @@ bool erase_some(Holding& holding, const StoredShape& stored) {
   const AddressRange next = store.ranges(heads.erased, heads.first_block).front();
   const std::uint64_t most = holding.peer().pool().costs().network ? next.end : kErasedAtOnce;
   const std::uint64_t bytes = std::min(next.end - next.begin, most - next.begin % Layout::kPageBytes);
-  return erase_up_to(holding, store, heads, heads.erased + bytes / kLineBytes).erased != heads.first_block;
-}
-
-// A write that was refused or cut short leaves blocks there, and they may be copies of rows in the log.
-Heads erase_past_tail(Holding& holding, const Store& store, const Manifest& manifest) {
-  Heads heads = store.read_heads();
-  if (heads.written <= manifest.tail) return heads;
-  // Store::erase may write zeros, and on a full disk the last of these pages were never had.
-  for (const AddressRange range : store.ranges(manifest.tail, heads.written))
-    erase(holding.tenure().member->pool, store.log.fabric, range);
-  store.log.fabric.fence();
-  heads.written = manifest.tail;
-  store.write_heads(heads);
-  return heads;
+  return erase_up_to(store, heads, heads.erased + bytes / kLineBytes).erased != heads.first_block;
 }
 
 // The disk may have no other copy of the rows that were packed, and a hole reaches it sooner than a block
@@ -149,18 +108,6 @@ void erase_packed_rows(Holding& holding, const Log& log) {
   erase_before_log(holding);
 }
 
-// Whether the rows before the first block were packed over a lap of the log ago.
-bool log_has_lapped(const Owner& owner, const Store& store, const Heads& heads, const Manifest& manifest) {
-  const auto first = heads.first_block < manifest.tail ? find_block(store, heads.first_block) : std::nullopt;
-  return first && first->commit + owner.ring.capacity() <= owner.tail() &&
-         !may_have_gaps(first->commit, owner.tail());
-}
-
-Heads note_cleared(const Store& store, Heads heads) {
-  if (std::exchange(heads.cleared, heads.first_row) != heads.first_row) store.write_heads(heads);
-  return heads;
-}
-
 // Drops the rows before that one for a limit of bytes, and finishes any drop that was cut short.
 Heads drop_blocks(Holding& holding, const Store& store, Heads heads, const Log& log, RowNumber row) {
   Owner owner(holding);
@@ -170,34 +117,16 @@ Heads drop_blocks(Holding& holding, const Store& store, Heads heads, const Log& 
     store.write_heads(heads);
     holding.peer().platform().mark("retention.dropped_blocks", owner.ring.entry.index);
   }
-  heads = pass_dropped_blocks(holding, store, heads, log.manifest);
-  if (heads.erased != heads.first_block && !log_has_lapped(owner, store, heads, log.manifest))
+  heads = pass_dropped_blocks(store, heads, log.manifest, holding.on_disk);
+  if (heads.erased != heads.first_block && !log_has_lapped(store, heads, log.manifest, owner.tail()))
     erase_packed_rows(holding, log);
   if (was_cleared && heads.first_row <= log.manifest.next_row) heads = note_cleared(store, heads);
-  return erase_up_to(holding, store, heads, heads.first_block);
+  return erase_up_to(store, heads, heads.first_block);
 }
 
 RowNumber first_held_row(Holding& holding) {
   const std::optional<RowHold> hold = earliest_hold(holding);
   return hold ? hold->from : kNoLimit;
-}
-
-using Writing = std::function<void(BlockWriter&)>;
-
-// The first row that can stay if the ring is to take those blocks, whatever the limit of bytes. It writes
-// nothing, and fails if no drop would do.
-RowNumber first_row_beside(const Store& store, const Heads& heads, const Log& log, const Writing& writing) {
-  const auto end_from = [&](RowNumber first_row) {
-    BlockWriter rehearsal = BlockWriter::rehearsal(store, first_row, log.manifest);
-    return attempt([&] { return writing(rehearsal), rehearsal.manifest().tail; });
-  };
-  const Result<Position> end = end_from(heads.first_row);
-  if (!end.is(Errc::column_full)) return end_of_surplus(store, heads, log.manifest, *end, kNoLimit);
-  // Nulls are short in the log, so its rows may be too many even for an empty ring.
-  end_from(log.end).value();
-  const auto last_to_go = std::ranges::partition_point(
-      log.loose, [&](const LooseFrame& frame) { return !end_from(frame.end_row()); });
-  return last_to_go == log.loose.end() ? log.end : last_to_go->end_row();
 }
 
 // For blocks that the ring has no room for. Retention drops rows before their commit only here, and only
@@ -223,14 +152,15 @@ Manifest write_blocks(Holding& holding, const Store& store, const Log& log, cons
       };
       BlockWriter writer(store, heads, log.manifest, Owner(holding).tail(), announce);
       writing(writer);
-      keep_offsets_left_out(store, log, writer.manifest());  // [offsets-left-out]
+      keep_offsets_left_out(store, log,
+                            writer.manifest().blocks != log.manifest.blocks);  // [offsets-left-out]
       return writer.manifest();
     });
     store.log.fabric.fence();
-    if (!written) erase_past_tail(holding, store, log.manifest);
+    if (!written) erase_past_tail(store, log.manifest);
     return written;
   };
-  const Heads heads = erase_past_tail(holding, store, log.manifest);
+  const Heads heads = erase_past_tail(store, log.manifest);
   Result<Manifest> written = write(heads);
   if (written.is(Errc::column_full)) {
     const Heads freed = make_ring_room(holding, store, log, writing);
@@ -412,19 +342,15 @@ void Packer::drop_before(Holding& holding, RowNumber row, CallDoubt& doubt) {
     }
     if (const std::optional<RowHold> hold = earliest_hold(holding); hold && row > hold->from)
       fail(Errc::busy, "no rows were dropped, because ", describe(holding, *hold));
-    // It stops short of a restore's gap, so that a reader who waits there is not told of a loss.
-    if (row > heads.first_row && may_have_gaps(heads.first_row, log.end)) {
-      const Result<RowNumber> end = attempt([&] { return end_of_rows_before(store, log, heads, row); });
-      if (!end.is(Errc::corrupt)) row = end.value();
-    }
+    row = short_of_any_gap(store, log, heads, row);
     doubt.begin();
     if (row > heads.first_row) {
       heads.first_row = row;
       store.write_heads(heads);
       holding.peer().platform().mark("dataset.dropped", owner.ring.entry.index);
     }
-    pass_dropped_blocks(holding, store, heads, log.manifest);
-    erase_past_tail(holding, store, log.manifest);
+    pass_dropped_blocks(store, heads, log.manifest, holding.on_disk);
+    erase_past_tail(store, log.manifest);
     move_log_head(owner, log, *log.manifest_at);
     Result<> packed;
     if (!log.loose.empty() && log.loose.front().end_row() <= heads.first_row) {

@@ -42,7 +42,9 @@ class TimedColumn {
   // Of a dataset, the first row.
   Position read_head();
   RowNumber read_end_of_dataset();
-  // Whether the head line says that dropped rows are being erased.
+  // On memory a steward leaves a dataset's drops to the lock.
+  bool is_left_to_steward() const { return delegated_ && (!entry_.dataset || member_.pool.costs().network); }
+  // Whether the head line, or a dataset's heads, say that dropped rows are being erased.
   bool load_erasure();
   bool is_dataset_over_limit();
   bool leave_to_steward(Position expired, Micros now);

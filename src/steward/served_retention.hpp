@@ -10,7 +10,7 @@
 // Sources' offsets must be stored before their rows go (U3). That takes several round trips, so a task does
 // it ahead of need, while the office keeps the column.
 //
-// It leaves the drops of a dataset to the lock, and those of a column with a restore's gap.
+// It leaves the drops of a column with a restore's gap to the lock. For datasets, see served_datasets.hpp.
 #pragma once
 
 #include <deque>
@@ -21,6 +21,7 @@
 #include "lock/office/term.hpp"
 #include "steward/parcel.hpp"
 #include "steward/row_starts.hpp"
+#include "steward/served_datasets.hpp"
 
 namespace fablock::detail {
 
@@ -35,8 +36,9 @@ class ServedRetention {
   // For a column that has just been taken.
   void move_in(ServedColumn& column, const DomainEntry& entry);
   // Comes before the office may let go of it.
-  void move_out(const ServedColumn& column);
-  // Whether any column that it has been given may have had a policy.
+  void move_out(ServedColumn& column);
+  ServedDatasets& datasets() { return datasets_; }
+  // Whether any column that it has been given may have had a policy, or was a dataset.
   bool is_in_use() const { return is_in_use_; }
   // False if it did nothing. No head moves while a backup is `copying`.
   bool advance(Time now, bool copying);
@@ -46,6 +48,8 @@ class ServedRetention {
   std::optional<Position> room_for(const ServedColumn& column, Position end);
   // Whether a later pass can make room for a run of so many lines. If not, only the lock can answer it.
   static bool will_make_room(const ServedColumn& column, std::uint64_t lines);
+  // Whether rows up to `end` may share a commit, though the ring has no room for them before a drop.
+  static bool may_share_a_drop(const ServedColumn& column, Position end);
   // For a run that ends there, and that room_for() has found room for.
   void plan_drop(const ServedColumn& column, Position end);
   // Plans the drops that no run has asked for. It comes between two passes.
@@ -55,7 +59,7 @@ class ServedRetention {
   void write_drops(AccessBatch& batch, bool sparing) const;
 
   // These are for a batch that is going to be posted. The second is called for each run that it commits to a
-  // column with a limit, and the third after the last of those.
+  // column that concerns_retention(), and the third after the last of those.
   void note_drops_written();
   static void note_rows(const ServedColumn& column, PackedRows rows, bool joined);
   void note_commit(const ServedColumn& column);
@@ -102,6 +106,7 @@ class ServedRetention {
   std::deque<std::pair<Time, Shared>> polls_;  // Of the timekeeper's word, in order of time.
   std::vector<Shared> due_, dropping_;
   bool copying_ = false, is_in_use_ = false;
+  ServedDatasets datasets_;
   std::list<OffsetTask> tasks_;
 };
 
