@@ -9,6 +9,8 @@ namespace {
 
 // No pass cuts a parcel, so this bounds for how long one sender can keep the others waiting.
 constexpr std::uint32_t kMostParcelBytes = 128 << 10;
+// Even so large a call keeps its column's other rows waiting for less time than a loan of the column would.
+constexpr std::uint32_t kMostLoneParcelBytes = 1 << 20;
 // A busy sender dirties every page of its verdicts, which a server must then write out.
 constexpr std::uint32_t kMostVerdicts = 16'384;
 
@@ -58,6 +60,7 @@ ParcelLimits::ParcelLimits(const OfficeMap& map)
     : parcel_bytes(std::min(map.ring_bytes(), kMostParcelBytes)),
       run_bytes(std::min(parcel_bytes - sizeof(ParcelCover) - RunHeader::kMostBytes,
                          kLargestRow + sizeof(RowSize))),
+      lone_parcel_bytes(std::clamp(map.ring_bytes() / 2, parcel_bytes, kMostLoneParcelBytes)),
       verdicts(std::min<std::uint32_t>(map.verdict_bytes() / RunVerdict::kBytes, kMostVerdicts)) {
   const std::size_t fixed = PassJournal::bytes_for(0, 1);
   runs =
@@ -76,7 +79,8 @@ std::optional<SoundParcel> SoundParcel::check(const OfficeMap& map, const Parcel
                                               std::span<const std::byte> bytes) {
   if (bytes.size() < sizeof(ParcelCover)) return std::nullopt;
   const auto cover = load_plain<ParcelCover>(bytes);
-  if (cover.bytes < sizeof cover || cover.bytes > std::min<std::size_t>(bytes.size(), limits.parcel_bytes))
+  if (cover.bytes < sizeof cover ||
+      cover.bytes > std::min<std::size_t>(bytes.size(), limits.lone_parcel_bytes))
     return std::nullopt;
   bytes = bytes.first(cover.bytes);
   if (cover.checksum != parcel_checksum(map, sender, bytes)) return std::nullopt;

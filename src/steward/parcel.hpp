@@ -80,8 +80,10 @@ struct ParcelLimits {
 
   std::uint32_t parcel_bytes;
   std::uint32_t run_bytes;  // Of its packed rows. It is less than kLargestRow only in a small region.
-  std::uint32_t runs;       // In one parcel, which must fit in one journal.
-  std::uint32_t verdicts;   // In a sender's ring of them. A power of two.
+  // Through servers, one call that is too large for a run may have a parcel to itself, of up to this size.
+  std::uint32_t lone_parcel_bytes;
+  std::uint32_t runs;      // In one parcel, which must fit in one journal.
+  std::uint32_t verdicts;  // In a sender's ring of them. A power of two.
 };
 
 // What the first frames of a parcel's runs have for their FrameHeader::offer. Each is even, and not 0.

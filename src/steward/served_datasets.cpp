@@ -234,7 +234,8 @@ void ServedDatasets::pack(ServedDataset& dataset) {
   });
   writer.add(log);
   std::vector<std::byte> frame(kManifestLines * kLineBytes);
-  encode_frame(home_of(map_.layout(), dataset.entry), at, {.epoch = held.epoch()}, encode_manifest(writer.manifest()), frame);
+  encode_frame(home_of(map_.layout(), dataset.entry), at, {.epoch = held.epoch()},
+               encode_manifest(writer.manifest()), frame);
   batch_.fence();
   store.log.store(at, frame);
   if (stream_->reserve(batch_, {.deadline = platform_.now() + kLongestSurvey}) != WaitEnd::done)
