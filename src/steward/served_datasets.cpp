@@ -223,7 +223,7 @@ void ServedDatasets::pack(ServedDataset& dataset) {
   const Position at = held.tail();
   const Log log = read_log(store.log, {dataset.head_line.head, at});
   const bool has_new_stamps = !log.every_stamp.empty() && log.every_stamp.back().at >= found.offsets_kept_to;
-  if (has_new_stamps && !has_rows_to_pack(log, found.heads)) {  // [steward-offsets-left-out]
+  if (has_new_stamps && !has_rows_to_pack(log, found.heads)) {
     dataset.needs_survey = true;
     return;
   }

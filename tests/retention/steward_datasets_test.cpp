@@ -139,7 +139,7 @@ TEST_F(StewardsDataset, SparesAHeldSnapshot) {
 
 TEST_F(StewardsDataset, KeepsTheOffsetOfASourceWhoseRowsLeaveTheLog) {
   const Dataset::Source quiet = dataset.source("quiet").value();
-  submit(20);
+  submit(500);
   quiet.append({0, text_of(next++)}, 7).value();
   submit(1000);
   EXPECT_THAT(*dataset.sources(), testing::ElementsAre(SourceInfo{"quiet", 7}));
