@@ -21,6 +21,7 @@ Action declare_init(CLI::App& command);
 Action declare_serve(CLI::App& command);
 Action declare_steward(CLI::App& command);
 Action declare_relay(CLI::App& command);
+Action declare_key(CLI::App& command);
 Action declare_backup(CLI::App& command);
 Action declare_restore(CLI::App& command);
 Action declare_append(CLI::App& command);

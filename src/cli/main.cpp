@@ -34,6 +34,7 @@ constexpr std::array kSubcommands{
     Subcommand{"serve", "Serve a region to other machines", declare_serve},
     Subcommand{"steward", "Commit the rows that peers send", declare_steward},
     Subcommand{"relay", "Send the rows of this host's peers in shared packets", declare_relay},
+    Subcommand{"key", "Add, list and remove the keys that servers accept", declare_key},
     Subcommand{"backup", "Copy a live region as it is at one moment", declare_backup},
     Subcommand{"restore", "Put a region back into service after it lost writes", declare_restore},
 };

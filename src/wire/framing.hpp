@@ -26,6 +26,8 @@ class Framing {
   void set_limit(std::size_t limit) { limit_ = limit; }
 
   bool shaking_hands() const { return tls_ && !tls_->ready(); }
+  // As Tls::key(). There is none with no secret.
+  std::optional<Key> key() const { return tls_ ? tls_->key() : std::nullopt; }
 
   // Queues one message, given in up to two parts. It need not wait for the handshake.
   void send(View head, View tail = {});

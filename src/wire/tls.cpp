@@ -4,6 +4,7 @@
 #include <link.h>
 #include <openssl/err.h>
 #include <openssl/hmac.h>
+#include <openssl/rand.h>
 #include <openssl/ssl.h>
 #include <pthread.h>
 
@@ -95,8 +96,13 @@ void require(bool succeeded) {
   if (!succeeded) fail(Errc::system, "OpenSSL failed: ", take_reason());
 }
 
-int session_with_key(SSL* ssl, SSL_SESSION** session) {
-  const Key& key = *static_cast<const Key*>(SSL_get_app_data(ssl));
+std::string identity_of(const Key& key) {
+  return key.name() == Key::kOriginal ? std::string(kIdentity) : text(kIdentity, " ", key.name());
+}
+
+Tls::Choice& choice_of(SSL* ssl) { return *static_cast<Tls::Choice*>(SSL_get_app_data(ssl)); }
+
+int session_with_key(SSL* ssl, const Key::Material& key, SSL_SESSION** session) {
   *session = SSL_SESSION_new();
   if (*session != nullptr && SSL_SESSION_set1_master_key(*session, key.data(), key.size()) == 1 &&
       SSL_SESSION_set_cipher(*session, SSL_CIPHER_find(ssl, kSuiteId.data())) == 1 &&
@@ -109,13 +115,24 @@ int session_with_key(SSL* ssl, SSL_SESSION** session) {
 
 int offer_key(SSL* ssl, const EVP_MD* /*digest*/, const unsigned char** identity, std::size_t* size,
               SSL_SESSION** session) {
-  *identity = raw(kIdentity);
-  *size = kIdentity.size();
-  return session_with_key(ssl, session);
+  const Tls::Choice& choice = choice_of(ssl);
+  *identity = raw(choice.identity);
+  *size = choice.identity.size();
+  return session_with_key(ssl, choice.key->material, session);
 }
 
-int find_key(SSL* ssl, const unsigned char* /*identity*/, std::size_t /*size*/, SSL_SESSION** session) {
-  return session_with_key(ssl, session);
+// A name that it lacks gets a random key, so the client learns no more than from a wrong one.
+int find_key(SSL* ssl, const unsigned char* identity, std::size_t size, SSL_SESSION** session) try {
+  Tls::Choice& choice = choice_of(ssl);
+  const std::string_view given(reinterpret_cast<const char*>(identity), size);
+  const std::string_view name = size > kIdentity.size() ? given.substr(kIdentity.size() + 1) : Key::kOriginal;
+  if (!choice.secret.find(name)) choice.secret.read_again();
+  choice.key = choice.secret.find(name);
+  if (choice.key) return session_with_key(ssl, choice.key->material, session);
+  Key::Material unknown;
+  return RAND_bytes(unknown.data(), unknown.size()) == 1 ? session_with_key(ssl, unknown, session) : 0;
+} catch (const std::bad_alloc&) {
+  return 0;
 }
 
 // OpenSSL cannot give back a function that it is to call at the exit. So if this code is in a shared library,
@@ -158,7 +175,7 @@ SSL_CTX* shared_context() {
 int read_from_wire(BIO* bio, char* into, std::size_t most, std::size_t* size) {
   View& arrived = static_cast<Tls::Wire*>(BIO_get_data(bio))->arrived;
   *size = std::min(most, arrived.size());
-  std::ranges::copy(arrived.first(*size), reinterpret_cast<std::byte*>(into));
+  if (*size != 0) std::memcpy(into, arrived.data(), *size);
   arrived = arrived.subspan(*size);
   *size == 0 ? BIO_set_retry_read(bio) : BIO_clear_retry_flags(bio);
   return *size == 0 ? 0 : 1;
@@ -200,13 +217,14 @@ Key Tls::derive_key(std::string_view secret) {
   use.require();
   const std::shared_lock lock(setting_up);
   shared_context();
-  Key key;
+  Key::Material key;
   require(HMAC(EVP_sha256(), kKeyLabel.data(), kKeyLabel.size(), raw(secret), secret.size(), key.data(),
                nullptr) != nullptr);
-  return key;
+  return Key::named(Key::kOriginal, key);
 }
 
-Tls::Tls(Side side, const Key& key) : key_(key), ssl_(nullptr, free_connection) {
+Tls::Tls(Side side, Secret secret) : choice_{std::move(secret)}, ssl_(nullptr, free_connection) {
+  if (side == Side::client) choice_.identity = identity_of(choice_.key.emplace(choice_.secret.own_key()));
   const OpenSslUse use;
   use.require();
   const std::shared_lock lock(setting_up);
@@ -217,22 +235,35 @@ Tls::Tls(Side side, const Key& key) : key_(key), ssl_(nullptr, free_connection) 
   BIO_set_data(bio, &wire_);
   BIO_set_init(bio, 1);
   SSL_set_bio(ssl_.get(), bio, bio);
-  require(SSL_set_app_data(ssl_.get(), &key_) == 1);
+  require(SSL_set_app_data(ssl_.get(), &choice_) == 1);
   // With no authority to trust, this turns away a server that shows a certificate in place of the key.
   if (side == Side::client) SSL_set_verify(ssl_.get(), SSL_VERIFY_PEER, nullptr);
   side == Side::client ? SSL_set_connect_state(ssl_.get()) : SSL_set_accept_state(ssl_.get());
   shake_hands();
 }
 
-Tls::~Tls() { OPENSSL_cleanse(key_.data(), key_.size()); }
+Tls::~Tls() {
+  if (choice_.key) OPENSSL_cleanse(choice_.key->material.data(), choice_.key->material.size());
+}
+
+void Tls::fail_for_key() {
+  const std::string reason = take_reason();
+  const bool is_client = !choice_.identity.empty();
+  if (is_client && choice_.secret.own_key() == choice_.key) choice_.secret.read_again();
+  if (is_client && choice_.secret.own_key() != choice_.key)
+    fail(Errc::unavailable, "its key has been replaced");
+  const bool is_named = is_client && choice_.key->name() != Key::kOriginal;
+  fail(Errc::refused, "the two ends have different secrets",
+       is_named ? text(", or the server has no key named ", choice_.key->name()) : "", " (TLS: ", reason,
+       ")");
+}
 
 // The caller holds `setting_up`.
 void Tls::shake_hands() {
   ERR_clear_error();
   const int result = SSL_do_handshake(ssl_.get());
   if (SSL_get_error(ssl_.get(), result) == SSL_ERROR_WANT_READ) return;
-  if (result != 1 && shows_another_key(ERR_peek_error()))
-    fail(Errc::refused, "the two ends have different secrets (TLS: ", take_reason(), ")");
+  if (result != 1 && shows_another_key(ERR_peek_error())) fail_for_key();
   if (result != 1) {
     fail(Errc::refused, "the TLS handshake failed (", take_reason(),
          "): the OpenSSL configuration of both ends must allow TLS 1.3 with a shared secret, ", kSuite,

@@ -16,14 +16,17 @@ class Tls {
  public:
   static Key derive_key(std::string_view secret);
 
-  Tls(Side side, const Key& key);
+  // A client offers its own key, and a server takes any of its keys.
+  Tls(Side side, Secret secret);
   Tls(const Tls&) = delete;
   ~Tls();
 
   // Whether the other end has shown that it has the key.
   bool ready() const { return ready_; }
+  // A server has none until the client has named one that it knows.
+  const std::optional<Key>& key() const { return choice_.key; }
   // Takes bytes from the wire, and appends what they carried to `plain`. It fails with Errc::refused during
-  // the handshake, and with Errc::unavailable after it.
+  // the handshake, and with Errc::unavailable after it, or if a client that was refused now has another key.
   void decrypt(View sealed, Bytes& plain);
   // Appends to `sealed` what the handshake has to say, and then `plain`, which must be empty until ready().
   void encrypt(View plain, Bytes& sealed);
@@ -34,10 +37,18 @@ class Tls {
     Bytes* leaving;
   };
 
+  // For OpenSSL's calls back.
+  struct Choice {
+    Secret secret;
+    std::optional<Key> key{};
+    std::string identity{};  // A client's.
+  };
+
  private:
+  [[noreturn]] void fail_for_key();
   void shake_hands();
 
-  Key key_;
+  Choice choice_;
   Bytes unasked_;  // What OpenSSL has written outside encrypt().
   Wire wire_{{}, &unasked_};
   std::unique_ptr<ssl_st, void (*)(ssl_st*)> ssl_;

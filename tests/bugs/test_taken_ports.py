@@ -15,31 +15,42 @@ STRANGER = """
     import socket, struct
     os.setgroups([]), os.setgid(61234), os.setuid(61234)
     GREETING = b"fabword\\n" + struct.pack("<II", 3, 0) + bytes(32)
-    ATTACH = GREETING + struct.pack("<IB", 65, 1)
+    HELLO, OPEN, MESSAGE = b"\\x20", 0, 1
 
     def listen_to(caller):
-        caller.sendall(GREETING)
-        stream, heard = caller.makefile("rb"), b""
-        relayed = stream.peek(1).startswith(b"T") and stream.read(8)
+        stream = caller.makefile("rb")
 
         def hear():
-            while relayed and (head := stream.read(8)):
-                lane, kind, size = struct.unpack("<IHH", head)
-                data = stream.read(size if kind == 1 else 0)
-                if lane == 0:
-                    return data
-            return stream.read1()
+            try:
+                return stream.read(int.from_bytes(stream.read(4), "little"))
+            except OSError:
+                return b""
 
-        while len(heard) < len(ATTACH) + 64 and (more := hear()):
-            heard += more
-        region = heard[len(ATTACH):][:16]
-        welcome = struct.pack("<IBQ16sQ48x", 81, 0, 1, region, 1 << 48)
-        try:
-            caller.sendall(struct.pack("<IHH", 0, 1, len(welcome)) * bool(relayed) + welcome)
-            request = hear()
-        except OSError:
-            request = b""
-        os.write(1, f"{'relayed' if relayed else 'direct'} {'request' if request else 'nothing'}\\n".encode())
+        def send(*messages):
+            try:
+                caller.sendall(b"".join(struct.pack("<I", len(each)) + each for each in messages))
+            except OSError:
+                pass
+
+        def welcome(attach):
+            return struct.pack("<BQ16sQ48x", 0, 1, attach[1:17], 1 << 48)
+
+        def say(way, request):
+            os.write(1, f"{way} {'request' if request else 'nothing'}\\n".encode())
+
+        caller.sendall(GREETING)
+        stream.read(len(GREETING))
+        if (first := hear()) != HELLO:
+            send(welcome(first))
+            return say("direct", hear())
+        send(bytes(9))
+        while piece := hear():
+            size = next(place for place, byte in enumerate(piece, 1) if byte < 128)
+            head, kind = piece[:size], piece[0] % 4
+            if kind == OPEN:
+                send(head, bytes([head[0] + MESSAGE]) + head[1:] + welcome(piece[size + 1:]))
+            else:
+                say("relayed", kind == MESSAGE)
 
     threading.excepthook = lambda _: None
     door = socket.create_server(("127.0.0.1", int(sys.argv[1])))

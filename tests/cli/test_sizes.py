@@ -22,6 +22,7 @@ EDGES = ["c0", *(f"c{each}" for each in range(985, 4100, 995)), LAST]  # At leas
 SIZELESS = {
     "*": {"--help", "--secret-file", "--host", "--fence-command"},  # They only say how to connect.
     "run": {"--pid-namespace", "--allow-sudo"},  # They only say how the command is started.
+    "key": {"--read-only"},  # It opens no region.
     "init": {"--hosts", "--mirrors"},
     "serve": {"--mirror", "--cluster", "--moved", "--unmirrored"},  # A server knows pages, and no domains.
     "cluster": {"--servers", "--mirrors"},  # They are for a new region.

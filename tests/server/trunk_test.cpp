@@ -15,7 +15,7 @@ using word::Route;
 class Trunk : public testing::Test {
  protected:
   Trunk() { first_.start(), second_.start(); }
-  ~Trunk() override { first_.stop(), second_.stop(); }
+  void TearDown() override { first_.stop(), second_.stop(); }
 
   const std::shared_ptr<server::Switchboard> ports_ = std::make_shared<server::Switchboard>();
   Echo first_{echos_secret(), 0, ports_}, second_{echos_secret(), 1, ports_};

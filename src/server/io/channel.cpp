@@ -170,6 +170,8 @@ void Channel::parse() {
       if (screen_) {
         lock.unlock();
         allowed_ = std::exchange(screen_, {})(lane_ ? *lane_->socket() : socket_);
+        if (const std::optional<word::Key> key = framing_.key(); key && key->read_only)
+          allowed_ = Intent::read;
         if (lane_) lane_->vouch_for_trunk();
         lock.lock();
       }
@@ -199,6 +201,11 @@ void Channel::let_in(std::size_t max_message_bytes) {
   const std::lock_guard lock(mutex_);
   max_message_bytes_ = max_message_bytes;
   if (std::exchange(stalled_, false)) on_own_thread(&Channel::parse);
+}
+
+std::optional<word::Key> Channel::key() {
+  const std::lock_guard lock(wire_mutex_);
+  return framing_.key();
 }
 
 void Channel::divert(std::weak_ptr<Taker> taker, std::size_t max_message_bytes) {

@@ -63,6 +63,7 @@ class Channel final : public Pipe, public std::enable_shared_from_this<Channel> 
   // It moves when it next begins a read.
   void move_to(asio::io_context& context) override { destination_ = &context; }
   void serve_first() override { served_first_ = true; }
+  std::optional<word::Key> key() override;
 
   void send(View head, View body) override;
   std::size_t unsent_bytes() const override;

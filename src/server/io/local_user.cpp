@@ -20,7 +20,8 @@ Intent local_access(asio::ip::tcp::socket& socket, const Medium& file) {
 word::Bytes as_readers(word::View message) {
   word::Reader reader(message);
   const auto verb = reader.take<word::Verb>();
-  if (verb == word::Verb::mirror) fail(Errc::refused, "a user who may only read its file cannot be a mirror");
+  if (verb == word::Verb::mirror)
+    fail(Errc::refused, "a user who may only read its file cannot be a mirror, nor can a read-only key");
   if (verb != word::Verb::attach) return {message.begin(), message.end()};
   auto [attach] = reader.take_last<word::Attach>();
   attach.read_only = 1;

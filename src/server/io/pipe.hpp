@@ -5,6 +5,7 @@
 #include <optional>
 
 #include "server/core/environment.hpp"
+#include "wire/key.hpp"
 
 namespace fablock::detail::server {
 
@@ -19,6 +20,8 @@ class Pipe {
   // Makes that context's thread its own, if it has a socket to itself.
   virtual void move_to(asio::io_context& /*context*/) {}
   virtual void serve_first() = 0;
+  // The one under which it was made, if it has TLS of its own.
+  virtual std::optional<word::Key> key() { return std::nullopt; }
 
   virtual void send(View head, View body) = 0;
   virtual std::size_t unsent_bytes() const = 0;

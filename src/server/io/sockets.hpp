@@ -73,6 +73,8 @@ class Sockets : public Network {
   void line_up(const std::shared_ptr<OldLane>& lane);
   void take_in_lanes();
   void patrol();
+  void keep_following_keys(std::uint64_t changes);
+  void drop_removed_keys();
   void drop_strangers(Time arrived_before);
   void drop_idle_trunks();
   void attend(Lanes lanes, Precedence precedence, bool on_own_thread);

@@ -44,6 +44,9 @@ void Guest::converse(Socket& socket) {
 void Guest::take(View message) {
   if (!std::exchange(is_welcomed_, true)) {
     if (!is_trunk_hello(message)) Reader::malformed("this is no trunk");
+    // The servers would see only the relay's own key.
+    if (const std::optional<Key> key = framing_.key(); key && key->read_only)
+      fail(Errc::refused, "its key is read-only");
     return framing_.send(word::message(Status::ok, std::uint64_t{0}));
   }
   const Piece piece = Piece::from(message);
