@@ -32,9 +32,12 @@ void Client::submit_several() {
   const std::shared_ptr<Session> mine = session();
   std::vector<Column> columns;
   for (const Domain& domain : open_columns(numbers)) columns.push_back(Column(domain).independent());
-  const RowBook::RowId row = stage_.rows.begin(numbers, sender(*mine));
-  const std::vector<std::byte> contents = RowBook::contents(row);
-  keep_pending({row}, columns.front(), submit_all(columns, std::vector<Bytes>(columns.size(), contents)));
+  // Those that wait together share a commit.
+  for (std::uint64_t left = 1 + world_.random(3); left != 0; --left) {
+    const RowBook::RowId row = stage_.rows.begin(numbers, sender(*mine));
+    const std::vector<std::byte> contents = RowBook::contents(row);
+    keep_pending({row}, columns.front(), submit_all(columns, std::vector<Bytes>(columns.size(), contents)));
+  }
 }
 
 void Client::keep_pending(const std::vector<RowBook::RowId>& rows, const Column& column,

@@ -2,6 +2,7 @@
 #include <algorithm>
 
 #include "column/commit.hpp"
+#include "column/joint_rows.hpp"
 #include "column/promise.hpp"
 #include "column/tied_call.hpp"
 #include "fabric/order.hpp"
@@ -40,32 +41,39 @@ std::optional<Error> call_with(std::span<Guard> guards, GuardsChange& change, Bo
 // The decider is held longest, so it is the column that has had the fewest grants.
 Guard& decider_of(std::span<Guard> guards) { return *std::ranges::min_element(guards, {}, &Guard::epoch); }
 
-Position store_row(Owner& owner, Bytes row, FrameHeader header = {}, Position link = 0) {
+void begin_rows(Owner& owner, Position end) {
   owner.ring.fabric.catch_up(owner.ring.entry.extent.address);
-  owner.begin_draft(owner.tail() + frame_units(owner.ring.framing(), header, row.size()));
-  return owner.store(owner.tail(), header, row, link);
+  owner.begin_draft(end);
 }
 
 void write_alone(Guard& guard, Bytes row) {
   Owner owner(holding_of(guard));
   owner.prepare_for_rows();
   require_row_size(row.size());
-  owner.require_room(owner.tail(), owner.ring.framing().row_units(row.size()));
-  owner.ring.publish(owner.tail(), store_row(owner, row));
+  const std::uint64_t units = owner.ring.framing().row_units(row.size());
+  owner.require_room(owner.tail(), units);
+  begin_rows(owner, owner.tail() + units);
+  owner.ring.publish(owner.tail(), owner.store(owner.tail(), {}, row));
 }
 
+// `row_for(row, column)` gives each part of so many rows.
 template <class RowFor>
-void write_together(std::span<Guard> guards, RowFor&& row_for) {
+void write_together(std::span<Guard> guards, std::size_t rows, RowFor&& row_for) {
   const std::size_t lead = &decider_of(guards) - guards.data();
   const std::size_t list_bytes = (guards.size() - 1) * sizeof(Promise);
   std::array<RoomWanted, kMaxColumnsPerRow> wanted;
+  std::array<Position, kMaxColumnsPerRow> ends;
   for (std::size_t i = 0; i < guards.size(); ++i) {
     Owner owner(holding_of(guards[i]));
     owner.prepare_for_rows();
-    require_row_size(row_for(i).size());
     const RowFraming framing = owner.ring.framing();
-    const std::uint64_t units =
-        framing.long_units(row_for(i).size() + kLinkBytes) + (i == lead ? framing.long_units(list_bytes) : 0);
+    std::uint64_t units = 0;
+    for (std::size_t row = 0; row < rows; ++row) {
+      require_row_size(row_for(row, i).size());
+      units += joint_row_units(framing, row_for(row, i).size());
+    }
+    ends[i] = owner.tail() + units;
+    if (i == lead) units += framing.long_units(list_bytes);
     owner.require_room_to_be_had(units);
     wanted[i] = {&holding_of(guards[i]), owner.tail() + units};
   }
@@ -77,8 +85,13 @@ void write_together(std::span<Guard> guards, RowFor&& row_for) {
   const auto store_linked = [&](Owner& owner, std::size_t i, DomainIndex decider) {
     const std::size_t next = (i + 1) % guards.size();
     const Owner partner(holding_of(guards[next]));
-    return store_row(owner, row_for(i), {.decider = decider, .partner = partner.ring.entry.index},
-                     partner.tail() + partner.ring.framing().long_units(row_for(next).size() + kLinkBytes));
+    begin_rows(owner, ends[i]);
+    Position at = owner.tail(), link = partner.tail();
+    for (std::size_t row = 0; row < rows; ++row) {
+      link += joint_row_units(partner.ring.framing(), row_for(row, next).size());
+      at = owner.store(at, {.decider = decider, .partner = partner.ring.entry.index}, row_for(row, i), link);
+    }
+    return at;
   };
 
   Owner decider(holding_of(guards[lead]));
@@ -184,6 +197,81 @@ Result<> commit_and_drop_surplus(std::span<Guard> guards, Guard& decider) {
   return done;
 }
 
+// Stores so many rows in each column, and gives the drafts' serial. Only several columns can have more than
+// one.
+std::uint64_t write_drafts(std::span<Guard> guards, std::span<const Bytes> rows, bool same_row,
+                           std::size_t count, Receipt& receipt) {
+  GuardsChange change;
+  std::uint64_t serial = 0;
+  receipt.error = call_with(guards, change, [&] {
+    if (!same_row && rows.size() != count * guards.size()) {
+      fail(Errc::invalid_argument, "there are ", rows.size(), " rows for ", guards.size(), " columns");
+    }
+    for (const Guard& guard : guards) require_no_dataset(holding_of(guard).entry());
+    for (const Guard& guard : guards) receipt.dirty |= holding_of(guard).hold().grant().dirty;
+    if (guards.size() == 1) {
+      write_alone(guards.front(), rows.front());
+    } else {
+      unordered_if_it_fails(holding_of(guards.front()).fabric(), [&] {
+        const auto row_for = [&](std::size_t row, std::size_t i) {
+          return rows[same_row ? 0 : row * guards.size() + i];
+        };
+        const Result<> written = attempt([&] { write_together(guards, count, row_for); });
+        if (written.is(Errc::no_space)) {
+          for (const Guard& guard : guards) Owner(holding_of(guard)).give_up_draft();
+        }
+        written.value();
+      });
+    }
+    receipt.position = Owner(holding_of(guards.front())).tail();
+    receipt.epoch = guards.front().epoch();
+    serial = serial_of(guards);
+  });
+  return serial;
+}
+
+void decide(std::span<Guard> guards, std::uint64_t serial, bool unlock, Receipt& receipt) {
+  GuardsChange change;
+  receipt.error = call_with(guards, change, [&] {
+    if (serial_of(guards) != serial) {
+      fail(Errc::invalid_argument, "the draft's column has been written or unlocked since it was made");
+    }
+    for (const Guard& guard : guards) Owner(holding_of(guard)).require_no_plain_data();
+    if (!unlock || guards.size() == 1) return;
+    for (const Guard& guard : guards) holding_of(guard).hold().request_bell();
+  });
+  if (receipt.error) return;
+
+  Guard& decider = decider_of(guards);
+  receipt.token = Owner(holding_of(decider)).token();
+  const std::shared_ptr<Holding> holding = Access::shared_holding(decider);
+  const bool is_open = Access::open_guard(decider) != nullptr;
+  // The unlock would wait for the change itself, so then the commit goes first.
+  const bool by_release = unlock && !change.holds_up_unlocks();
+  const Result<> done = std::ranges::any_of(guards, may_pass_limit)
+                            ? commit_and_drop_surplus(guards, decider)
+                            : commit_drafts(guards, decider, by_release);
+  change.end();
+  receipt.outcome = done ? Outcome::committed : Outcome::unknown;
+  if (done) return;
+  receipt.error = done.error();
+  if (!done.is(Errc::revoked)) {
+    abandon_all(guards, decider, unlock);
+    const Fence fence = is_open ? Fence::of_process(holding->peer()) : Fence();
+    return fence.note_in_doubt(receipt.token.domain, receipt.token.epoch, Grantee::guard);
+  }
+  for (Guard& guard : guards) {
+    if (guard.held()) Access::keep_as_a_fence(guard);
+  }
+}
+
+void end_drafts(std::span<Guard> guards, std::uint64_t serial, bool unlock, Receipt& receipt) {
+  if (!receipt && !receipt.error) decide(guards, serial, unlock, receipt);
+  for (Guard& guard : guards) {
+    if (unlock && guard.held()) Access::release_unheard(guard);
+  }
+}
+
 }  // namespace
 
 Draft::Draft(Guard& guard, Bytes row) : Draft(std::span(&guard, 1), std::span<const Bytes>(&row, 1), true) {}
@@ -192,77 +280,24 @@ Draft::Draft(std::span<Guard> guards, Bytes row) : Draft(guards, std::span<const
 
 Draft::Draft(std::span<Guard> guards, std::span<const Bytes> rows) : Draft(guards, rows, false) {}
 
-Draft::Draft(std::span<Guard> guards, std::span<const Bytes> rows, bool same_row) : guards_(guards) {
-  GuardsChange change;
-  receipt_.error = call_with(guards, change, [&] {
-    if (!same_row && rows.size() != guards.size()) {
-      fail(Errc::invalid_argument, "there are ", rows.size(), " rows for ", guards.size(), " columns");
-    }
-    for (const Guard& guard : guards) require_no_dataset(holding_of(guard).entry());
-    for (const Guard& guard : guards) receipt_.dirty |= holding_of(guard).hold().grant().dirty;
-    if (guards.size() == 1) {
-      write_alone(guards.front(), rows.front());
-    } else {
-      unordered_if_it_fails(holding_of(guards.front()).fabric(), [&] {
-        const auto row_for = [&](std::size_t i) { return rows[same_row ? 0 : i]; };
-        const Result<> written = attempt([&] { write_together(guards, row_for); });
-        if (written.is(Errc::no_space)) {
-          for (const Guard& guard : guards) Owner(holding_of(guard)).give_up_draft();
-        }
-        written.value();
-      });
-    }
-    receipt_.position = Owner(holding_of(guards.front())).tail();
-    receipt_.epoch = guards.front().epoch();
-    serial_ = serial_of(guards);
-  });
-}
+Draft::Draft(std::span<Guard> guards, std::span<const Bytes> rows, bool same_row)
+    : guards_(guards), serial_(write_drafts(guards, rows, same_row, 1, receipt_)) {}
 
 Receipt Draft::commit() { return finish(false); }
 
 Receipt Draft::commit_and_unlock() { return finish(true); }
 
 Receipt Draft::finish(bool unlock) {
-  if (!receipt_ && !receipt_.error) decide(unlock);
-  for (Guard& guard : guards_) {
-    if (unlock && guard.held()) Access::release_unheard(guard);
-  }
+  end_drafts(guards_, serial_, unlock, receipt_);
   return receipt_;
 }
 
-void Draft::decide(bool unlock) {
-  GuardsChange change;
-  receipt_.error = call_with(guards_, change, [&] {
-    if (serial_of(guards_) != serial_) {
-      fail(Errc::invalid_argument, "the draft's column has been written or unlocked since it was made");
-    }
-    for (const Guard& guard : guards_) Owner(holding_of(guard)).require_no_plain_data();
-    if (!unlock || guards_.size() == 1) return;
-    for (const Guard& guard : guards_) holding_of(guard).hold().request_bell();
-  });
-  if (receipt_.error) return;
+JointRows::JointRows(std::span<Guard> guards, std::span<const Bytes> parts)
+    : guards_(guards), serial_(write_drafts(guards, parts, false, parts.size() / guards.size(), receipt_)) {}
 
-  Guard& decider = decider_of(guards_);
-  receipt_.token = Owner(holding_of(decider)).token();
-  const std::shared_ptr<Holding> holding = Access::shared_holding(decider);
-  const bool is_open = Access::open_guard(decider) != nullptr;
-  // The unlock would wait for the change itself, so then the commit goes first.
-  const bool by_release = unlock && !change.holds_up_unlocks();
-  const Result<> done = std::ranges::any_of(guards_, may_pass_limit)
-                            ? commit_and_drop_surplus(guards_, decider)
-                            : commit_drafts(guards_, decider, by_release);
-  change.end();
-  receipt_.outcome = done ? Outcome::committed : Outcome::unknown;
-  if (done) return;
-  receipt_.error = done.error();
-  if (!done.is(Errc::revoked)) {
-    abandon_all(guards_, decider, unlock);
-    const Fence fence = is_open ? Fence::of_process(holding->peer()) : Fence();
-    return fence.note_in_doubt(receipt_.token.domain, receipt_.token.epoch, Grantee::guard);
-  }
-  for (Guard& guard : guards_) {
-    if (guard.held()) Access::keep_as_a_fence(guard);
-  }
+Receipt JointRows::commit_and_unlock() {
+  end_drafts(guards_, serial_, /*unlock=*/true, receipt_);
+  return receipt_;
 }
 
 }  // namespace fablock

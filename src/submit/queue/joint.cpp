@@ -18,17 +18,40 @@ void RowQueue::park(Lock& lock, ColumnQueue& column) {
   job->for_each_part([](const Job::Part& part) { part.column->stage = Stage::busy; });
   context_.start_task(
       lock, [this, job] { run_joint(job); },
-      [this, job](Lock& lock, const Error& error) { end_joint(lock, job, {.error = error}, {}); });
+      [this, job](Lock& lock, const Error& error) {
+        job->receipt = {.error = error};
+        end_joint(lock, {job}, {});
+      });
 }
 
 void RowQueue::run_joint(const std::shared_ptr<Job>& job) {
   std::vector<Domain> domains;
   job->for_each_part([&](const Job::Part& part) { domains.push_back(Access::domain(part.column->open)); });
-  Receipt receipt = commit_joint(context_, *job, domains,
-                                 [&](const Member& member) { refuse_outlived_behind(*job, member); });
+  Jobs claimed;
+  const JointQueue queue{[&](const Member& member) { refuse_outlived_behind(*job, member); },
+                         [&](JobTest takes) { return claim_behind(*job, takes, claimed); }};
+  Jobs decided = commit_joint(context_, job, domains, queue);
   const Time now = context_.platform.now();
   Lock lock(context_.mutex);
-  end_joint(lock, job, std::move(receipt), now);
+  for (const auto& other : claimed) other->place = Job::Place::queued;
+  end_joint(lock, std::move(decided), now);
+}
+
+// Nothing takes a job out while it is `written`. It adds them to `claimed` too.
+Jobs RowQueue::claim_behind(const Job& first, JobTest takes, Jobs& claimed) {
+  const Lock lock(context_.mutex);
+  std::vector<std::ranges::subrange<Jobs::iterator>> rests;
+  first.for_each_part([&](const Job::Part& part) {
+    rests.emplace_back(std::next(part.column->waiting.begin()), part.column->waiting.end());
+  });
+  Jobs jobs;
+  const auto has_next = [&](const auto& rest) { return !rest.empty() && rest.front() == rests[0].front(); };
+  while (std::ranges::all_of(rests, has_next) && takes(*rests[0].front())) {
+    claimed.push_back(jobs.emplace_back(rests[0].front()));
+    jobs.back()->place = Job::Place::written;
+    for (auto& rest : rests) rest.advance(1);
+  }
+  return jobs;
 }
 
 // Or they would wait for the joint job.
@@ -42,13 +65,14 @@ void RowQueue::refuse_outlived_behind(const Job& joint, const Member& member) {
       [&](const Job::Part& part) { refuse_outlived(lock, *part.column, life_id(member), up_to, now); });
 }
 
-void RowQueue::end_joint(Lock& lock, const std::shared_ptr<Job>& job, Receipt receipt, Time now) {
-  if (receipt) context_.counts.grants += job->row_count;
-  job->receipt = std::move(receipt);
-  Jobs jobs{job};
-  job->for_each_part([](const Job::Part& part) { part.column->waiting.pop_front(); });
+// The jobs have their receipts, and are the first in all their columns.
+void RowQueue::end_joint(Lock& lock, Jobs jobs, Time now) {
+  const std::shared_ptr<Job> first = jobs.front();
+  if (first->receipt) context_.counts.grants += first->row_count;
+  for (const auto& job : jobs)
+    job->for_each_part([](const Job::Part& part) { part.column->waiting.pop_front(); });
   backlog.commit(lock, jobs);
-  job->for_each_part([&](const Job::Part& part) { move_on(lock, *part.column, now); });
+  first->for_each_part([&](const Job::Part& part) { move_on(lock, *part.column, now); });
 }
 
 }  // namespace fablock::detail
