@@ -76,7 +76,6 @@ void ServedDatasets::move_out(ServedColumn& column) {
 }
 
 void ServedDatasets::give_up(ServedDataset& dataset) {
-  platform_.mark("steward.dataset_left_to_lock", dataset.entry.index);
   dataset.served.pack_at = place_to_pack(dataset.served);
   dataset.served.dataset.reset();
 }
@@ -178,7 +177,7 @@ void ServedDatasets::see_survey(Survey& survey, Time now) {
   ServedDataset& dataset = *survey.dataset;
   dataset.has_survey = false;
   if (!survey.found || (survey.orders.needs_room && !survey.found->made_room)) return give_up(dataset);
-  if (survey.found->made_room) platform_.mark("steward.dropped_blocks", dataset.entry.index);
+  if (survey.found->made_room) platform_.mark("steward.dropped", dataset.entry.index);
   if (!dataset.found) dataset.image->put_in_front(survey.image);
   dataset.found = std::move(survey.found);
   dataset.stored = dataset.found->stored;

@@ -110,7 +110,7 @@ TEST_F(StewardsDataset, KeepsToALimitOfBytesOrToItsRing) {
     submit(limit < kSize ? 4000 : 14'000, 100);
     scene.world.run_for(10ms);
     const RowNumber first = expect_newest_rows();
-    EXPECT_GT(marks["steward.dropped_blocks"], 0);
+    EXPECT_GT(marks["steward.dropped"], 0);
     EXPECT_EQ(locked_upkeep(), 0);
     EXPECT_FALSE(region_has_row(first - 1));
     kept.push_back(next - first);
@@ -175,7 +175,7 @@ TEST(StewardsDatasetCrash, ADropThatItsDeathCutsShortIsErased) {
   TestSteward& steward = its.scene.start_steward();
   its.dataset.keep({.age = 1s}).value();
   its.scene.world.on_mark([&](sim::Process&, std::string_view branch, std::uint64_t) {
-    if (branch == "steward.dropped_blocks") its.scene.crash(steward);
+    if (branch == "steward.dropped") its.scene.crash(steward);
   });
   its.submit(1);
   const Column other = its.scene.owner.column("other");
