@@ -50,9 +50,9 @@ void write_alone(Guard& guard, Bytes row) {
   Owner owner(holding_of(guard));
   owner.prepare_for_rows();
   require_row_size(row.size());
-  const std::uint64_t units = owner.ring.framing().row_units(row.size());
-  owner.require_room(owner.tail(), units);
-  begin_rows(owner, owner.tail() + units);
+  const Position end = RowPlan(owner.ring.framing(), owner.tail()).add(row.size()).end;
+  owner.require_room(owner.tail(), end - owner.tail());
+  begin_rows(owner, end);
   owner.ring.publish(owner.tail(), owner.store(owner.tail(), {}, row));
 }
 
@@ -61,19 +61,25 @@ template <class RowFor>
 void write_together(std::span<Guard> guards, std::size_t rows, RowFor&& row_for) {
   const std::size_t lead = &decider_of(guards) - guards.data();
   const std::size_t list_bytes = (guards.size() - 1) * sizeof(Promise);
+  const auto partner_of = [&](std::size_t i) { return (i + 1) % guards.size(); };
+  const auto plan_for = [&](std::size_t i) {
+    const Owner owner(holding_of(guards[i]));
+    return RowPlan(owner.ring.framing(), owner.tail(),
+                   {.decider = i == lead ? 0 : holding_of(guards[lead]).entry().index,
+                    .partner = holding_of(guards[partner_of(i)]).entry().index});
+  };
   std::array<RoomWanted, kMaxColumnsPerRow> wanted;
   std::array<Position, kMaxColumnsPerRow> ends;
   for (std::size_t i = 0; i < guards.size(); ++i) {
     Owner owner(holding_of(guards[i]));
     owner.prepare_for_rows();
-    const RowFraming framing = owner.ring.framing();
-    std::uint64_t units = 0;
+    RowPlan plan = plan_for(i);
     for (std::size_t row = 0; row < rows; ++row) {
       require_row_size(row_for(row, i).size());
-      units += joint_row_units(framing, row_for(row, i).size());
+      ends[i] = plan.add(row_for(row, i).size()).end;
     }
-    ends[i] = owner.tail() + units;
-    if (i == lead) units += framing.long_units(list_bytes);
+    const std::uint64_t units =
+        ends[i] - owner.tail() + (i == lead ? owner.ring.framing().long_units(list_bytes) : 0);
     owner.require_room_to_be_had(units);
     wanted[i] = {&holding_of(guards[i]), owner.tail() + units};
   }
@@ -82,16 +88,15 @@ void write_together(std::span<Guard> guards, std::size_t rows, RowFor&& row_for)
     if (i != lead) Owner(holding_of(guards[i])).request_for_promise();
   }
   holding_of(guards[lead]).fabric().fence();
-  const auto store_linked = [&](Owner& owner, std::size_t i, DomainIndex decider) {
-    const std::size_t next = (i + 1) % guards.size();
-    const Owner partner(holding_of(guards[next]));
+  const auto store_linked = [&](Owner& owner, std::size_t i) {
     begin_rows(owner, ends[i]);
-    Position at = owner.tail(), link = partner.tail();
+    RowPlan own = plan_for(i), partners = plan_for(partner_of(i));
     for (std::size_t row = 0; row < rows; ++row) {
-      link += joint_row_units(partner.ring.framing(), row_for(row, next).size());
-      at = owner.store(at, {.decider = decider, .partner = partner.ring.entry.index}, row_for(row, i), link);
+      const RowPlan::Place place = own.add(row_for(row, i).size());
+      owner.store(place.at, place.header, row_for(row, i),
+                  partners.add(row_for(row, partner_of(i)).size()).end);
     }
-    return at;
+    return ends[i];
   };
 
   Owner decider(holding_of(guards[lead]));
@@ -105,14 +110,14 @@ void write_together(std::span<Guard> guards, std::size_t rows, RowFor&& row_for)
     if (i == lead) continue;
     Owner owner(holding_of(guards[i]));
     owner.expect_promise();
-    const Position end = store_linked(owner, i, decider.ring.entry.index);
+    const Position end = store_linked(owner, i);
     owner.ring.flush(owner.tail(), end);
     owner.post_phase(Phase::writing);
     written |= fabric.followed();
     fabric.follow(before);
     promises[count++] = {owner.ring.entry.index, Promise::kTail, owner.ring.entry.generation, end};
   }
-  const Position end = store_linked(decider, lead, 0);
+  const Position end = store_linked(decider, lead);
   const Bytes list = std::as_bytes(std::span(promises).first(count));
   decider.ring.publish(decider.tail(), decider.store(end, {.promises = true}, list));
   // A fence orders only this thread's accesses across stripes, and another thread may commit.

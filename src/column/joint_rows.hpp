@@ -1,13 +1,13 @@
 // A Draft of several rows for the same several columns. One decision commits them all.
 #pragma once
 
-#include "column/frame.hpp"
+#include "column/row_plan.hpp"
 
 namespace fablock::detail {
 
 // What one part of such a row takes in its column.
 inline std::uint64_t joint_row_units(RowFraming framing, std::size_t bytes) {
-  return framing.long_units(bytes + kLinkBytes);
+  return RowPlan(framing, 0, {.partner = 1}).add(bytes).end;
 }
 
 class JointRows {

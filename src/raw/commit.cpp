@@ -5,6 +5,7 @@
 #include "column/commit.hpp"
 #include "column/erasure.hpp"
 #include "column/redo.hpp"
+#include "column/row_plan.hpp"
 #include "column/saving.hpp"
 #include "fabric/order.hpp"
 #include "platform/memory.hpp"
@@ -183,17 +184,19 @@ class Commit {
             .in_company = parties_.size() > 1};
   }
 
+  RowPlan plan_for(const Party& column) const {
+    return {column.entry().framing, column.owner().tail(), header_of(column)};
+  }
+
   Position end_of_rows(const Party& column) const {
     Owner owner = column.owner();
-    Position end = owner.tail();
-    const FrameHeader header = header_of(column);
+    RowPlan plan = plan_for(column);
     for (const Bytes row : column.share->rows) {
       require_row_size(row.size());
-      end += frame_units(owner.ring.framing(), header, row.size());
       // They go in together, so it is all of them that may be too large for the column.
-      owner.require_room_to_be_had(end - owner.tail());
+      owner.require_room_to_be_had(plan.add(row.size()).end - owner.tail());
     }
-    return end;
+    return plan.end();
   }
 
   void promise(Party& follower) {
@@ -309,11 +312,13 @@ class Commit {
     column.catch_up();
     Owner owner = column.owner();
     if (column.redo.decider != 0) owner.expect_promise();
-    const FrameHeader header = header_of(column);
-    const Position link = header.partner != 0 ? partner_of(column).redo.bounds.tail : 0;
-    Position end = owner.tail();
-    owner.begin_draft(column.redo.bounds.tail);  // First, since a store that fails has spoilt any Draft too.
-    for (const Bytes row : column.share->rows) end = owner.store(end, header, row, link);
+    const Position link = columns_.size() > 1 ? partner_of(column).redo.bounds.tail : 0;
+    const Position end = column.redo.bounds.tail;
+    owner.begin_draft(end);  // First, since a store that fails has spoilt any Draft too.
+    for (RowPlan plan = plan_for(column); const Bytes row : column.share->rows) {
+      const RowPlan::Place place = plan.add(row.size());
+      owner.store(place.at, place.header, row, link);
+    }
     owner.ring.publish(owner.tail(), end);
   }
 
