@@ -203,14 +203,14 @@ TEST_F(SendersOffice, AStreamKeepsItsOrderThroughItsSendersRevocations) {
   expect_each_row_once_and_in_order();
 }
 
-TEST_F(SendersOffice, OneSenderPacksADatasetForAll) {
+TEST_F(SendersOffice, TheStewardPacksADatasetForAll) {
   warm_up(6);
   std::vector<Dataset> datasets;
   for (const Sender& sender : senders)
     datasets.push_back(Dataset::open(*sender.table, "events", sim::sample_schema(), 2 << 20).value());
   sim::SampleId next = 0;
   marks.clear();
-  while (marks["dataset.pack"] < 4) {
+  while (marks["steward.packed"] < 4) {
     ASSERT_LT(next, 20'000);
     for (const Dataset& dataset : datasets) sim::submit_samples(dataset, next++, 1).value();
     const Time began = world.now();
@@ -218,7 +218,7 @@ TEST_F(SendersOffice, OneSenderPacksADatasetForAll) {
     EXPECT_LT(world.now() - began, 12 * kRoundTrip);
   }
   round();
-  EXPECT_LE(marks["submit.granted"], 2 * marks["dataset.pack"]);
+  EXPECT_EQ(marks["submit.granted"], 0);
   EXPECT_EQ(datasets[0].snapshot()->count().value(), next);
 }
 

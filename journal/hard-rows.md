@@ -1,0 +1,73 @@
+# Datasets, limits, large rows and rows for several columns
+
+Four kinds of traffic took a busy column from its steward, or stopped its passes. Each then cost every other row of the stripe. The first aim was to need no lock at all, and the second to take it once for many rows.
+
+## A steward packs its datasets
+
+A dataset's log has 1 MiB at most. The steward could not pack it, and sent one sender to the lock each time. After a burst the log was full again at once, so the rate fell below the steady load and the backlog never drained. A limit of age took the lock twice a second for each dataset, for dozens of round trips.
+
+| Option | Verdict |
+|---|---|
+| Keep the errand, with a loan | Each lap of about 10,000 rows stops the writers for a loan and a dozen round trips. 256 datasets with an age would need 500 loans a second |
+| A task of the steward runs the owner's packer, while the log stands still | No loan, but each lap still waits for four or five commits, and the packer would have to work without a guard |
+| A manifest that names how far it reaches, so that rows may pass a packing | It changes the format for every reader, follower and restore |
+| **Pack between two passes, from the steward's own copy of the log** | Chosen. It is one batch, and no row waits for a round trip |
+
+Whatever needs a read is a *survey*, on a task: fetching the frames of an earlier hold, the schema, the sources' offsets, the held snapshots, and the blocks to drop. It writes only the heads, the blocks and the annex, so rows go on meanwhile. It begins when the log is three quarters full. A busy dataset keeps its copy, and needs no survey unless it has sources or a limit.
+
+The steward gives a dataset up for one hold if it is full, damaged, or has a restore's gap in its log. The errand then works as before, and words the error. On memory the errand stays too, since a lock is cheap there and a packing by path must wait for the disk.
+
+Two other parts had relied on the lock.
+
+- A backup took a dataset's blocks to stand still while the office had it. It now also compares the heads from before its instant. No test makes a survey land in that window.
+- Nobody sweeps a steward's life, so nobody would finish a drop that its death cut short. The timekeeper now watches a served dataset's heads, as it does a column's head line.
+
+A dataset's `append` with a deadline used to lock, because an offer could be settled only from its frame. A parcel is settled by its verdict, so that rule went.
+
+## A column that is as large as its limit
+
+Its ring is always full, so each drop has to come before the commit. The rule was that no commit may take the place of more rows than one write would. The steward met it by letting only a column's first run of a pass cause a drop. Any later run ended the pass, or bounced if it was in the same parcel. With a drop for each eighth of each column, a stripe of thousands of columns would have had tiny passes.
+
+Runs now share a drop for as long as the pass adds no more to that column than one drop frees. That is the bound that a joined run already had.
+
+Each run also went through the plan of its column's head three times, and each row through the list of starts. A column now has a position up to which retention has nothing to do, beside its other busy fields. Only the run that passes it looks further. A drop writes 48 bytes of the head line through servers, where it wrote 192.
+
+## Large submissions
+
+The design had sent a submission of over 64 KiB to the lock, and meant to batch them. But such rows come from different peers, so a batch has one row, and each costs the column a loan. Staging them was feared to write them twice. A parcel is volatile, though, so it costs no second durable write.
+
+Through servers a call of up to half a ring now has a parcel to itself: 1 MiB for up to 128 peers, and 512 KiB for 256. Other parcels keep their size. Its sender's later rows for that stripe may wait for its verdict, since it can use up the credit.
+
+A blocking `append` of over 64 KiB still locks, since it lends its bytes and makes no copy. So does a dataset's batch of 4,096 rows or more.
+
+## Rows for several columns
+
+Those that wait in one peer for the same columns now share their locks and one decision. The format allowed it already: a promise names a tail, as a transaction's does, and each row keeps its own link. If the columns cannot take them all, the first goes alone. A row that a guard binds goes alone too.
+
+Committing each in turn under the same locks was simpler. By calculation it would have gained a factor of three, and held the columns longer.
+
+This does nothing for rows whose columns differ. Each of those still borrows its columns. A steward could commit those that lie in one shard, but with 12 stripes that is one row of four columns in 1,728, until a creation can choose its stripe.
+
+## One plan
+
+`RowPlan` gives each row its position and its header, for a steward, a peer's own commit, a `Draft` and a transaction. Whether rows fit is still asked in two ways, since an owner may read and a steward may not.
+
+## Not built: rows that another Table's guard binds
+
+They still take the lock in that guard's life, since only a life can declare its own rows to the offices.
+
+| Option | What stands in the way |
+|---|---|
+| Hand each run to the other table's queue, as one call of its own | It needs no new rule. But that table may be closing, its flush would report the other's losses, and sources and deadlines do not carry over |
+| A second link to the office, in the borrowed life | A life has one mailbox in each office, and its own table may be using it |
+| The guard's life names a helper, whose parcels must be final too before a repair | The helper's life would have to be revoked with it |
+
+The first is the one to build.
+
+## Tests that changed
+
+| Test | Change |
+|---|---|
+| `SendersOffice.OneSenderPacksADatasetForAll` | It is now `TheStewardPacksADatasetForAll`. It counts the steward's packings, and allows no grant where it allowed two for each |
+| The fault search's client | It submits one to three rows for the same columns, where it submitted one |
+| `catches.json` | Seven removals have new names, since their lines moved or changed |
