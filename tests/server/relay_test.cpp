@@ -7,6 +7,7 @@
 #include "fablock/submit.hpp"
 #include "platform/relay_socket.hpp"
 #include "tests/server/echo.hpp"
+#include "tests/server/proxy.hpp"
 #include "tests/server/raw_channel.hpp"
 #include "tests/server/served.hpp"
 
@@ -130,7 +131,8 @@ class RelayedSender {
  public:
   static constexpr int kColumns = 16;
 
-  RelayedSender(const Served& served, std::string name) : table(served.table()), name_(std::move(name)) {
+  RelayedSender(const std::string& url, std::string name)
+      : table(Table::open(url, {.independent = true}).value()), name_(std::move(name)) {
     for (int number = 0; number < kColumns; ++number)
       columns_.emplace_back(table.domain(std::to_string(number), 1 << 20).value());
   }
@@ -172,6 +174,34 @@ std::size_t clients_of_relay(const std::string& address) {
   return std::max<std::size_t>(sockets, 1) - 1;
 }
 
+TEST(LateRelay, GetsABusyPeersParcelsAndAgainAfterARestart) {
+  FormatOptions format = small_table();
+  format.domains = RelayedSender::kColumns;
+  format.dead_after = 60s;
+  const Served served(format);
+  Proxy proxy(served.address());
+  RelayedSender sender(proxy.url(), "row");
+  const Identity before = sender.table.identity();
+  // With no secret only a relay has a trunk, and this is how the first lane of one begins.
+  const word::Bytes opening = word::message(word::Framing::Length{3 + sizeof(word::Attach)},
+                                            std::uint8_t{1 << 2}, std::uint8_t{0}, word::Verb::attach);
+  const std::string_view mark(reinterpret_cast<const char*>(opening.data()), opening.size());
+  for (int start = 0; start < 2; ++start) {
+    for (int turn = 0; turn < 5; ++turn) sender.write_a_row_to_each();
+    const std::size_t heard_before = proxy.overheard().size();
+    const word::Relay relay(proxy.url(), std::nullopt);
+    EXPECT_TRUE(eventually([&] {
+      std::this_thread::sleep_for(100ms);  // So that the proxy keeps all that it hears.
+      sender.write_a_row_to_each();
+      return proxy.overheard().find(mark, heard_before) != std::string::npos;
+    }));
+    sender.write_a_row_to_each();
+  }
+  sender.write_a_row_to_each();
+  sender.expect_its_rows_once_and_in_order();
+  EXPECT_EQ(sender.table.identity().life, before.life);
+}
+
 TEST(RelayProcess, CostsNoRowAndNoLifeWhenItIsPausedOrKilledOrANeighbourIsRevoked) {
   FormatOptions format = small_table();
   format.domains = RelayedSender::kColumns;
@@ -187,8 +217,8 @@ TEST(RelayProcess, CostsNoRowAndNoLifeWhenItIsPausedOrKilledOrANeighbourIsRevoke
       neighbour->write_a_row_to_each();
       return clients_of_relay(served.address()) >= 2;
     };
-    sender.emplace(served, detail::text("kept", fault, "-"));
-    neighbour.emplace(served, "revoked");
+    sender.emplace(served.url(), detail::text("kept", fault, "-"));
+    neighbour.emplace(served.url(), "revoked");
     ASSERT_TRUE(eventually(both_are_relayed));
     const Identity before = sender->table.identity(), revoked = neighbour->table.identity();
 

@@ -48,6 +48,19 @@ TEST_F(Trunk, LeavesAnAbsentStripeToItsOwnPortsButOnlyIfThatWasMeant) {
   });
 }
 
+TEST_F(Trunk, AnswersOneStripesParcelsThoughAnotherHasStalled) {
+  const Bytes parcel = word::message(word::Verb::relaxed_run, 1);
+  in_task([&] {
+    Caller sound(host_, first_.address(), Route::direct), stalled(host_, first_.address(), Route::direct, 1);
+    for (int tick = 0; tick < 20; ++tick) {
+      sound.send(parcel), stalled.send(parcel);
+      sound.expect_echoes();
+      if (tick < 10) stalled.expect_echoes();
+      if (tick == 9) second_.stop();
+    }
+  });
+}
+
 TEST_F(Trunk, GoesOnWhenTheServerEndsOneLane) {
   in_task([&] {
     Caller kept(host_, first_.address(), Route::direct), refused(host_, first_.address(), Route::direct);

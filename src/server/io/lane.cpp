@@ -31,6 +31,7 @@ std::optional<View> Lane::take_message() {
     inbox_.shrink();
   }
   const std::optional<View> message = taking_.pop();
+  if (message) took_a_parcel_ = precedence_of(*message, served_first_) == Precedence::parcels;
   if (message && (taken_ += message->size()) >= word::kLaneWindow / 4) {
     uncredited_ -= taken_;
     send_piece(Kind::credit, word::message(static_cast<std::uint32_t>(std::exchange(taken_, 0))));
@@ -62,11 +63,11 @@ std::size_t Lane::unsent_bytes() const {
 }
 
 void Lane::flush_here() {
-  if (const std::shared_ptr<Trunk> trunk = trunk_.lock()) trunk->flush(/*here=*/true);
+  if (const std::shared_ptr<Trunk> trunk = trunk_.lock()) trunk->flush(/*here=*/true, took_a_parcel_);
 }
 
 void Lane::flush() {
-  if (const std::shared_ptr<Trunk> trunk = trunk_.lock()) trunk->flush(/*here=*/false);
+  if (const std::shared_ptr<Trunk> trunk = trunk_.lock()) trunk->flush(/*here=*/false, took_a_parcel_);
 }
 
 void Lane::close() {

@@ -52,6 +52,7 @@ class Lane final : public Pipe {
   // Only for the core.
   ConnectionId id_ = 0;
   word::MessageQueue taking_;
+  bool took_a_parcel_ = false;
   std::size_t taken_ = 0;  // Since the last credit.
   Bytes head_;
 

@@ -77,7 +77,7 @@ class Sockets : public Network {
   void drop_removed_keys();
   void drop_strangers(Time arrived_before);
   void drop_idle_trunks();
-  void attend(Lanes lanes, Precedence precedence, bool on_own_thread);
+  void attend(Batch batch, bool on_own_thread);
   void attend(const std::shared_ptr<Lane>& lane);
   void flush_soon(ConnectionId connection, Connection& found);
   void deliver(ConnectionId connection);
