@@ -13,7 +13,7 @@
 
 namespace fablock::detail::server {
 
-// It gives only PagePool's chunks.
+// Only PagePool's chunks are touched ahead. Anything else gets huge pages if it is large enough.
 class WarmMemory : public std::pmr::memory_resource {
  public:
   WarmMemory();

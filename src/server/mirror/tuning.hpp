@@ -86,6 +86,9 @@ struct Tuning {
   std::size_t depth = 64;  // Of each.
   // A follower applies a backlog for so long at a time, since commits wait for its answers.
   Duration longest_apply = std::chrono::milliseconds(1);
+  // It lets entries gather for so long before that, if they are so large on average.
+  Ticks gathering = 3;
+  std::size_t gathered_entry_bytes = 16 << 10, most_gathered_bytes = 2 << 20;
 
   std::size_t window_bytes = 32 << 20;  // Sent to a follower, and not yet stored.
   std::size_t unsent_bytes = 1 << 20;   // In a connection, ahead of the next heartbeat.
