@@ -93,7 +93,7 @@ TEST_F(SlowMachines, APreferredMirrorThatRestartsOnASlowMachineStaysAFollower) {
 TEST_F(SlowMachines, APileOfLeadsIsShedWithNoLoadAndPreferenceDoesNotRebuildIt) {
   stripe.server(0).other_leads = stripe.server(2).other_leads = 1;
   EXPECT_THAT(calm(9s), ElementsAre(1));
-  EXPECT_THAT(stall({1}, {2ms, 5ms}, 12s), IsEmpty());
+  EXPECT_THAT(stall({1}, {1ms, 4ms}, 12s), IsEmpty());
   stripe.server(0).other_leads = 0;
   EXPECT_THAT(calm(3s), ElementsAre(0));
 }
@@ -105,7 +105,7 @@ TEST_F(SlowMachines, APileIsNotShedToASlowMachine) {
 
 TEST_F(SlowMachines, OnlyAVerySlowLeaderAddsToAPileAndThenRests) {
   stripe.server(1).other_leads = stripe.server(2).other_leads = 1;
-  EXPECT_THAT(stall({0}, {2ms, 5ms}, 12s), IsEmpty());
+  EXPECT_THAT(stall({0}, {1ms, 4ms}, 12s), IsEmpty());
   EXPECT_THAT(stall({0}, kThrottled, 4s), ElementsAre(2));
   EXPECT_THAT(calm(20s), IsEmpty());
   EXPECT_THAT(calm(12s), ElementsAre(0));
@@ -129,6 +129,7 @@ TEST(SlowFollower, DoesNotKeepThePreferredMirrorFromItsLead) {
 struct Machine {
   double busy, stolen;
   double stalled = 0;  // A share of the time.
+  unsigned other_leads = 0;
 };
 constexpr Machine kWithNoLead{1.4, 0.1, 0.02}, kWithALead{2.9, 0.2, 0.05}, kWithTwoLeads{3.3, 0.3, 0.14};
 constexpr double kNever = 0;
@@ -145,7 +146,7 @@ double seconds_to_hand_over(const Machine& leader, const Machine& follower, unsi
                      .busy = times(machine.busy),
                      .idle = times(4 - machine.busy - machine.stolen),
                      .own = times(0.75)},
-                    /*other_leads=*/0);
+                    machine.other_leads);
   };
   sample(own, leader, 0s);
   sample(other, follower, 0s);
@@ -154,7 +155,7 @@ double seconds_to_hand_over(const Machine& leader, const Machine& follower, unsi
     sample(own, leader, at);
     sample(other, follower, at);
     comparison.hear(1, other.usual());
-    if (comparison.favours(1)) return at / 1.0s;
+    if (comparison.favours(1) || comparison.could_take_from_pile(1)) return at / 1.0s;
   }
   return kNever;
 }
@@ -163,9 +164,17 @@ TEST(FullMachines, ALeadGoesOnlyWhereItWouldBeClearlyBetterOff) {
   EXPECT_EQ(seconds_to_hand_over(kWithALead, kWithNoLead), kNever);
   EXPECT_EQ(seconds_to_hand_over(kWithTwoLeads, kWithALead), kNever);
   constexpr Machine kRobbed{2.1, 1.6, 0.14}, kRobbedOfMost{1.0, 2.8, 0.18};
-  EXPECT_DOUBLE_EQ(seconds_to_hand_over(kRobbed, kWithNoLead), 2);
+  EXPECT_DOUBLE_EQ(seconds_to_hand_over(kRobbed, kWithNoLead), 1.2);
   EXPECT_EQ(seconds_to_hand_over(kRobbed, kWithALead), kNever);
   EXPECT_GT(seconds_to_hand_over(kRobbedOfMost, kWithALead), kNever);
+}
+
+// These machines were measured at 333,000 rows a second for each stripe.
+TEST(FullMachines, ARobbedLeaderGoesToAFreeCoreBesideAnotherLeadAndStaysThere) {
+  constexpr Machine kRobbed{1.9, 1.43, 0.1}, kRobbedALittle{1.96, 0.8, 0.05}, kHealthy{2.08, 0.05, 0.02, 1};
+  EXPECT_DOUBLE_EQ(seconds_to_hand_over(kRobbed, kHealthy), 1.2);
+  EXPECT_EQ(seconds_to_hand_over(kRobbedALittle, {2.08, 0.2, 0.02, 1}), kNever);
+  EXPECT_EQ(seconds_to_hand_over({2.85, 0.11, 0.04, 1}, {1.2, 0.4, 0.07}), kNever);
 }
 
 TEST(FullMachines, StripesLeaveOneAtATimeAndThePreferredLast) {

@@ -8,8 +8,6 @@ namespace {
 
 // Threads begin to queue for cores well before a machine has no idle time left.
 constexpr unsigned kFullPercent = 80;
-// In the unit of MachineLoad::own. A leader that works so hard needs seconds to catch up after a hand-over.
-constexpr unsigned kHeavyWork = 50;
 
 std::uint16_t percent(Duration part, Duration whole) {
   if (whole <= Duration::zero()) return 0;
@@ -75,12 +73,13 @@ MachineLoad RecentLoad::between(const Sample& first, const Sample& last) {
 
 unsigned Comparison::slowness(Number follower) const {
   const MachineLoad& its = followers_[follower];
-  const unsigned piling = its.other_leads > own_.usual().other_leads ? tuning_.piling : 0;
+  const unsigned more_leads = its.other_leads - std::min(its.other_leads, own_.usual().other_leads);
+  const unsigned piling = is_loaded() ? 0 : more_leads * more_leads * tuning_.piling;
   return std::max(slowness_of(its, work_of_leading()), loss_of(its, work_of_leading()) + piling);
 }
 
 bool Comparison::yields_to_preference(Number follower) const {
-  return own_.usual().own < kHeavyWork && followers_[follower].other_leads <= own_.usual().other_leads &&
+  return !is_loaded() && followers_[follower].other_leads <= own_.usual().other_leads &&
          slowness(follower) <= slowness_of(own_.usual()) + tuning_.about_as_fast;
 }
 
@@ -88,7 +87,9 @@ Duration Comparison::patience(unsigned theirs) const {
   // Slowness that came with the lead would probably go along with it again.
   if (was_invited_ && *slower_since_ < began_ + tuning_.settling &&
       is_slower_by(tuning_.clearly_slower, slowness_of(own_.usual()), slowness_as_follower_))
-    return tuning_.rest;
+    return is_loaded() ? tuning_.rest_under_load : tuning_.rest;
+  if (is_loaded() && is_slower_by(tuning_.far_slower_under_load, loss_of(own_.usual()), theirs))
+    return tuning_.far_slower_under_load_for;
   if (is_slower_by(tuning_.far_slower, loss_of(own_.usual()), theirs)) return tuning_.far_slower_for;
   return tuning_.slower_for + turns_ * tuning_.turn;
 }
@@ -109,7 +110,7 @@ bool Comparison::favours(std::optional<Number> fastest) {
 // A mirror of format 5 reports no cores, and its leads are unknown.
 bool Comparison::could_take_from_pile(Number follower) const {
   const MachineLoad& its = followers_[follower];
-  return its.cores != 0 && its.rests == 0 && its.other_leads < own_.usual().other_leads &&
+  return !is_loaded() && its.cores != 0 && its.rests == 0 && its.other_leads < own_.usual().other_leads &&
          slowness(follower) <= loss_of(own_.usual()) + tuning_.piling;
 }
 

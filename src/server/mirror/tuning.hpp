@@ -52,7 +52,7 @@ struct Tuning {
   // Beyond one and a half times the other's slowness. The second counts only the time that a machine loses.
   unsigned clearly_slower = 15, far_slower = 27;
   unsigned about_as_fast = 5;
-  unsigned piling = 25;  // The least that it costs a machine to lead more stripes than another.
+  unsigned piling = 10;  // What an idle machine is charged for leading one stripe more than another.
   // Before a leader hands over. One that is not far slower waits for its turn too. A pile of leads needs only
   // the first time, and its turn.
   Duration far_slower_for = std::chrono::milliseconds(1600), slower_for = std::chrono::seconds(4);
@@ -61,6 +61,11 @@ struct Tuning {
   // it on, if it became slow itself within `settling`.
   Duration rest = std::chrono::seconds(30);
   Duration settling = std::chrono::seconds(4);
+  // These three take the place of their namesakes while the leader uses so many hundredths of a core.
+  unsigned loaded = 30;
+  unsigned far_slower_under_load = 20;
+  Duration far_slower_under_load_for = std::chrono::milliseconds(800);
+  Duration rest_under_load = std::chrono::seconds(6);
 
   // Before a planned hand-over, clients get this long to connect to the successor, and a tick more for each
   // so many of them. A successor that is still shaking hands is slow to stand, and then slow to lead.
