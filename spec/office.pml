@@ -22,6 +22,7 @@
  *   PARCELS    how many the sender has
  *   CHORES     truncations, and openings of the source
  *   DELEGATED  start with the column delegated
+ *   LOANS      a release may hand the column back, and the office may let go for any seat. turns.pml has who is next
  *   FENCED     the sender holds a guard on another domain, and may be revoked
  */
 #define OFFICE

@@ -4,6 +4,7 @@
 #include <fmt/format.h>
 
 #include "lock/footprint.hpp"
+#include "lock/office/slot.hpp"
 #include "sim/check/reporting_lock.hpp"
 
 template <>
@@ -42,10 +43,11 @@ Checker::Checker(World& world, const FormatOptions& options, const detail::Proto
     }
     if (branch == "lock.announced") announced(static_cast<DomainIndex>(subject));
     if (branch == "lock.left_queue") withdrew(static_cast<DomainIndex>(subject));
-    if (branch == "office.took_column") {
-      const auto index = static_cast<DomainIndex>(subject);
-      taken_by_an_office_[world_.layout().domain(index).record()] = index;
-    }
+    if (branch == "office.took_column" || branch == "unlock.handed_back")
+      watch_office(static_cast<DomainIndex>(subject));
+    if (const auto ledger = ledgers_.find(static_cast<DomainIndex>(subject));
+        branch == "repair.began" && ledger != ledgers_.end())
+      ledger->second.lender.reset();
     if (branch != "wait.interrupted") return;
     for (const auto& [index, ledger] : ledgers_) withdrew(index);
   });
@@ -145,6 +147,7 @@ void Checker::returned(const Party& party, DomainIndex index, const std::optiona
   check_grant(&party, index, *grant);
   check_footprint(party, index);
   count_bypasses(index, &caller);
+  count_grant_past_lender(index);
   note_reclaim(index);
   ledger.epoch = ledger.released_epoch = grant->epoch;
   ledger.owner = party;
@@ -179,6 +182,15 @@ void Checker::count_bypasses(DomainIndex index, const Waiter* winner) {
                        waiter.bypasses, index, waiter.peers));
     }
   }
+}
+
+void Checker::count_grant_past_lender(DomainIndex index) {
+  std::optional<Lender>& lender = ledgers_[index].lender;
+  if (!lender) return;
+  const std::uint64_t peers = attendance_.seats_taken_since(lender->horizon);
+  if (!within_bypass_bound(++lender->bypasses, peers))
+    fail(fmt::format("promise 5: the office was passed {} times on domain {}, among {} peers",
+                     lender->bypasses, index, peers));
 }
 
 void Checker::check_grant(const Party* party, DomainIndex index, const Grant& grant) {
@@ -252,6 +264,8 @@ void Checker::releasing(const Party& party, DomainIndex index, const Grant& outc
   }
   ledger.cargoes.push_back(outcome.cargo);
   ledger.released_epoch = outcome.epoch;
+  if (ledger.lender && (!outcome.cargo.is_bare() || outcome.cargo.stamp != ledger.lender->stamp))
+    ledger.lender.reset();
   if (revoked(party)) return;
   check_footprint(party, index);
   ledger.inside = false;
@@ -293,6 +307,8 @@ void Checker::note_landing(const Landing& landing) {
   attendance_.note_landing(landing);
   if (const auto taken = taken_by_an_office_.find(landing.line); taken != taken_by_an_office_.end())
     note_offices_record(taken->second);
+  if (const auto slot = office_slots_.find(landing.line); slot != office_slots_.end())
+    note_offices_slot(slot->second.first, slot->second.second);
   if (orphans_.empty()) return;
   const auto orphan = orphans_.find(landing.line);
   if (orphan == orphans_.end()) return;
@@ -304,6 +320,27 @@ bool Checker::is_past_its_last_grant(DomainIndex index) {
   const auto now =
       detail::attempt([&] { return detail::read_record(world_.memory(), world_.layout(), index); });
   return now && now->holder_epoch() > ledgers_[index].epoch;
+}
+
+void Checker::watch_office(DomainIndex index) {
+  const detail::Layout& layout = world_.layout();
+  if (!taken_by_an_office_.emplace(layout.domain(index).record(), index).second) return;
+  const auto space =
+      detail::attempt([&] { return read_office_space(world_.memory(), layout, layout.stripe_of(index)); });
+  if (!space || !*space) return;
+  const detail::OfficeMap map(layout, *space, {});
+  office_slots_.try_emplace(map.slot(index), index, map);
+}
+
+void Checker::note_offices_slot(DomainIndex index, const detail::OfficeMap& map) {
+  if (!ledgers_.contains(index)) return;
+  Ledger& ledger = ledgers_[index];
+  const auto wait = decode_office_slot(map, index, detail::read_line(world_.memory(), map.slot(index))).wait;
+  if (!wait) return ledger.lender.reset();
+  const auto now =
+      detail::attempt([&] { return detail::read_record(world_.memory(), world_.layout(), index); });
+  if (!ledger.lender && now && now->lent() && ledger.epoch <= now->epoch && wait->place == now->seat)
+    ledger.lender = {attendance_.heard_until(), wait->stamp};
 }
 
 void Checker::note_offices_record(DomainIndex index) {
@@ -340,6 +377,7 @@ void Checker::note_offices_record(DomainIndex index) {
   ledger.owner.reset();
   ledger.inside = ledger.leaving = false;
   ledger.delegated = true;
+  ledger.lender.reset();
   ledger.left_dirty = now->dirty;
   ledger.cargoes.assign(1, now->cargo);
 }

@@ -13,6 +13,7 @@
 #include <map>
 #include <set>
 
+#include "lock/office/map.hpp"
 #include "sim/check/attendance.hpp"
 #include "sim/check/grant_rules.hpp"
 
@@ -100,6 +101,14 @@ class Checker {
     Epoch epoch;
     bool dirty;
   };
+  // An office that has waited since its loan, with no repair since. An append at its steward waits as it
+  // does.
+  struct Lender {
+    Time horizon;
+    std::uint32_t stamp = 0;
+    std::uint64_t bypasses = 0;
+  };
+
   struct Ledger {
     Epoch epoch = 0;             // The highest used.
     Epoch released_epoch = 0;    // An owner may use up more than it was granted.
@@ -111,6 +120,7 @@ class Checker {
     std::vector<detail::Cargo> cargoes;  // The durable one, then those in doubt.
     std::vector<Section> history;        // In order of epoch.
     std::vector<Waiter> waiters;
+    std::optional<Lender> lender;
     std::map<std::pair<Seat, Life>, Epoch>
         missed;  // Grants that have passed its looks, since it last got on.
   };
@@ -127,6 +137,9 @@ class Checker {
   void note_revocation(Seat seat, const detail::Revocation& revocation);
   void note_landing(const Landing& landing);
   void note_offices_record(DomainIndex index);
+  void watch_office(DomainIndex index);
+  void note_offices_slot(DomainIndex index, const detail::OfficeMap& map);
+  void count_grant_past_lender(DomainIndex index);
   bool is_past_its_last_grant(DomainIndex index);
   void note_reclaim(DomainIndex index);
   std::optional<DomainIndex> abandoned_domain();
@@ -140,7 +153,8 @@ class Checker {
   std::map<Seat, Party> occupants_;                    // The latest life to open a lock in each seat.
   std::map<Address, DomainIndex> orphans_;             // By the address of the record.
   std::map<Address, DomainIndex> taken_by_an_office_;  // Ever, and likewise.
-  std::set<Seat> lost_seats_;                          // Their latest revocation was not a departure.
+  std::map<Address, std::pair<DomainIndex, detail::OfficeMap>> office_slots_;  // Of those.
+  std::set<Seat> lost_seats_;  // Their latest revocation was not a departure.
   std::map<const Process*, std::vector<Party>> lives_;
   bool patient_visitors_ = false;
   Time calm_from_{};

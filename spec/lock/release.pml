@@ -41,6 +41,9 @@ inside:
     :: atomic { !calm && seen.owned && HAS_ROOM -> rows++; goto append }
     :: atomic { !calm && chores < CHORES -> chores++; goto chore }
 #endif
+#ifdef LOANS
+    :: atomic { heir = 0; heir_request = DELEGATION; goto release }  /* hand_back() */
+#endif
 #ifdef ANY_HEIR
     :: atomic {
          select (other : 0 .. PEERS - 1);

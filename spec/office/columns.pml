@@ -1,7 +1,9 @@
 /* src/lock/office/column_move.cpp. `stuck` is the record as read. Its holder uses neither its seat nor its slot. */
 #define OFFICE_OWNS \
   (IS_DELEGATED(stuck) -> !look_torn || office_slot == LEAVING && stuck.epoch + 1 == free_epoch \
-                        : office_slot >= HOLDING && !stuck.owned && stuck.epoch <= free_epoch)
+                        : office_slot >= HOLDING && !stuck.owned && stuck.epoch <= free_epoch && free_epoch != NOBODY)
+#define NOTE_OWNERSHIP assert(holder == NOBODY || holder == THE_OFFICE); holder = THE_OFFICE
+#define HANDED_BACK (IS_DELEGATED(stuck) && office_slot < HOLDING)
 #define STANDS_IN_THE_WAY(at) \
   (slot[at].torn || slot[at].dashing || MAY_HOLD(slot[at], at, stuck) || \
    REPORTS_DEATH(slot[at], stuck) && KEEP(OFFICE_HEEDING_INHERITED_DEATHS))
@@ -12,11 +14,13 @@ look_at_column:  /* Only this peer writes the office's slot, so it may as well r
     atomic {
       look_rung = bell_rung;
       if
-      :: OFFICE_OWNS ->
+      :: OFFICE_OWNS && HANDED_BACK -> goto adopt
+      :: OFFICE_OWNS && (!HANDED_BACK || !KEEP(ADOPTING_BEFORE_LETTING_GO)) ->
          if
+         :: !calm && request == 0 && IS_DELEGATED(stuck) && office_slot == HOLDING && look_rung -> goto survey
          :: !calm && request == 0 && IS_DELEGATED(stuck) && office_slot == HOLDING &&
             (!look_rung || !KEEP(BELL_BEFORE_FIRST_ROW)) ->
-            term_epoch = stuck.epoch + KEEP(TERM_RAISING_THE_EPOCH); goto moved
+            NOTE_OWNERSHIP; term_epoch = stuck.epoch + KEEP(TERM_RAISING_THE_EPOCH); goto moved
          :: goto let_go
          fi
       :: !OFFICE_OWNS && office_slot != CLEAR && !IS_DELEGATED(stuck) -> goto withdraw_office
@@ -69,9 +73,13 @@ let_go:
     door = (look_rung -> door : SIGN(free_epoch, 0));
 #endif
     atomic {
+#ifdef LOANS
+      if :: select (other : 0 .. PEERS - 1); look_rung = 0 :: skip fi;  /* It may have read every slot. */
+#endif
       clear_record(repaired);
       repaired.epoch = free_epoch; repaired.request = DELEGATION; repaired.dirty = stuck.dirty;
       repaired.cursor = stuck.cursor;
+      repaired.seat = other;
       assert(holder == NOBODY || holder == THE_OFFICE);
       OFFICE_WRITES(stuck, repaired);
       holder = NOBODY
@@ -81,12 +89,32 @@ let_go:
     atomic {
       if
       :: look_rung && KEEP(LEAVING_THE_DOOR_SHUT)
-      :: else -> assert(NOBODY_WAS_PASSED); door = SIGN(free_epoch, 0)  /* J6 */
+      :: else -> assert(NOBODY_WAS_PASSED); door = SIGN(free_epoch, other)  /* J6 */
       fi
     }
 #endif
 withdraw_office:
-    atomic { office_slot = CLEAR; free_epoch = 0; goto moved }
+    atomic {
+      holder = (holder == THE_OFFICE && !IS_DELEGATED(record) -> NOBODY : holder);  /* Damage hides a hand-back. */
+      office_slot = CLEAR; free_epoch = 0; goto moved
+    }
+
+survey:  /* A new term keeps a column whose bell has rung, if nobody waits. */
+    atomic {
+      if :: WAITS(other) && KEEP(SURVEY_HEEDING_WAITERS) -> other = 0; goto let_go :: else -> other++ fi;
+      if :: other < PEERS -> goto survey :: else -> NOTE_OWNERSHIP; term_epoch = stuck.epoch + 1; goto moved fi
+    }
+
+adopt:  /* Its rows have the epoch of the record that handed it back. */
+    atomic {
+      office_slot = (KEEP(HOLDING_BEFORE_ADOPTING) -> HOLDING : office_slot);
+      free_epoch = (KEEP(ADOPTION_NAMING_NO_FREE_EPOCH) -> NOBODY : stuck.epoch)
+    }
+    atomic {
+      if :: SAME(record, stuck) && !torn || !KEEP(RECORD_AFTER_ADOPTING) :: else -> goto withdraw_office fi;
+      NOTE_OWNERSHIP;
+      if :: !calm && request == 0 -> term_epoch = stuck.epoch; goto moved :: goto let_go fi
+    }
 
 delegate:
     atomic { office_slot = (KEEP(OFFICE_SAYING_HOLDING) -> HOLDING : office_slot); free_epoch = stuck.epoch }

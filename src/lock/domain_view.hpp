@@ -3,6 +3,7 @@
 #pragma once
 
 #include "fabric/interim.hpp"
+#include "lock/office/slot.hpp"
 #include "lock/signs.hpp"
 #include "lock/slot.hpp"
 #include "lock/tear_watch.hpp"
@@ -140,11 +141,16 @@ class DomainView {
   std::function<bool()> read_office_slot_later();
   // Whether the last such read found it so.
   bool met_the_office() const { return met_the_office_; }
+  // These ask whether the office waits for the domain. Damage only makes it seem not to.
+  void request_office_wait();
+  std::optional<OfficeWait> load_office_wait() const;
 
   // The other live peer that the bell names, if any.
   std::optional<Heir> live_ringer(const Bell& bell) const;
   // The live seat whose slot a releaser looks at, from `cursor` on.
   std::optional<Seat> turn_from(Seat cursor) const;
+  // Where the cursor stands once it has passed one live seat.
+  Seat end_of_one_turn(Seat cursor) const;
   // How many live seats the cursor must pass before this one.
   std::uint32_t seats_ahead(Seat cursor) const;
   // Requests the slots of up to `count` turns, and returns where the cursor would stand after them.
@@ -180,6 +186,7 @@ class DomainView {
   }
   // See region/news.hpp.
   void tell_followers(Fabric& through, const Record& record);
+  std::optional<OfficeMap> office() const;
   void meet_flag(SeatedLife repairer);
   void limit_tear(TearWatch& watch, std::uint64_t version, Address line) const;
 
@@ -194,6 +201,8 @@ class DomainView {
   Epoch holder_epoch_ = 0;     // At the last look.
   Time flag_met_at_ = kNever;  // First, in that epoch.
   bool met_the_office_ = false;
+  Address office_slot_ = 0;       // Once it is known, if the domain has one.
+  std::uint64_t clear_word_ = 0;  // Each word of that slot, when it is clear.
   TearWatch record_tear_;
   TearWatch slot_tear_;
   std::atomic<std::uint64_t> last_heir_{0};  // Seat and life; life 0 is nobody.

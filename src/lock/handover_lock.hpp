@@ -54,6 +54,11 @@ class HandoverLock final : public DomainLock {
     Time since{};
     bool released = false;
   };
+  struct Succession {
+    std::optional<Heir> heir{};
+    bool office_waits = false;  // With no heir, the domain then goes back to the office.
+    bool owes_office = false;
+  };
   // It outlasts a call, so that a caller that comes often and briefly repairs too.
   struct Stillness {
     Record record{};
@@ -73,12 +78,13 @@ class HandoverLock final : public DomainLock {
   void see(const Record& record);
   bool try_enter(bool look_first = true);
   bool dash();
-  bool announce(const Pace& pace);
+  bool announce(const Pace& pace, const Call& call);
   void drop_lost_claim();
   void withdraw();
   bool say_outside(bool outside);
   void step_outside();
   bool stays_outside() const;
+  std::uint32_t seats_ahead() const;
   bool leave_queue();
   bool ask_office(const Call& call);
   bool needs_repair(Manner manner);
@@ -92,9 +98,11 @@ class HandoverLock final : public DomainLock {
   void post_new_tail(Cargo cargo);
   void post_own_record(Epoch epoch, Cargo cargo);
   void unlock(const Grant& outcome, bool has_bell);
-  std::optional<Heir> choose_heir(bool has_bell);
+  Succession choose_heir(Cargo cargo, bool has_bell);
+  std::optional<OfficeWait> office_waiting_for(Cargo cargo) const;
+  Succession share_turns(const OfficeWait& office, Seat began_at, Seat end);
   bool cursor_rests();
-  std::optional<Heir> take_turns(bool new_round);
+  Seat read_turns(bool new_round, bool heeds_office);
   std::optional<Heir> move_cursor(Seat end);
   std::optional<Heir> answer(const Bell& bell);
   std::optional<Heir> waiter_in(Seat seat);

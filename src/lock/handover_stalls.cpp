@@ -19,10 +19,12 @@ bool HandoverLock::ask_office(const Call& call) {
   return true;
 }
 
-// The office leaves its waiters to repair, so after it they need no patience.
+// Behind a door that the office has left shut, its waiters need no patience. After a loan only the borrower
+// is in such a hurry, since a dash may have shut its door.
 bool HandoverLock::needs_repair(Manner manner) {
   if (record_.delegated() || view_.met_the_office()) return false;
-  if (record_.let_go() && std::exchange(attempt_.hurried, record_.holder_epoch()) != record_.holder_epoch())
+  const bool may_hurry = record_.let_go() && !record_.lent_to_another(view_.me());
+  if (may_hurry && std::exchange(attempt_.hurried, record_.holder_epoch()) != record_.holder_epoch())
     return attempt_.asking.begun() || stuck();
   if (!out_of_patience(manner)) return false;
   if (view_.record_torn()) say_outside(true);  // [outside]

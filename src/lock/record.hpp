@@ -16,6 +16,8 @@ inline constexpr unsigned kSeatBits = 10;
 inline constexpr Epoch kLastEpoch = low_bits(kEpochBits) - Epoch{4} * kMaxPeers;
 // No call has this number. It stands for the office, which has no seat.
 inline constexpr Request kOfficesRequest = low_bits(kRequestBits);
+// Nor has any this one. It marks a free record that the office has left to one seat.
+inline constexpr Request kLoansRequest = kOfficesRequest - 1;
 
 // What the layers above send along with the lock. The lock only looks at whether the tail has moved.
 struct Cargo {
@@ -28,6 +30,8 @@ struct Cargo {
   std::uint64_t value = 0;  // A column's tail. For the catalogue, the highest index whose lines are ready.
   std::uint32_t stamp = 0;  // Changes when the domain is deleted.
 
+  // No flag of the layers above is set.
+  bool is_bare() const { return value >> kTailBits == 0; }
   bool operator==(const Cargo&) const = default;
 };
 
@@ -37,7 +41,7 @@ struct Record {
   Seat seat = 0;        // The owner, or the last owner.
   Request request = 0;  // The owner's.
   bool dirty = false;
-  bool biased = false;  // Read it through favours(). Up to format 5, an owner set it while it served offers.
+  bool biased = false;  // Read it through favours() and owes_office().
   Seat cursor = 0;      // The next seat whose slot a releaser looks at. 0 between rounds.
   Cargo cargo{};
 
@@ -48,7 +52,12 @@ struct Record {
   // The owner is the column's office, whoever holds that. `seat` means nothing.
   bool delegated() const { return owned && request == kOfficesRequest; }
   // Free, and the last owner was the office. Its door may open late, or never: see office/column_move.hpp.
-  bool let_go() const { return !owned && request == kOfficesRequest; }
+  bool let_go() const { return !owned && request >= kLoansRequest; }
+  // The office has let go for `seat`, whose turn it is. No other peer enters, even if the door is open.
+  bool lent() const { return !owned && request == kLoansRequest; }
+  bool lent_to_another(Seat me) const { return lent() && seat != me; }
+  // The office has waited since the cursor last passed its place, so it is next when the cursor gets there.
+  bool owes_office() const { return owned ? biased : lent(); }
   bool operator==(const Record&) const = default;
 
   static void fields(auto& self, auto&& field) {

@@ -60,6 +60,7 @@ std::optional<Record> Splitter::dash(Request request) {
 
   const std::optional<Record> met = view_.look_at_record(record());
   if (!met || view_.record_torn()) return std::nullopt;
+  if (met->lent_to_another(view_.me())) return met;                        // [dash-lent]
   if (met->owned || Sign(door()[0]) != Sign::open_door(*met)) return met;  // [dash-door]
   claimed_ = met->holder_epoch();
   if (view_.load_claim() == claim_) {  // [dash-claim]

@@ -24,8 +24,6 @@ struct RunVerdict {
   Kind kind = in_doubt;
   // Of its first row. With `send_again` it is 0, or the most lines that a joined run of the column may have.
   std::uint64_t position = 0;
-  // With `send_again` it is the last that the steward has seen in the record, or 0 if the office has the
-  // column.
   Epoch epoch = 0;
   bool dirty = false;
 

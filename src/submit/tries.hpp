@@ -37,14 +37,12 @@ struct Tries {
   bool in_task = false;     // It waits for something that a brief try cannot outlast.
   bool must_wait = false;   // Only the lock itself will do.
 
-  Time bounced_since = kNever;    // When the office first bounced its rows.
-  std::uint32_t bounces = 0;      // Of fresh runs. Others bounce after each change of steward, held or not.
-  bool passed_at_office = false;  // A bounce has told of a grant.
-  bool saw_office = false;        // A visit has found that the office has the column.
-  bool off_office = false;        // They have left the office for the other ways.
-  bool kept_out = false;          // They did so because lockers left the office no gap.
-  bool sent_to_lock = false;      // The steward told them to.
-  bool went_back = false;         // They returned, on finding that it had the column after all.
+  Time bounced_since = kNever;  // When the office first bounced its rows.
+  std::uint32_t bounces = 0;    // Of fresh runs. Others bounce after each change of steward, held or not.
+  bool saw_office = false;      // A visit has found that the office has the column.
+  bool off_office = false;      // They have left the office for the other ways.
+  bool sent_to_lock = false;    // The steward told them to.
+  bool went_back = false;       // They returned, on finding that it had the column after all.
 };
 
 }  // namespace fablock::detail

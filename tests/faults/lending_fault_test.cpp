@@ -159,6 +159,7 @@ TEST(OfficeFaults, AHolderThatLeavesAndComesBackDuringATakeKeepsTheColumn) {
   steward.open();
   Guard guard = trio.bob.lock();
   const detail::Epoch first = guard.epoch();
+  detail::write_word(trio.world.memory(), trio.lines().claim(), ~0ULL);  // Or it would tell of the holder.
   trio.ann.process.before_read(trio.lines().slot(0), [&] {
     guard.unlock().value();
     guard = trio.bob.lock();

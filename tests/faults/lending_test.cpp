@@ -180,20 +180,6 @@ TEST_P(Lending, NoLaterTermPassesAWaiterThatWasPausedBeforeItAsked) {
   EXPECT_TRUE(asking.get());
 }
 
-TEST_P(Lending, AColumnThatIsLockedOftenStaysOutForAWhile) {
-  OfficeHolder steward(ann);
-  steward.open();
-  for (int lending = 0; lending < 2; ++lending) {
-    ASSERT_TRUE(steward.take(10ms));
-    steward.columns().lend(kDomainIndex);
-    steward.finish();
-    EXPECT_FALSE(steward.take(1ms)) << "its asker has yet to come";
-    bob.lock();
-  }
-  EXPECT_EQ(steward.columns().take(kDomainIndex), TakeState::refused);
-  EXPECT_TRUE(steward.take(100ms));
-}
-
 TEST_P(Lending, ARedoWritesOnlyARecordThatIsBehindIt) {
   OfficeHolder steward(ann);
   steward.open();

@@ -38,12 +38,22 @@ class OfficeHolder {
   // False if the column was not to be had in that time.
   bool take(Duration limit = 2ms, detail::DomainIndex index = kDomainIndex) {
     const detail::Time until = member_.platform.now() + limit;
-    for (; columns_->take(index) != detail::TakeState::held; finish()) {
+    for (; columns_->take(index, 0, origin) != detail::TakeState::held; finish()) {
       if (!columns_->idle()) continue;
       if (member_.platform.now() >= until) return false;
       process_.sleep_for(50us);
     }
     return true;
+  }
+  // Makes one try for the column.
+  void queue() {
+    for (columns_->take(kDomainIndex, 0, origin); columns_->idle(); columns_->take(kDomainIndex, 0, origin))
+      process_.sleep_for(50us);
+    finish();
+  }
+  void lend(detail::Time patient_until = detail::Time::min()) {
+    columns_->lend(kDomainIndex, origin, patient_until);
+    finish();
   }
   void let_go(detail::DomainIndex index = kDomainIndex) {
     columns_->let_go(index);
@@ -68,6 +78,8 @@ class OfficeHolder {
   void keep_answering() {
     for (;; process_.sleep_for(20us)) answer_requests();
   }
+
+  std::optional<std::uint64_t> origin;  // If it is set, the office queues for a column whose tail is past it.
 
  private:
   sim::Process& process_;

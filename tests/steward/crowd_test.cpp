@@ -1,7 +1,6 @@
 // A crowd's rows go to the steward that stands by, and stay with it while others have their column.
 #include "fablock/submit.hpp"
 #include "tests/steward/steward_scene.hpp"
-#include "tests/support/known.hpp"
 
 namespace fablock::test {
 namespace {
@@ -15,7 +14,8 @@ class CrowdOfSenders : public testing::Test {
 
   CrowdOfSenders() {
     scene.start_steward();
-    world.on_mark([this](sim::Process&, std::string_view branch, std::uint64_t) {
+    world.on_mark([this](sim::Process& process, std::string_view branch, std::uint64_t) {
+      if (branch == "lock.announced") queued.insert(&process);
       if (branch == "submit.granted") ++grants_for_rows;
     });
   }
@@ -78,6 +78,7 @@ class CrowdOfSenders : public testing::Test {
   };
 
   int grants_for_rows = 0, grants_to_lockers = 0, most_passed = 0;
+  std::set<const sim::Process*> queued;
   Duration longest{};
   bool running = true;
   StewardScene scene{{.servers = {{.round_trip = 2ms, .sync_time = 1ms, .has_steward = true}}},
@@ -133,11 +134,13 @@ TEST_F(CrowdOfSenders, OneSenderGoesToALockThatStandsStill) {
   start_sending();
   {
     const Guard guard = scene.owner.table.find("hot")->lock().value();
+    queued.clear();
     world.run_for(450ms);
   }
   world.run_for(200ms);
   expect_each_row_once_and_in_order();
-  EXPECT_EQ(grants_for_rows, 1);
+  EXPECT_EQ(queued.size(), 1U);
+  EXPECT_LE(grants_for_rows, 1);
 }
 
 TEST_F(CrowdOfSenders, TheOfficeComesBackToAColumnThatIsLockedOften) {
@@ -150,13 +153,13 @@ TEST_F(CrowdOfSenders, TheOfficeComesBackToAColumnThatIsLockedOften) {
   EXPECT_LT(longest, 200ms);
 }
 
-// An open bug: the rows get in, and appends keep their turn, but the steward cannot queue for the column.
 TEST_F(CrowdOfSenders, LockersThatLeaveNoGapDelayRows) {
   start_sending();
   for (int locker = 0; locker < 3; ++locker) start_locking(2ms, 0ms);
   world.run_for(3s);
   expect_each_row_once_and_in_order();
-  expect_late(longest, 250ms, 2s);
+  EXPECT_LT(longest, 250ms);
+  EXPECT_EQ(grants_for_rows, 0);
   EXPECT_LE(most_passed, kPeers);
 }
 

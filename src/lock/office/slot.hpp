@@ -26,11 +26,24 @@ enum class OfficeSlotState : std::uint8_t {
   leaving,  // The same, and it has begun to free the record.
 };
 
+// The office's place in a column's queue. Its slot then counts as clear, and so stops no repairer.
+struct OfficeWait {
+  Seat place = 0;           // Its own turn comes just before that seat's.
+  bool patient = false;     // It waits for that turn, and takes that of an idle seat only if nobody is near.
+  std::uint32_t stamp = 0;  // Of the column that it wants.
+
+  bool operator==(const OfficeWait&) const = default;
+};
+
+// Empty unless the line is that of a waiting office. `clear` is the same slot when it is clear.
+std::optional<OfficeWait> decode_office_wait(const Line& clear, const Line& line);
+
 struct OfficeSlot {
   OfficeSlotState state = OfficeSlotState::clear;
-  Epoch free_epoch = 0;  // Of the free record that it took, or is leaving.
+  Epoch free_epoch = 0;  // Of the free record that it took, or is leaving. 0 if the column was handed back.
   std::optional<ColumnPlace> place{};
   std::optional<std::uint64_t> last_tail{};  // Of a column that it is leaving.
+  std::optional<OfficeWait> wait{};          // Only while it is clear.
 
   // Whether the office has the lock, with the record like this. A tear of a delegated record that the redo
   // has left is damage, unless the release made it.

@@ -1,4 +1,4 @@
-// When an office tries for a column that others also want. Only speed rests on it.
+// When an office tries again for a column that others have. Only speed rests on it.
 #pragma once
 
 #include <algorithm>
@@ -10,42 +10,24 @@ namespace fablock::detail {
 class TakePolicy {
  public:
   bool may_try(Time now) const { return now >= next_try_; }
-  // Whether its rows should take the lock meanwhile.
-  bool keeps_out(Time now) const { return kept_out_ && now < next_try_; }
   // A caller that does not announce itself has this long to come for a column that was let go for it.
   bool awaits_asker(Time now) const { return now < awaited_until_; }
 
-  void taken() { retry_after_ = {}; }
-  void found_occupied(Time now) {
-    retry_after_ = std::clamp<Duration>(2 * retry_after_, kFirstRetry, kLongestRetry);
-    if (keeps_out(now)) return;
-    next_try_ = now + retry_after_;
-    kept_out_ = false;
+  // Rows and lockers both wait for a column that has been handed back, so a short hold is watched closely.
+  void found_occupied(Time now, Duration still) {
+    next_try_ = now + std::clamp<Duration>(still / 16, kFirstRetry, kLongestRetry);
   }
-  void declined(Time now) { keep_out(now + kLongestRetry); }
-  void asked_for(Time now) { awaited_until_ = now + kAskersTime; }
-
-  // A lending costs its caller several round trips, which only a stay of many commits makes up for.
-  void lent(Time now, std::uint64_t commits) {
-    const bool wasted = commits < kCommitsOfAGoodStay && now < next_try_ + kLongestAbsence;
-    absence_ = wasted ? std::clamp<Duration>(2 * absence_, kFirstAbsence, kLongestAbsence) : Duration{};
-    keep_out(now + absence_);
+  void declined(Time now) { next_try_ = now + kLongestRetry; }
+  void asked_for(Time now) {
+    next_try_ = now;
+    awaited_until_ = now + kAskersTime;
   }
 
  private:
   static constexpr std::chrono::microseconds kFirstRetry{250};
-  static constexpr std::chrono::milliseconds kLongestRetry{16}, kAskersTime{100}, kFirstAbsence{50};
-  static constexpr std::chrono::seconds kLongestAbsence{2};
-  static constexpr std::uint64_t kCommitsOfAGoodStay = 8;
-
-  void keep_out(Time until) {
-    next_try_ = until;
-    kept_out_ = true;
-  }
+  static constexpr std::chrono::milliseconds kLongestRetry{16}, kAskersTime{100};
 
   Time next_try_ = Time::min(), awaited_until_ = Time::min();
-  Duration retry_after_{}, absence_{};
-  bool kept_out_ = false;
 };
 
 }  // namespace fablock::detail

@@ -1,0 +1,64 @@
+#include "steward/loans.hpp"
+
+namespace fablock::detail {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration kLeastPatience = 1ms, kMostPatience = 200ms;
+constexpr int kHoldsToWaitFor = 2;
+// A turn is this long only if a sender that has been bounced does not come back.
+constexpr Duration kLeastTimeForATurn = 50ms;
+// A column that no run has wanted for so long is left to its lockers.
+constexpr Duration kWantedFor = 1s;
+
+}  // namespace
+
+void Loans::note_pace(Duration time_to_send_again) {
+  patience_ = std::clamp(2 * time_to_send_again, kLeastPatience, kMostPatience);
+}
+
+Loan& Loans::note_out(DomainIndex index, Time now) {
+  Loan& loan = loans_[index];
+  if (loan.out_since == kNever) loan.out_since = loan.moved_at = loan.wanted_at = now;
+  return loan;
+}
+
+void Loans::note_back(Loan& loan, bool has_waiters, Time now) const {
+  if (loan.out_since != kNever)
+    loan.was_long = now - std::exchange(loan.out_since, kNever) > 2 * kHoldsToWaitFor * patience_;
+  loan.turn_ends = now + std::max(patience_, kLeastTimeForATurn);
+  loan.is_asked_for |= has_waiters;
+}
+
+bool Loans::is_worth_waiting(const Loan& loan, Time now) const {
+  if (!loan.is_expected || loan.was_long) return false;
+  return loan.out_since == kNever ||
+         now < std::min(loan.moved_at + patience_, loan.out_since + kHoldsToWaitFor * patience_);
+}
+
+Loans::Step Loans::next_step(Loan& loan, Time now, bool may_lend) {
+  loan.unserved &= ~std::exchange(loan.served, {});
+  const bool is_out = loan.out_since != kNever;
+  const bool is_wanted = now < loan.wanted_at + kWantedFor;
+  if (is_out && is_wanted) return Step::take;
+  if (!is_out && now < loan.turn_ends && loan.unserved.any()) {  // [turn-lasts]
+    if (loan.is_asked_for) in_the_way_ |= loan.unserved;
+    return Step::none;
+  }
+  loan.unserved.reset();
+  if (!loan.is_asked_for) return is_wanted ? Step::none : Step::forget;
+  loan.is_asked_for = !may_lend;
+  return may_lend ? Step::lend : Step::none;
+}
+
+void Loans::review(Time now, bool may_lend, const std::function<void(DomainIndex, Step)>& act) {
+  in_the_way_.reset();
+  for (auto entry = loans_.begin(); entry != loans_.end();) {
+    const Step step = next_step(entry->second, now, may_lend);
+    if (step != Step::none) act(entry->first, step);
+    entry = step == Step::forget ? loans_.erase(entry) : std::next(entry);
+  }
+}
+
+}  // namespace fablock::detail

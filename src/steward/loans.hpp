@@ -1,0 +1,57 @@
+// The columns that a steward shares with lockers. It says which rows wait for a column that is out, and when
+// the office's turn is over. It makes no access, and none of it bears on safety. journal/loans.md has the
+// measurements.
+//
+// In a crowd, a parcel waits at the steward through a short loan, so nothing is sent twice, and the office's
+// turn is one pass. In a longer loan its runs bounce, and the turn lasts until their senders have come back.
+#pragma once
+
+#include <map>
+
+#include "lock/footprint.hpp"
+
+namespace fablock::detail {
+
+// From the first run that finds a column out, until the office's last turn there is over.
+struct Loan {
+  Time out_since = kNever;  // Only while the column is out, and some run has found it so.
+  Time moved_at{};          // When it last changed hands, if that was later.
+  Time wanted_at{};         // By the last run.
+  Time turn_ends{};
+  bool is_expected = false;  // The office is in the column's queue.
+  bool was_long = false;     // The last time that the column was out.
+  bool is_asked_for = false;
+  SeatSet unserved{}, served{};  // The senders that the turn is for, and those that the open pass has served.
+};
+
+// Not thread-safe.
+class Loans {
+ public:
+  // How long a sender needs to hear of a bounce and send the run again.
+  void note_pace(Duration time_to_send_again);
+  // A parcel waits so long for one holder, and a few times as long in all. That is about what a bounce costs.
+  Duration patience() const { return patience_; }
+
+  // The result lasts until review() ends the loan.
+  Loan& note_out(DomainIndex index, Time now);
+  void note_back(Loan& loan, bool has_waiters, Time now) const;
+  // Whether a parcel should wait for a column that is out.
+  bool is_worth_waiting(const Loan& loan, Time now) const;
+  // Whether a locker waits for that sender's rows to be judged. They must then wait for no other column,
+  // which that very locker may be holding.
+  bool holds_up_a_locker(Seat sender) const { return in_the_way_[sender]; }
+
+  enum class Step : std::uint8_t { none, take, lend, forget };
+  // It comes between two passes, and says what to do about each column.
+  void review(Time now, bool may_lend, const std::function<void(DomainIndex, Step)>& act);
+  void clear() { loans_.clear(), in_the_way_.reset(); }
+
+ private:
+  Step next_step(Loan& loan, Time now, bool may_lend);
+
+  std::map<DomainIndex, Loan> loans_;
+  SeatSet in_the_way_;
+  Duration patience_ = std::chrono::milliseconds(1);
+};
+
+}  // namespace fablock::detail
