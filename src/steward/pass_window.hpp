@@ -14,7 +14,9 @@ class PassWindow {
   // The leader, the mirrors and the steward can all be at work with so much, however slow they are.
   static constexpr std::size_t kLeastBytes = 1536 << 10;
   static constexpr std::size_t kMostBytes = 4 << 20;
-  static constexpr std::chrono::milliseconds kLongestQueue{25};
+  // On a machine that loses cores, only a longer queue keeps them all at work. But a lock or the taking of a
+  // column waits behind it several times.
+  static constexpr std::chrono::milliseconds kLongestQueue{100}, kLongestBeforeALock{25};
 
   void note_post(std::size_t bytes) { bytes_ += bytes; }
   void note_landing(std::size_t bytes, Duration took) {
@@ -23,8 +25,9 @@ class PassWindow {
   }
 
   // `age` is that of the oldest pass in flight. The distance to the mirrors does not count as a queue.
-  bool is_full(Duration age) const {
-    return bytes_ >= kMostBytes || (bytes_ >= kLeastBytes && age - kLongestQueue >= quickest_);
+  bool is_full(Duration age, bool locks_move) const {
+    const Duration longest = locks_move ? kLongestBeforeALock : kLongestQueue;
+    return bytes_ >= kMostBytes || (bytes_ >= kLeastBytes && age - longest >= quickest_);
   }
 
  private:

@@ -160,6 +160,25 @@ TEST(BatchesOverANetwork, HearOfAFullDiskBeforeItCostsTheLife) {
   EXPECT_THAT(attempt([&] { return net.streams[0]->post(fresh).wait({}); }), FailsWith(Errc::revoked));
 }
 
+// No allowance has so many pages, and a question would outlast the deadline.
+TEST(BatchesOverANetwork, AskForNoRoomInThePagesThatTheyContinue) {
+  Networked net({.round_trip = kRoundTrip});
+  const auto reserve_at_once = [&](std::size_t line, bool continues) {
+    net.ann->expedite();
+    read_word(*net.ann, 0);
+    net.world.run_for(10s);
+    AccessBatch batch(kTwoStripes, 0);
+    for (int write = 0; write < 100'000; ++write) {
+      put(batch, place(line), 1);
+      if (continues) batch.note_that_write_continues();
+    }
+    return net.streams[0]->reserve(batch, {.deadline = net.world.now()});
+  };
+  EXPECT_EQ(reserve_at_once(65, /*continues=*/true), WaitEnd::done);
+  EXPECT_EQ(reserve_at_once(65, /*continues=*/false), WaitEnd::deadline);
+  EXPECT_EQ(reserve_at_once(64, /*continues=*/true), WaitEnd::deadline);
+}
+
 TEST(BatchesOverANetwork, FollowOnlyThoseOfTheirOwnLifeWhoseTicketsOutliveIt) {
   Networked net({.round_trip = kRoundTrip});
   std::unique_ptr<Fabric> bob = net.world.start_process().pool()->attach(1, 1);

@@ -26,7 +26,7 @@ struct WideSender {
 
   std::set<std::uint64_t> visited;
   StewardScene scene{{.servers = {{}}},
-                     {.peers = 4, .domains = kColumns, .size = 1 << 30, .dead_after = 20s}};
+                     {.peers = 4, .domains = kColumns + 1, .size = 1 << 30, .dead_after = 20s}};
   sim::Process& process = scene.world.start_process();
   const Peer sender{process, process.open().value()};
   std::vector<std::string> names;
@@ -66,6 +66,45 @@ TEST(OverloadedSender, ANewStewardSendsNoColumnToItsLock) {
   flush(wide.sender.table).value();
   EXPECT_EQ(append_counts(wide.sender.table).rows, (1 + kRows) * WideSender::kColumns);
   EXPECT_EQ(wide.visited.size(), 0U);
+}
+
+// The other columns have more rows than a ring holds.
+TEST(OverloadedSender, ABusyColumnSendsSeveralRunsInItsTurn) {
+  WideSender wide;
+  const Column busy(wide.sender.table.domain("busy", 1 << 20).value());
+  ASSERT_TRUE(busy.submit(bytes("first"))->wait().value());
+  const std::string row(1000, 'x');
+  wide.scene.world.servers().wires().set_byte_time(20ns);
+  for (int count = 0; count < 500; ++count) busy.submit(bytes(row)).value();
+  const Submission last_of_busy = busy.submit(bytes(row)).value();
+  for (int count = 0; count < 3; ++count) wide.send_to_all(row);
+  ASSERT_TRUE(last_of_busy.wait().value());
+  EXPECT_LT(append_counts(wide.sender.table).rows, 4 * WideSender::kColumns);
+  flush(wide.sender.table).value();
+}
+
+// The MiB that a steward posts behind a stalled disk, of 4 that come at 30 a second.
+double posted_behind_a_stall(bool takes_a_column) {
+  StewardScene scene{{.servers = {{}}}, {.peers = 4, .domains = 4, .size = 1 << 30, .dead_after = 20s}};
+  const TestSteward& steward = scene.start_steward();
+  const detail::DomainEntry column = scene.column("x", 16 << 20), cold = scene.column("y");
+  while (scene.senders.size() < 3) scene.verdict_of(scene.add_sender().send(column, {"first"}));
+  scene.world.servers().server(0).stall_disk_for(1s);
+  if (takes_a_column) scene.senders[2].send(cold, {"first"});
+  for (int round = 0; round < 16; ++round) {
+    for (int row = 0; row < 4; ++row) scene.senders[row % 2].send(column, {std::string(64'000, 'x')});
+    scene.world.run_for(8ms);
+  }
+  scene.world.run_for(100ms);
+  const double posted = static_cast<double>(steward.counts().bytes) / (1 << 20);
+  EXPECT_TRUE(scene.decide_all());
+  return posted;
+}
+
+// A lock and the taking of a column wait behind whatever has been posted.
+TEST(OverloadedSteward, PostsLittleBehindAPassThatIsLate) {
+  EXPECT_THAT(posted_behind_a_stall(/*takes_a_column=*/true), testing::DoubleNear(1.7, 0.3));
+  EXPECT_GT(posted_behind_a_stall(/*takes_a_column=*/false), 2.0);
 }
 
 // A sender with a megabyte in its ring, whose server's disk has stalled.

@@ -3,6 +3,7 @@
 
 #include <set>
 
+#include "fablock/submit.hpp"
 #include "submit/paths/steward_signs.hpp"
 #include "tests/steward/steward_scene.hpp"
 
@@ -50,6 +51,22 @@ TEST(SendersTick, LateAnswersSlowALinkDownUntilTheyEndButDistanceDoesNot) {
   EXPECT_LT(packets_in_a_second(tick, 40ms, kStart + 1s), 60);
   packets_in_a_second(tick, 20ms, kStart + 2s);
   EXPECT_GT(packets_in_a_second(tick, 20ms, kStart + 3s), 240);
+}
+
+// A host's links all send at once, and a parcel waits for the steps of the steward and of the polls.
+TEST(SendersTick, ACrowdKeepsItsStepUntilAServerFallsBehind) {
+  const auto packets_with = [](Duration round_trip, Duration wait) {
+    Tick tick(2ms);
+    tick.note_senders(256);
+    tick.note_answer(2ms);
+    for (Time sent = kStart - 9s; sent < kStart - wait; sent += 50ms)
+      tick.note_verdict(sent, sent + wait - round_trip, sent + wait);
+    packets_in_a_second(tick, round_trip);
+    return packets_in_a_second(tick, round_trip, kStart + 1s);
+  };
+  EXPECT_GT(packets_with(14ms, 60ms), 80);
+  EXPECT_LT(packets_with(30ms, 60ms), 30);
+  EXPECT_LT(packets_with(14ms, 200ms), 30);
 }
 
 TEST(SendersTick, APeersLinksComeToSendTogether) {
@@ -105,6 +122,23 @@ TEST(SendersTick, ALinkStaysOnTheGridWhenItWakesLateOrOnlyPolls) {
     }
     now = std::max(now, due) + (packet > 20 && packet % 7 == 0 ? 29ms : 300us);
   }
+}
+
+TEST(SendersTick, ACrowdsFirstRowFindsItsLinkConnected) {
+  StewardScene scene{{.servers = sim::ServerOptions{.has_steward = true}},
+                     {.peers = 20, .domains = 4, .size = 256 << 20, .dead_after = 2s}};
+  scene.start_steward();
+  std::vector<Table> crowd;
+  while (crowd.size() < detail::kCrowd) crowd.push_back(scene.world.start_process().open().value());
+  sim::Process& process = scene.world.start_process();
+  const Table table = process.open().value();
+  const Column column(table.domain("x", kPage).value());
+  const Receipts receipts(table);
+  scene.world.run_for(1500ms);
+  const std::uint64_t before = scene.world.servers().wires().calls(process.number());
+  ASSERT_TRUE(column.submit(bytes("first"))->wait().value());
+  EXPECT_EQ(scene.stewards.front().counts().rows, 1);
+  EXPECT_EQ(scene.world.servers().wires().calls(process.number()), before);
 }
 
 TEST(SendersTick, NobodyWatchesAStewardThatBeatsAndACrowdComesSlowlyToOneThatStops) {

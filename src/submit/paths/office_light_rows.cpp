@@ -10,8 +10,11 @@ bool OfficeSender::carries(const LightRow& row) const {
 bool OfficeSender::take_turn(Lock& lock, LightColumn& column) {
   if (const LightRow* const first = column.first_unsent) {
     if (!carries(*first)) return rows_.promote(lock, column), true;  // The jobs keep the turn.
-    if (first->packed.size() > outbox.room()) return false;
+    const std::size_t room = outbox.room();
+    if (first->packed.size() > room) return false;
     pack_run(column);
+    if (keeps_turn(room, column.first_unsent != nullptr ? column.first_unsent->packed.size() : 0))
+      return true;
   }
   column.turn = column.first_unsent != nullptr ? std::optional(list(column)) : std::nullopt;
   listed_.pop_front();
