@@ -5,9 +5,9 @@
 // A follower is judged as it would be with the leader's work added to its own.
 //
 // An idle machine shows nothing of what its leads will cost under load, so they are counted too. A follower
-// whose machine leads more other stripes than the leader's is taken to be a little slow, and one whose machine
-// leads fewer gets the lead unless it is slow. Under load only the measurements count. A slow leader then
-// falls behind, so it leaves sooner, and no other moves.
+// whose machine leads more other stripes than the leader's is taken to be a little slow, and one whose
+// machine leads fewer gets the lead unless it is slow. Under load only the measurements count. A slow leader
+// then falls behind, so it leaves sooner, and no other moves.
 //
 // Stripes that share machines know nothing of each other, and would all move to the same one. So unless the
 // matter is urgent they take turns, in which each sees what the last move has done. Their mirrors on one
