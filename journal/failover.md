@@ -62,6 +62,22 @@ The average wait for verdicts had the same fault, and [the tick](tick.md) now co
 
 One simulated run with 256 senders lost its leader's machine with a wait of 300 ms, 14 calls for each peer, and no peer revoked. Nothing here was run with 1,024.
 
+## A spare steward, and a crowd's patience
+
+[Traces on separate machines](not-landed/failover.md) gave a killed steward 313 ms, of which 91 went on starting a process and opening the region. Each follower already had a steward with the region open, but the leader had none in reserve.
+
+| Option | Verdict |
+|---|---|
+| A follower's steward stands in | It is two round trips further away, and must be relieved again, so there would be two takeovers |
+| A steward opens only its own stripe | It still needs the layout from stripe 0, in about ten round trips |
+| A spare beside every mirror | It would add 36 idle processes to twelve stripes, each with its trunks |
+| **A spare beside each leader, a second after it begins to lead** | Chosen, for regions of several stripes. With one, all of the opening goes through the server's own door |
+
+A destroyed machine could not have met its 500 ms among 256 peers. The mirrors waited for 440 ms of silence, and the clients for 400, because a false alarm cost a thousand handshakes. With trunks that stay open to the followers it costs none.
+So a crowd adds half as much patience, and those times are 240 and 250 ms. The price is that a leader which stands still once for 240 ms is replaced. An overloaded one still gets a second more.
+
+**Neither change was timed,** and nothing was done for a leader that is stopped on purpose.
+
 ## What is left
 
 These figures charge nothing for a handshake. [In a crowd](hand-overs-in-a-crowd.md) those are most of the cost.

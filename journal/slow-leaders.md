@@ -11,7 +11,7 @@ The old rule added up gaps of 60 ms or more between a leader's ticks, in which i
 
 ## The rule
 
-`src/server/mirror/slowness.hpp` has it, and [the manual](../docs/mirrors.md#which-mirror-leads) says it in plain words. There is one figure, slowness, and one comparison. Each part has a reason.
+This is its third form, and [the fourth](#in-overload-and-with-cheaper-leads) changes some bounds. `src/server/mirror/slowness.hpp` has it, and [the manual](../docs/mirrors.md#which-mirror-leads) says it in plain words. There is one figure, slowness, and one comparison. Each part has a reason.
 
 | Part | Why | Instead of |
 |---|---|---|
@@ -50,6 +50,32 @@ With fixed leaders, in the run before, eleven stripes had held, and only the one
 
 The third form counts them. With one lead on every machine, a leader now leaves only if its slowness passes about 55, and a pile is spread as soon as a machine with fewer leads is fit for one. On other machines that form [carried 3 M rows a second](where-the-time-goes.md#stage-1), and kept the leads off the two slowest. It still made 21 hand-overs in that run, and 39 in overload. **It has not been compared with fixed leaders.**
 
+## In overload, and with cheaper leads
+
+We had taken the 39 hand-overs of the run at 4 M rows a second for leaders that fled full machines. Their logs say otherwise: most were made by machines that were under 70% full.
+
+| Reason | Count | What changed |
+|---|---|---|
+| Clients cannot reach it | 13 | It was [a bug](bugs/slow-callers-pass-the-lead-around.md) |
+| The stripe prefers that one | 10 | Preference moves no loaded stripe |
+| Its machine leads more stripes | 8 | Nor does a pile |
+| Its machine is slow | 8 | These were right, or harmless |
+
+Then [a row became cheaper](cost-of-a-row.md), and the third form's lesson was reversed. On three servers at 333,000 rows a second for each stripe, a healthy machine led two stripes with a p99 of 151 ms and a core to spare. One that lost 1.4 cores fell 7 s behind with one, and kept it.
+In another run, a pile had been shed to such a machine. So the fourth form differs in these ways.
+
+| Part | Third form | Fourth form |
+|---|---|---|
+| The work that a lead adds | Twice the leader's process | One and a half times. A second lead took 0.77 cores |
+| The charge for one more lead, with no load | 25, so a leader left at a slowness of 53 | 10, so it leaves at 31 |
+| The same under load | 25 | None, since fullness is then measured |
+| A loaded leader is far slower | By 27, for 1.6 s | By 20, for 0.8 s |
+| After a move that did not help, under load | 30 s | 6 s |
+
+A stripe is loaded while its leader's process uses 0.3 cores. The first touches of fresh memory count as stolen time, and made one healthy machine show 73%. The thread that makes them ahead of need now rests five times as long as it works.
+
+A follower on a slow machine was only read for, and not changed. It holds up no commit, and its leader keeps 256 MiB for it, or about 8 s of the large load. One that falls further behind takes a copy, which does burden the leader. No run has shown that.
+
 ## The first attempt
 
 A sketch scored each machine by its oversleeping, half its stolen time and its lack of idle cores. It also had a fading memory, a count of each machine's leads, and a price that doubled with each change. These are its figures, from single runs on six shared cores.
@@ -73,3 +99,5 @@ Stalls that followed the lead moved it four times in 38 s. Stolen time alone als
 |---|---|---|
 | `SlowMirrors.LeaderWhoseTimeIsStolenKeepsTheLead` | It was an expected failure, and now demands a wait under 150 ms. Its stalls use the simulator's new `steal_for` | The simulated machine had no count of stolen time, and the fix reads that count |
 | `Leeway.OutlastsSecondsWithNoLeader` | It asks `is_overloaded()`, and passes no processor time | `any_overloaded()` is gone. With one mirror the two were the same |
+| `SlowMachines.OnlyAVerySlowLeaderAddsToAPileAndThenRests`, `.APileOfLeadsIsShedWithNoLoadAndPreferenceDoesNotRebuildIt` | The leader that must stay loses 25% of its time, and not 40% | The fourth form moves a leader that loses 40%, on purpose |
+| `FullMachines.ALeadGoesOnlyWhereItWouldBeClearlyBetterOff` | A robbed leader must leave in 1.2 s, and not 2. Its helper also counts the shedding of a pile as a move | The same |
