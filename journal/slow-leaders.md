@@ -57,9 +57,9 @@ We had taken the 39 hand-overs of the run at 4 M rows a second for leaders that 
 | Reason | Count | What changed |
 |---|---|---|
 | Clients cannot reach it | 13 | It was [a bug](bugs/slow-callers-pass-the-lead-around.md) |
-| The stripe prefers that one | 10 | Preference moves no loaded stripe |
+| The stripe prefers that one | 11 | Preference moves no loaded stripe |
 | Its machine leads more stripes | 8 | Nor does a pile |
-| Its machine is slow | 8 | These were right, or harmless |
+| Its machine is slow | 7 | These were right, or harmless |
 
 Then [a row became cheaper](cost-of-a-row.md), and the third form's lesson was reversed. On three servers at 333,000 rows a second for each stripe, a healthy machine led two stripes with a p99 of 151 ms and a core to spare. One that lost 1.4 cores fell 7 s behind with one, and kept it.
 In another run, a pile had been shed to such a machine. So the fourth form differs in these ways.
