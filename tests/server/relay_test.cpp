@@ -74,7 +74,6 @@ TEST_F(Relay, CarriesManyClientsOnOneConnectionThoughOneStopsReading) {
   });
   may_go_on.set_value();
   EXPECT_LE(echo_.connections(), before + 1);  // A trunk that was slow to answer the large ones is replaced.
-  EXPECT_EQ(before, 1);
 }
 
 TEST_F(Relay, IsDoneWithoutOnceItHasEndedOrStopped) {
@@ -105,17 +104,21 @@ TEST_F(Relay, RefusesAPathAndASecondOfItsKind) {
 
 TEST(BadServer, HarmsNoRelayAndLeavesNoClientBehind) {
   std::mt19937 random(1);
-  server::tcp::acceptor door(RawChannel::context, server::resolve("127.0.0.1:0"));
-  const std::string address = detail::text(door.local_endpoint());
+  detail::Platform& platform = detail::system_platform();
   for (int trial = 0; trial < 100; ++trial) {
+    server::tcp::acceptor door(RawChannel::context, server::resolve("127.0.0.1:0"));
+    const std::string address = detail::text(door.local_endpoint());
     const word::Relay relay("tcp://" + address, std::nullopt);
+    RawChannel trunk(door.accept(), word::Side::server);
+    trunk.receive();
+    trunk.send(word::message(word::Status::ok, std::uint64_t{0}));
     Host host(address, std::nullopt);
-    const auto client = detail::system_platform().start_task([&] {
+    const auto client = platform.start_task([&] {
+      while (!host.dialler.relay_is_back(address, platform.now())) platform.sleep_until(platform.now() + 1ms);
       Caller caller(host, address, Route::relayed);
       while (detail::attempt([&] { caller.next_reply(); })) continue;
     });
-    RawChannel trunk(door.accept(), word::Side::server);
-    trunk.send(word::message(word::Status::ok, std::uint64_t{0}));
+    EXPECT_EQ(word::Piece::from(trunk.receive()).kind, word::Piece::Kind::open);
     for (int count = 0; count < 20; ++count) {
       word::Bytes piece;
       word::Piece{random() % 3, static_cast<word::Piece::Kind>(count == 0 ? 0 : random() % 4)}.head(piece);

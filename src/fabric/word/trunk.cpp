@@ -1,7 +1,5 @@
 #include "fabric/word/trunk.hpp"
 
-#include "fabric/word/silence_timer.hpp"
-
 namespace fablock::detail::word {
 namespace {
 
@@ -33,7 +31,9 @@ void Trunk::retire() {
   signal_.raise();
 }
 
-bool Trunk::answers(Time now) const { return is_ready() && unanswered_since_.load() > now - kSuspectAfter; }
+bool Trunk::answers(Time now, Duration patience) const {
+  return is_ready() && unanswered_since_.load() > now - patience;
+}
 
 LaneNumber Trunk::add(Rider& rider) {
   riders_[++last_lane_] = &rider;

@@ -5,6 +5,7 @@
 #include <mutex>
 #include <unordered_map>
 
+#include "fabric/word/silence_timer.hpp"
 #include "platform/network.hpp"
 #include "wire/framing.hpp"
 #include "wire/pieces.hpp"
@@ -52,8 +53,8 @@ class Trunk {
   bool has_lanes() const { return !riders_.empty(); }
   // The other end has answered the hello with something else, as servers before format 6 do.
   bool was_refused() const { return was_refused_; }
-  // It is ready, and has not owed an answer for long with nothing arriving.
-  bool answers(Time now) const;
+  // It is ready, and has not owed an answer for so long with nothing arriving.
+  bool answers(Time now, Duration patience = kSuspectAfter) const;
   // Those that the server listens on, with the one that took this trunk first.
   const std::vector<std::uint16_t>& ports() const { return ports_; }
   // As Socket::servers_user(), if it is ready and has no secret.

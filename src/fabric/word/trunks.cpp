@@ -14,12 +14,13 @@ constexpr Duration kFirstLook = 2s, kLongestBetweenLooks = 30s;
 }  // namespace
 
 Trunks::Trunks(Platform& platform, Network& network, const Secret& secret, Machines& machines,
-               StartTask start_task)
+               StartTask start_task, Duration patience)
     : platform_(platform),
       network_(network),
       secret_(secret),
       machines_(machines),
       start_task_(std::move(start_task)),
+      patience_(patience),
       looker_woken_(platform) {}
 
 // Each trunk's task may look at the others until it has stopped, and none changes the list.
@@ -35,7 +36,7 @@ Trunks::Entry* Trunks::preferred(const std::string& address, Time now) {
   Entry* newest = nullptr;
   for (Entry& entry : entries_) {
     if (entry.address != address || entry.trunk->has_ended()) continue;
-    if (entry.trunk->answers(now)) return &entry;
+    if (entry.trunk->answers(now, patience_)) return &entry;
     newest = &entry;
   }
   return newest;
@@ -46,7 +47,7 @@ Trunks::Found Trunks::find(const std::string& address, std::size_t choice) {
   const Time now = platform_.now();
   const std::string first = machines_.first_address(address);
   Entry* found = preferred(first, now);
-  if (found != nullptr && !found->trunk->answers(now)) {
+  if (found != nullptr && !found->trunk->answers(now, patience_)) {
     const auto shaking_hands = std::ranges::find_if(
         entries_, [&](const Entry& it) { return it.awaits_answer(first) && it.choice == choice; });
     found = shaking_hands == entries_.end() ? nullptr : &*shaking_hands;

@@ -22,8 +22,9 @@ class Trunks {
     bool by_another_address;
   };
 
-  Trunks(Platform& platform, Network& network, const Secret& secret, Machines& machines,
-         StartTask start_task);
+  // A trunk counts as silent after `patience`.
+  Trunks(Platform& platform, Network& network, const Secret& secret, Machines& machines, StartTask start_task,
+         Duration patience = kSuspectAfter);
   ~Trunks();
 
   // `choice` is as for Network::connect(). Fails with Errc::unavailable if no socket can be had.
@@ -32,6 +33,8 @@ class Trunks {
   Duration unanswered_for(const std::string& address, Time now) const;
   // Sees in the background that each of the stripe's mirrors has a trunk, from now on.
   void keep_open(std::uint32_t stripe, std::vector<std::string> mirrors);
+  // Does that at once, for a process that is sure to need them.
+  void open_now() { dial_those_missing(0); }
   // Ends those that are no longer needed. Call it when one has lost a lane.
   void tidy();
 
@@ -61,6 +64,7 @@ class Trunks {
   const Secret secret_;
   Machines& machines_;
   const StartTask start_task_;
+  const Duration patience_;
   std::list<Entry> entries_;
 
   std::map<std::uint32_t, std::vector<std::string>> kept_;

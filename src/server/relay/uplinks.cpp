@@ -8,8 +8,9 @@ namespace fablock::detail::word::relay {
 namespace {
 
 constexpr std::size_t kFullPacketBytes = 128 << 10;
-// While a server has yet to answer a trunk, lanes that come so much later try another address of its host.
-constexpr std::chrono::milliseconds kNextChoiceEvery{500};
+// Lanes that come when a server has been silent for so long get another trunk, and its host's next address.
+// A peer is quicker to do that, but a host whose lanes are split over two trunks sends twice the packets.
+constexpr std::chrono::milliseconds kPatience{500};
 
 }  // namespace
 
@@ -69,15 +70,16 @@ Uplinks::Uplinks(Platform& platform, const Secret& secret,
                  const std::vector<std::vector<std::string>>& stripes)
     : platform_(platform),
       trunks_(platform, system_network(), secret, machines_,
-              std::bind_front(&Platform::start_task, &platform)) {
+              std::bind_front(&Platform::start_task, &platform), kPatience) {
   for (std::uint32_t stripe = 0; stripe < stripes.size(); ++stripe)
     trunks_.keep_open(stripe, stripes[stripe]);
+  trunks_.open_now();
 }
 
 Uplinks::Found Uplinks::find(const std::string& address) {
   const Time now = platform_.now();
   if (!machines_.takes_trunks(address, now)) fail(Errc::unavailable, "it takes no trunk");
-  const Trunks::Found found = trunks_.find(address, trunks_.unanswered_for(address, now) / kNextChoiceEvery);
+  const Trunks::Found found = trunks_.find(address, trunks_.unanswered_for(address, now) / kPatience);
   std::erase_if(uplinks_, [](const auto& known) { return known.second.expired(); });
   std::shared_ptr<Uplink> uplink = uplinks_[&found.trunk].lock();
   if (!uplink) uplinks_[&found.trunk] = uplink = std::make_shared<Uplink>(platform_, found.trunk);
