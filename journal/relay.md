@@ -1,5 +1,7 @@
 # A link that a host's peers share
 
+The relay has since been rebuilt on [trunks](trunks.md), which share TLS too.
+
 ## The problem
 
 On [separate machines](stewards-on-machines.md) a packet costs a leader 52 µs, and it is full at about 88,000 a second. Each peer had its own link to each stripe. With 1,024 peers the leader was full even at a tick of 48 ms.
