@@ -108,6 +108,20 @@ class Table:
         """Opens the domain as domain() does, as a column."""
         return Column(self.domain(name, size, timeout), mark_clean=mark_clean)
 
+    def columns(
+        self, names: Iterable[str], size: int = 0, timeout: float | None = None, *,
+        bytes: int | None = None, seconds: float | None = None, mark_clean: bool = False,
+    ) -> builtins.list[Column]:
+        """Opens the domains as domains() does, as columns.
+
+        With `bytes` or `seconds`, each gets those limits, as from Column.keep().
+        """
+        if bytes is None and seconds is None:
+            domains = self.domains(names, size, timeout)
+        else:
+            domains = self._peer.domains_with_limits(_listed(names), size, bytes, seconds, timeout)
+        return [Column(domain, mark_clean=mark_clean) for domain in domains]
+
     def dataset(
         self, name: str, schema: _native.Schema | None = None, size: int = 0, timeout: float | None = None
     ) -> Dataset:

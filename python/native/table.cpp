@@ -1,5 +1,6 @@
 #include "objects.hpp"
 #include "platform/fail.hpp"
+#include "retention.hpp"
 #include "submit/flush.hpp"
 
 namespace fablock::python {
@@ -63,6 +64,17 @@ std::vector<Domain> domains(const Table& table, const std::vector<std::string>& 
                             Timeout timeout) {
   return wait_in_line(timeout, [&](Deadline deadline) { return table.domains(names, size, deadline); })
       .value();
+}
+
+std::vector<Domain> domains_with_limits(const Table& table, const std::vector<std::string>& names,
+                                        std::uint64_t size, std::optional<std::uint64_t> bytes,
+                                        std::optional<double> seconds, Timeout timeout) {
+  const Retention limits = retention_of(bytes, seconds);
+  const auto open = [&](Deadline deadline) { return Column::open_all(table, names, size, limits, deadline); };
+  const std::vector<Column> columns = wait_in_line(timeout, open).value();
+  std::vector<Domain> opened;
+  std::ranges::transform(columns, std::back_inserter(opened), &Column::domain);
+  return opened;
 }
 
 void remove_all(const Table& table, const std::vector<std::string>& names, Timeout timeout) {
@@ -192,6 +204,7 @@ void bind_table(py::module_& module) {
       .def(py::init(&open))
       .def("domain", result_first(domain))
       .def("domains", domains)
+      .def("domains_with_limits", domains_with_limits)
       .def("remove_all", remove_all)
       .def("back_up", back_up)
       .def("sizes", list)

@@ -32,6 +32,16 @@ def dataset(table):
     return table.dataset("events", {"body": "binary"}, SIZE)
 
 
+def test_many_columns_get_their_limits_in_one_call(table, column, other):
+    column.append(b"earlier")
+    opened = table.columns(["new", "rows"], SIZE, bytes=4096, seconds=60)
+    assert [each.retention() for each in opened] == [{"bytes": 4096, "seconds": 60}] * 2
+    theirs = other.columns(["new", "rows", "plain"])
+    assert [each.retention()["bytes"] for each in theirs] == [4096, 4096, None]
+    with pytest.raises(errors.InvalidArgument, match="above zero"):
+        table.columns(["bad"], bytes=0)
+
+
 def test_a_full_column_takes_the_new_row(region, table, column, other):
     column.keep(bytes=2**40)
     assert fablock.Column(other.find("rows")).retention() == {"bytes": 2**40, "seconds": None}

@@ -25,6 +25,7 @@ PYTHON = {
     "Table.domain": Row("table.domain('new', SIZE, T)", "new"),
     "Table.domains": Row("table.domains(['new', 'plain'], SIZE, T)", "new", may_land=True),
     "Table.column": Row("table.column('new', SIZE, T)", "new"),
+    "Table.columns": Row("table.columns(['new', 'later'], SIZE, T, bytes=SIZE)", "new", may_land=True),
     "Table.dataset": Row("table.dataset('new', {'id': 'int64'}, SIZE, T)", "new"),
     "Table.dataset that exists": Row("table.dataset('orders', timeout=T)"),
     "Table.find": Row("table.find('spare', T)"),
