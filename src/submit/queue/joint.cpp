@@ -40,16 +40,21 @@ void RowQueue::run_joint(const std::shared_ptr<Job>& job) {
 // Nothing takes a job out while it is `written`. It adds them to `claimed` too.
 Jobs RowQueue::claim_behind(const Job& first, JobTest takes, Jobs& claimed) {
   const Lock lock(context_.mutex);
-  std::vector<std::ranges::subrange<Jobs::iterator>> rests;
+  struct Rest {
+    Jobs::iterator next, end;
+  };
+  std::vector<Rest> rests;
   first.for_each_part([&](const Job::Part& part) {
-    rests.emplace_back(std::next(part.column->waiting.begin()), part.column->waiting.end());
+    rests.push_back({std::next(part.column->waiting.begin()), part.column->waiting.end()});
   });
   Jobs jobs;
-  const auto has_next = [&](const auto& rest) { return !rest.empty() && rest.front() == rests[0].front(); };
-  while (std::ranges::all_of(rests, has_next) && takes(*rests[0].front())) {
-    claimed.push_back(jobs.emplace_back(rests[0].front()));
+  const auto has_next = [&](const Rest& rest) {
+    return rest.next != rest.end && *rest.next == *rests[0].next;
+  };
+  while (std::ranges::all_of(rests, has_next) && takes(**rests[0].next)) {
+    claimed.push_back(jobs.emplace_back(*rests[0].next));
     jobs.back()->place = Job::Place::written;
-    for (auto& rest : rests) rest.advance(1);
+    for (Rest& rest : rests) ++rest.next;
   }
   return jobs;
 }
