@@ -97,6 +97,56 @@ TEST_F(Strain, LostRepliesStallStripe) {
   expect_recovery();
 }
 
+// Each of its runs writes the same 32 KiB, which do not compress.
+class BulkSender : public Client {
+ public:
+  BulkSender(World& world, Judge& judge, const std::vector<Machine>& servers)
+      : Client(world, judge, kOwnMachine, servers) {
+    pace_ = 4ms;
+    patience_ = 3s;
+    open_stream(word::Role::peer, kWriters, 1);
+    std::ranges::generate(bytes_, [random = std::mt19937(1)]() mutable { return std::byte(random()); });
+  }
+
+  bool rests = false;
+
+ private:
+  void act() override {
+    if (rests || unanswered() == word::kMaxUnansweredRuns) return;
+    Bytes run = word::message(word::Verb::run);
+    ++head_.number;
+    head_.put(run);
+    word::AccessWriter().put(run, {word::Operation::write, kUnwatched, kBytes, bytes_.data()});
+    request(std::move(run),
+            [this, number = head_.number](const Judge::Past& /*before*/, word::Reader /*answer*/) {
+              head_.settled = number;
+            });
+  }
+  void on_revoked() override { throw Violation("the sender was revoked"); }
+
+  static constexpr std::uint32_t kBytes = 32 << 10;
+  Bytes bytes_ = Bytes(kBytes);
+  word::RunHead head_;
+};
+
+TEST_F(Strain, AFollowerAppliesLargeEntriesTogetherAndLeavesNoneOver) {
+  begin();
+  cut_usual_clients_off();
+  BulkSender sender(world_, stripe_->judge(), servers());
+  run_until([&] { return sender.answers() > 10; });
+  const Index first = store(1).applied().index;
+  Index batches = 0;
+  for (int step = 0; step < 300; ++step) {
+    const Index before = store(1).applied().index;
+    world_.run_for(1ms);
+    batches += store(1).applied().index != before ? 1 : 0;
+  }
+  EXPECT_GT(store(1).applied().index - first, 3 * batches);
+  sender.rests = true;
+  world_.run_for(100ms);
+  EXPECT_EQ(store(1).applied(), store(0).applied());
+}
+
 TEST_F(Strain, SlowFollowerTakesTheLead) {
   begin();
   stripe_->kill(0);
