@@ -1,6 +1,6 @@
 # The grid, credit and the start
 
-[The sender's tick](tick.md) has what came before. This entry has what the large load added, where 256 peers send to 12 stripes and a packet costs 50 µs of a core.
+[The sender's tick](tick.md) has what came before. [A later entry](steward-pace.md) changed the doubling, the passes and the start. This one has what the large load added, where 256 peers send to 12 stripes and a packet costs 50 µs of a core.
 
 Figures marked as the trial's are from throwaway code on one machine, with each change switched off alone. The product's own were taken on a machine with two or three times as many busy threads as cores, so only its counts and the simulator's times mean much.
 
