@@ -83,6 +83,11 @@ At 500,000 one host still committed only a third as much in its first second as 
 
 A parcel's cycle behind a backlog is still two polls and a send, of up to 96 ms each. With 16 MiB of credit, that bounds an overloaded stripe at about 450,000 rows a second, by calculation.
 
+## A thousand held columns
+
+`OverloadedSender.FewOfManyHeldColumnsGetATask` had become slow in the simulator's reads. By the time it was profiled, loans had replaced that path, so the old cause stays unknown.
+Over half of its time was now the steward's review of its loans, which went through all thousand at each step. With 128 loans or more, reviews are now 2 µs apart for each. The test took 8.7 s of a core, and takes 2.0.
+
 ## Tests
 
 No existing test changed. The new ones are `SendersTick.ACrowdKeepsItsStepUntilAServerFallsBehind`, `SendersTick.ACrowdsFirstRowFindsItsLinkConnected`, `OverloadedSender.ABusyColumnSendsSeveralRunsInItsTurn`,

@@ -11,6 +11,9 @@ constexpr int kHoldsToWaitFor = 2;
 constexpr Duration kLeastTimeForATurn = 50ms;
 // A column that no run has wanted for so long is left to its lockers.
 constexpr Duration kWantedFor = 1s;
+// Going through thousands at each step would leave the steward no time for its other columns.
+constexpr std::size_t kManyLoans = 128;
+constexpr Duration kPauseForEachLoan = 2us;
 
 }  // namespace
 
@@ -53,6 +56,8 @@ Loans::Step Loans::next_step(Loan& loan, Time now, bool may_lend) {
 }
 
 void Loans::review(Time now, bool may_lend, const std::function<void(DomainIndex, Step)>& act) {
+  if (loans_.size() >= kManyLoans && now < reviewed_at_ + std::ssize(loans_) * kPauseForEachLoan) return;
+  reviewed_at_ = now;
   in_the_way_.reset();
   for (auto entry = loans_.begin(); entry != loans_.end();) {
     const Step step = next_step(entry->second, now, may_lend);

@@ -51,6 +51,7 @@ class Loans {
 
   std::map<DomainIndex, Loan> loans_;
   SeatSet in_the_way_;
+  Time reviewed_at_{};
   Duration patience_ = std::chrono::milliseconds(1);
 };
 
