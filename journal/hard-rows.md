@@ -24,19 +24,25 @@ Two other parts had relied on the lock.
 
 A dataset's `append` with a deadline used to lock, because an offer could be settled only from its frame. A parcel is settled by its verdict, so that rule went.
 
+On one crowded machine, one dataset held 190,000 rows a second from 64 peers with a p99 of 42 ms, and committed 99% of that after a burst. For 256 datasets the p99 was 55 ms with a limit of age, and 60 and 33 ms with none.
+
 ## A column that is as large as its limit
 
-Its ring is always full, so each drop has to come before the commit. The rule was that no commit may take the place of more rows than one write would. The steward met it by letting only a column's first run of a pass cause a drop. Any later run ended the pass, or bounced if it was in the same parcel. With a drop for each eighth of each column, a stripe of thousands of columns would have had tiny passes.
+Its ring is always full, so each drop has to come before the commit. The rule was that no commit may take the place of more rows than one write would. The steward met it by letting only a column's first run of a pass cause a drop. Any later run ended the pass, or bounced if it was in the same parcel.
 
 Runs now share a drop for as long as the pass adds no more to that column than one drop frees. That is the bound that a joined run already had.
 
 Each run also went through the plan of its column's head three times, and each row through the list of starts. A column now has a position up to which retention has nothing to do, beside its other busy fields. Only the run that passes it looks further. A drop writes 48 bytes of the head line through servers, where it wrote 192.
+
+We expected this to show in the waits, and at 60,000 rows a second in the simulator it hardly did: the p99 was 10.1 ms with or without limits, and the p99.9 went from 15.0 to 13.1 ms. On a crowded machine, with 5,461 columns at 200,000 rows a second, the plan of heads and the list of starts fell from about 1,900 samples to 400, where the steward's judging and writing have 2,400 with no limits. Other changes lay between those builds too.
 
 ## Large submissions
 
 The design had sent a submission of over 64 KiB to the lock, and meant to batch them. But such rows come from different peers, so a batch has one row, and each costs the column a loan. Staging them was feared to write them twice. A parcel is volatile, though, so it costs no second durable write.
 
 Through servers a call of up to half a ring now has a parcel to itself: 1 MiB for up to 128 peers, and 512 KiB for 256. Other parcels keep their size. Its sender's later rows for that stripe may wait for its verdict, since it can use up the credit.
+
+On a crowded machine, beside 400 rows a second of 70,000 bytes, the small rows' p99 was 46 ms. It was 46 and 51 beside rows of 60,000.
 
 A blocking `append` of over 64 KiB still locks, since it lends its bytes and makes no copy. So does a dataset's batch of 4,096 rows or more.
 
@@ -46,7 +52,17 @@ Those that wait in one peer for the same columns now share their locks and one d
 
 Committing each in turn under the same locks was simpler. By calculation it would have gained a factor of three, and held the columns longer.
 
-This does nothing for rows whose columns differ. Each of those still borrows its columns. A steward could commit those that lie in one shard, but with 12 stripes that is one row of four columns in 1,728, until a creation can choose its stripe.
+Rows whose columns differ still borrow them. Their task now asks the offices for all of them at once, so that it does not hold one through the whole borrowing of the next. These are the longest waits in the simulator, in round trips of 2 ms. 16 senders keep 8 columns busy, and each column is as large as its limit.
+
+| | One row for four columns; the other rows meanwhile | A hundred such rows | Four peers send about 10 a second: the other rows |
+|---|---|---|---|
+| Loans, with a shared commit | 78; 83 | 90 | 415 |
+| The steward also keeps a column's row starts through a loan | 78; 81 | 98 | 396 |
+| The task also asks for all at once | 50; 57 | 58 | 117 |
+
+Keeping the row starts gained too little, and is in `bench/alternatives/row-starts-through-loans.patch`. What is left is in the lock: each further column takes about six round trips to enter, although it is free by then, and each release takes two more to hand it back.
+
+A steward could commit those that lie in one shard, but with 12 stripes that is one row of four columns in 1,728, until a creation can choose its stripe.
 
 ## One plan
 

@@ -18,6 +18,15 @@ Duration first_patience(const Pool& pool) {
 
 DomainIndex index_of(const Domain& domain) { return Access::open(domain)->entry().index; }
 
+// The stewards then let go of all the columns at once, so the task does not hold one while it borrows the
+// next. Nothing rests on it.
+void ask_offices(LockTable& table, std::span<const DomainIndex> columns) {
+  const Member& member = table.member();
+  if (!member.pool.costs().network || !member.fabric.trouble().empty()) return;
+  const UnlessSilent briefly(member.platform, member.fabric);
+  std::ignore = attempt([&] { table.ask_for(columns); });
+}
+
 // While it lives, a second task keeps asking a question, and interrupts the caller once the answer is yes.
 // The caller cannot read the region from inside its own wait.
 class SideWatch {
@@ -55,6 +64,7 @@ Result<std::vector<Guard>> JointLocks::take(const Lock& lock, LockTable& table) 
 }
 
 Result<std::vector<Guard>> JointLocks::take_in_order(const Lock& lock, LockTable& table) {
+  ask_offices(table, order_);
   Progress progress{.since = peer_.platform().now()};
   const Interruption giving_way([&] {
     const auto turn = turns_.find(progress.taken);
