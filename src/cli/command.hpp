@@ -29,6 +29,8 @@ Action declare_settle(CLI::App& command);
 Action declare_cat(CLI::App& command);
 Action declare_truncate(CLI::App& command);
 Action declare_ls(CLI::App& command);
+Action declare_describe(CLI::App& command);
+Action declare_keep(CLI::App& command);
 Action declare_grow(CLI::App& command);
 Action declare_rm(CLI::App& command);
 Action declare_status(CLI::App& command);

@@ -23,6 +23,8 @@ constexpr std::array kSubcommands{
     Subcommand{"cat", "Print a column's rows", declare_cat},
     Subcommand{"truncate", "Drop a column's rows", declare_truncate},
     Subcommand{"ls", "List the domains and their sizes", declare_ls},
+    Subcommand{"describe", "Show a domain's schema, limits, sources and holds", declare_describe},
+    Subcommand{"keep", "Limit the age and the size of a column's rows", declare_keep},
     Subcommand{"grow", "Make a domain larger", declare_grow},
     Subcommand{"rm", "Delete a domain", declare_rm},
     Subcommand{"status", "Show holders, waiters, peers and revocations", declare_status},

@@ -83,6 +83,7 @@ def reading(large):
     rows = [base64.b64decode(json.loads(line)["base64"]).decode().strip() for line in lines]
     assert rows == large.rows[LAST][1:]
     assert large.run("cat", LAST_DATASET, "--column", "n").split() == ["n", *map(str, range(DATASETS))]
+    assert large.report("describe", LAST_DATASET)["next"] == DATASETS
 
 
 def appending(large):
@@ -106,6 +107,8 @@ def dropping(large):
     large.firsts[LAST] = large.positions(large.rows[LAST][:10_000])
     large.rows[LAST] = large.rows[LAST][10_000:]
     large.run("truncate", LAST, "--before", large.firsts[LAST], "--wait", 60)
+    assert large.report("keep", LAST, "--bytes", "1G", "--wait", 60)["exceeds_size"]
+    assert large.report("keep", LAST, "--no-bytes")["limits"]["bytes"] is None
     large.run("rm", "c4097", "--wait", 60)
     del large.rows["c4097"], large.sizes["c4097"]
     large.run("rm", LAST_HELD, "--wait", 0.1, status=EX_TEMPFAIL)
