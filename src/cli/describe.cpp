@@ -80,7 +80,8 @@ std::string as_text(const Description& domain) {
   }
   std::string text;
   for (const std::vector<Cells>& table : tables) {
-    if (table.size() > 1) text += fmt::format("{}{}\n", text.empty() ? "" : "\n", fmt::join(align(table), "\n"));
+    if (table.size() > 1)
+      text += fmt::format("{}{}\n", text.empty() ? "" : "\n", fmt::join(align(table), "\n"));
   }
   return text;
 }
@@ -100,7 +101,8 @@ Action declare_describe(CLI::App& command) {
   add_region(command, arguments->region);
   add_domain_name(command, arguments->name);
   add_json_flag(command, arguments->json);
-  add_examples(command, {"fablock describe /dev/shm/pool events", "fablock describe --json /dev/shm/pool events"});
+  add_examples(command,
+               {"fablock describe /dev/shm/pool events", "fablock describe --json /dev/shm/pool events"});
   return [arguments] { return describe(*arguments); };
 }
 

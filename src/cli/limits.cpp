@@ -20,7 +20,8 @@ constexpr std::chrono::years kLongestAge{200};
 
 // In the largest unit that gives a whole number.
 std::string age_text(std::chrono::nanoseconds age) {
-  const auto* const unit = std::ranges::find(kUnits, 0ns, [&](const Unit& each) { return age % each.length; });
+  const auto* const unit =
+      std::ranges::find(kUnits, 0ns, [&](const Unit& each) { return age % each.length; });
   return unit == kUnits.end() ? fmt::format("{}s", Seconds(age).count())
                               : fmt::format("{}{}", age / unit->length, unit->name);
 }

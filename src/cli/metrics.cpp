@@ -89,17 +89,9 @@ void add_counts(Metrics& metrics, const SeatCounts& counts) {
       .add({}, counts.tally[Tally::kTimeouts]);
   metrics.counter("refused_rows_total", "Rows that were appended or submitted, and not committed.")
       .add({}, counts.tally[Tally::kRefusedRows]);
-  Family& commits = metrics.histogram("commit_seconds", "From an append or a submit until its commit.");
-  std::uint64_t so_far = 0;
-  for (std::size_t i = 0; i <= kCommitBounds.size(); ++i) {
-    const std::string bound =
-        i == kCommitBounds.size()
-            ? "+Inf"
-            : fmt::format("{}", std::chrono::duration<double>(kCommitBounds[i]).count());
-    commits.add({{"le", bound}}, so_far += counts.tally[Tally::kFirstBucket + i], "_bucket");
-  }
-  commits.add({}, static_cast<double>(counts.tally[Tally::kCommitNanoseconds]) / std::nano::den, "_sum");
-  commits.add({}, so_far, "_count");
+  metrics.histogram("commit_seconds", "From an append or a submit until its commit.")
+      .add_histogram({}, kCommitBounds, std::span(counts.tally).subspan(Tally::kFirstBucket),
+                     Duration(counts.tally[Tally::kCommitNanoseconds]));
 }
 
 Labels with_process(Labels labels, const Who& who) {

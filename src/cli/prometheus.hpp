@@ -32,6 +32,19 @@ struct Family {
   void add(const Labels& labels, std::chrono::nanoseconds value, const std::string& suffix = {}) {
     add(labels, std::chrono::duration<double>(value).count(), suffix);
   }
+  // There is one more count than there are bounds.
+  void add_histogram(const Labels& labels, std::span<const std::chrono::nanoseconds> bounds,
+                     const auto& counts, std::chrono::nanoseconds sum) {
+    std::uint64_t so_far = 0;
+    for (std::size_t i = 0; i <= bounds.size(); ++i) {
+      Labels bucket = labels;
+      bucket["le"] =
+          i == bounds.size() ? "+Inf" : fmt::format("{}", std::chrono::duration<double>(bounds[i]).count());
+      add(bucket, so_far += counts[i], "_bucket");
+    }
+    add(labels, sum, "_sum");
+    add(labels, so_far, "_count");
+  }
 };
 
 class Metrics {

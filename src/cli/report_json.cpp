@@ -82,6 +82,24 @@ Json office_json(const OfficeReport& office) {
           {"passes_per_s", rounded(office.passes_per_s)}};
 }
 
+// Past the last bound, it gives that bound.
+Json p99_json(const TimeBuckets& buckets) {
+  return buckets.count() == 0 ? Json()
+                              : Json(milliseconds(std::min(buckets.p99(), TimeBuckets::kBounds.back())));
+}
+
+Json slow_stripe_json(const OfficeReport* office) {
+  const StewardDelays& recent = office->recent.value();
+  return {{"stripe", office->map.stripe()},
+          {"judged_p99_ms", p99_json(recent.judged)},
+          {"committed_p99_ms", p99_json(recent.committed)},
+          {"locked_out_p99_ms", p99_json(recent.locked_out)}};
+}
+
+Json slow_column_json(const SlowDomain& column) {
+  return {{"name", column.first->entry.name}, {"waited_ms", milliseconds(column.second)}};
+}
+
 Json revocation_json(const RevocationReport& revocation) {
   Json json = to_json(revocation.victim);
   json.update({{"by_seat", revocation.by ? Json(*revocation.by) : Json()},
@@ -136,6 +154,8 @@ Json to_json(const std::string& region, const Report& report, bool all) {
             {"disks", array(report.space.disks, disk_json)},
             {"peers", array(report.peers, peer_json)},
             {"offices", array(report.offices, office_json)},
+            {"slowest_stripes", array(slowest_stripes(report), slow_stripe_json)},
+            {"slowest_columns", array(slowest_columns(report), slow_column_json)},
             {"revocations", array(report.revocations, revocation_json)},
             {"hottest", array(hottest(report, kHottest), hot_json)}};
   Json& domains = json["domains"] = Json::array();

@@ -77,6 +77,23 @@ Cells office_row(const OfficeReport* office) {
           fmt::format("{:.0f}", office->passes_per_s)};
 }
 
+std::string p99_cell(const TimeBuckets& buckets) {
+  const Duration bound = buckets.p99();
+  if (bound == Duration::max()) return "over " + human_duration(TimeBuckets::kBounds.back());
+  return bound == Duration{} ? "-"
+                             : "under " + human_duration(std::chrono::ceil<std::chrono::milliseconds>(bound));
+}
+
+Cells slow_stripe_row(const OfficeReport* office) {
+  const StewardDelays& recent = office->recent.value();
+  return {std::to_string(office->map.stripe()), p99_cell(recent.judged), p99_cell(recent.committed),
+          p99_cell(recent.locked_out)};
+}
+
+Cells slow_column_row(const SlowDomain& column) {
+  return {printable(column.first->entry.name), human_duration(column.second), holder_cell(*column.first)};
+}
+
 Cells fill_row(const DomainReport* domain) {
   return {printable(domain->entry.name) + (domain->entry.dataset ? " (dataset)" : ""),
           fmt::format("{:.0f}%", 100 * domain->fill()), human_bytes(domain->row_bytes),
@@ -178,6 +195,10 @@ Lines draw(const std::string& region, const Report& report, bool all, const RowL
   }
   add_table(lines, {"OFFICE", "STATE", "TERM", "STEWARD", "COLUMNS", "ROWS/S", "PASSES/S"}, offices,
             limits.offices, office_row);
+  add_table(lines, {"SLOWEST STRIPE", "P99 JUDGED", "P99 COMMITTED", "P99 LOCKED OUT"},
+            slowest_stripes(report), limits.offices, slow_stripe_row);
+  add_table(lines, {"SLOWEST COLUMN", "ROWS WAITED", "HOLDER NOW"}, slowest_columns(report), limits.hottest,
+            slow_column_row);
   add_table(lines, {"HOTTEST", "GRANTS/S", "EPOCH"}, hottest(report, limits.hottest), SIZE_MAX, hot_row);
 
   add_table(lines, {"FULLEST", "FILL", "ROWS TAKE", "SIZE"},

@@ -5,6 +5,7 @@
 #include <unistd.h>
 
 #include <csignal>
+#include <filesystem>
 #include <mutex>
 #include <optional>
 #include <thread>
@@ -12,6 +13,7 @@
 #include "cli/command.hpp"
 #include "cli/output.hpp"
 #include "cli/serve_table.hpp"
+#include "cli/server_monitor.hpp"
 #include "cli/signals.hpp"
 #include "cli/steward_process.hpp"
 #include "fabric/locate.hpp"
@@ -29,6 +31,7 @@ struct ServeArguments {
   std::optional<std::uint32_t> stripe;
   std::optional<std::uint32_t> mirror;
   std::string cluster;
+  std::optional<std::string> metrics;
   bool listen_given = false;
   // Start no steward, which saves a process for each stripe. It is off because a sender must then commit the
   // others' rows, two round trips further away. Turn it on to compare. See journal/steward-processes.md.
@@ -74,8 +77,10 @@ void warn_of_open_secret(std::string path) {
   complain(fmt::format("warning: every user of this machine can read the secret: run `chmod o-rw {}`", path));
 }
 
-void announce(const word::ServerOptions& options, const std::string& url, bool mirrored) {
+void announce(const word::ServerOptions& options, const std::string& url, bool mirrored,
+              const std::string& metrics) {
   fmt::print("serving {} at {}\n", options.region, url);
+  if (!metrics.empty()) fmt::print("metrics at {}\n", metrics);
   if (options.memory && !mirrored) {
     fmt::print(
         "--memory: writes are acknowledged before they reach the disk. A power loss can lose any of them, "
@@ -93,6 +98,13 @@ int serve(ServeArguments& arguments) {
   const sigset_t stops = hold_stop_signals();
   warn_of_open_secret(options.secret_file);
   options.known_secret = options.secret();
+  std::optional<ServerMonitor> monitor;
+  if (arguments.metrics) {
+    const std::string label = arguments.mirror
+                                  ? arguments.cluster
+                                  : std::filesystem::absolute(options.region).lexically_normal().string();
+    options.times = monitor.emplace(*arguments.metrics, label, arguments.mirror.has_value(), tell).times();
+  }
   StewardProcesses stewards(options.known_secret, tell);
   if (!arguments.no_steward) options.steward_door = std::bind_front(&StewardProcesses::door, &stewards);
   const auto run = [&](auto&& servers) {
@@ -101,9 +113,12 @@ int serve(ServeArguments& arguments) {
         arguments.mirror || !arguments.stripe || word::count_stripes(options.region) == 1;
     if (knows_region && !arguments.no_steward)
       stewards.start(servers.url(), arguments.stripe, arguments.mirror);
-    announce(options, servers.url(), arguments.mirror.has_value());
+    if (monitor)
+      monitor->start(knows_region ? std::optional(servers.url()) : std::nullopt, options.known_secret);
+    announce(options, servers.url(), arguments.mirror.has_value(), monitor ? monitor->url() : "");
     int signal = 0;
     sigwait(&stops, &signal);
+    if (monitor) monitor->ask_to_stop();
     if constexpr (requires { servers.leave(); }) servers.leave();
     stewards.stop();
     servers.stop().value();
@@ -125,8 +140,11 @@ int serve(ServeArguments& arguments) {
     };
     if (!mirror::await_file(options, place, stopped)) return EX_OK;
     options.note_keeper = detail::mirror_note_keeper(options.region);
-    return run(
-        mirror::MirrorServers(options, place, std::bind_front(&StewardProcesses::set_lead, &stewards)));
+    const auto on_lead = [&](std::uint32_t stripe, std::uint64_t term) {
+      stewards.set_lead(stripe, term);
+      if (options.times) options.times->of(stripe).leads = term != 0;
+    };
+    return run(mirror::MirrorServers(options, place, on_lead));
   }
   options.note_keeper = detail::lone_note_keeper(options.region);
   if (!arguments.stripe) return run(word::LocalServers(options));
@@ -163,6 +181,8 @@ Action declare_serve(CLI::App& command) {
       ->type_name("URL")
       ->needs(mirror);
   mirror->needs("--cluster");
+  command.add_option("--metrics", arguments->metrics, "Answer Prometheus here, and log what is slow")
+      ->type_name("HOST:PORT");
   command.add_flag("--no-steward", arguments->no_steward, "Start no steward beside the server");
   command.add_option("--threads", options.threads, "A stripe's most threads for sockets (default: up to 8)")
       ->transform(whole_number())

@@ -29,11 +29,7 @@ void add_holder(const Region& region, const OfficeMap& map, std::span<const Seat
       is_office_seat(seat)
           ? Who{seat, life, decode_occupant(region.layout, read_line(*region.fabric, map.occupant()))}
           : seats[seat].who(next_life(life - 1).value_or(life));  // A stand-in may be its peer's repair life.
-  AccessBatch batch(region.pool->spec(), map.stripe());
-  const ReadSlot load = batch.read_volatile(map.load(), kLineBytes);
-  const BatchTicket asked = open_stream(*region.fabric, map.stripe())->post(batch);
-  if (asked.wait({.deadline = region.fabric->deadline()}) == WaitEnd::done)
-    office.counts = decode_load(map, state.term.id, line_of(batch, load));
+  read_load(region, office);
 }
 
 // A holder that is writing the term line, or has died in that, has its flag raised.
@@ -57,6 +53,16 @@ void check_office(Fabric& fabric, const OfficeMap& map, std::vector<std::string>
 std::string_view OfficeReport::state() const {
   if (holder) return "held";
   return term.open ? "cut short" : "free";
+}
+
+void read_load(const Region& region, OfficeReport& office) {
+  const OfficeMap& map = office.map;
+  AccessBatch batch(region.pool->spec(), map.stripe());
+  const ReadSlot load = batch.read_volatile(map.load(), kLineBytes), delays = add_read_of_delays(batch, map);
+  const BatchTicket asked = open_stream(*region.fabric, map.stripe())->post(batch);
+  if (asked.wait({.deadline = region.fabric->deadline()}) != WaitEnd::done) return;
+  office.counts = decode_load(map, office.term.id, line_of(batch, load));
+  office.delays = decode_delays(map, office.term.id, batch.result(delays));
 }
 
 std::vector<OfficeReport> view_offices(const Region& region, std::span<const SeatView> seats) {

@@ -1,5 +1,7 @@
 #include "inspect/report.hpp"
 
+#include <map>
+
 #include <algorithm>
 
 namespace fablock::inspect {
@@ -58,6 +60,35 @@ void summarize(Report& report) {
     peer.holds = holds[peer.who.seat];
     peer.waits = waits[peer.who.seat];
   }
+}
+
+std::vector<const OfficeReport*> slowest_stripes(const Report& report) {
+  std::vector<const OfficeReport*> offices;
+  for (const OfficeReport& office : report.offices) {
+    if (office.recent && office.recent->judged.count() != 0) offices.push_back(&office);
+  }
+  std::ranges::stable_sort(offices, std::greater(), [](const OfficeReport* office) {
+    const StewardDelays& recent = office->recent.value();
+    const Duration judged = recent.judged.p99(), committed = recent.committed.p99();
+    return std::pair(std::max(judged, committed), std::min(judged, committed));
+  });
+  return offices;
+}
+
+std::vector<SlowDomain> slowest_columns(const Report& report) {
+  std::map<DomainIndex, Duration> waits;
+  for (const OfficeReport& office : report.offices) {
+    for (const SlowColumn& column : office.delays.value_or(StewardDelays{}).slowest) {
+      if (column.index != kCatalogueIndex) waits[column.index] = column.wait();
+    }
+  }
+  std::vector<SlowDomain> columns;
+  for (const DomainReport& domain : report.domains) {
+    if (const auto wait = waits.find(domain.entry.index); wait != waits.end())
+      columns.emplace_back(&domain, wait->second);
+  }
+  std::ranges::stable_sort(columns, std::greater(), &SlowDomain::second);
+  return columns;
 }
 
 std::vector<const DomainReport*> hottest(const Report& report, std::size_t count) {

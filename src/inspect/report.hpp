@@ -99,6 +99,11 @@ std::string_view name(Backend backend);
 void summarize(Report& report);
 // By rate, and then by epoch, which counts all the grants there have been.
 std::vector<const DomainReport*> hottest(const Report& report, std::size_t count);
+// The offices that have judged rows since the last report, the slowest first.
+std::vector<const OfficeReport*> slowest_stripes(const Report& report);
+// The columns whose holders have lately kept rows waiting, with the longest such wait, the worst first.
+using SlowDomain = std::pair<const DomainReport*, Duration>;
+std::vector<SlowDomain> slowest_columns(const Report& report);
 // Columns that have rows and are at least that full, the fullest first.
 std::vector<const DomainReport*> fullest(const Report& report, std::size_t count, double least = 0.5);
 

@@ -120,6 +120,10 @@ void Watch::add_offices(Report& report) {
       continue;
     office.rows_per_s = static_cast<double>(office.counts->rows - last->counts->rows) / seconds;
     office.passes_per_s = static_cast<double>(office.counts->passes - last->counts->passes) / seconds;
+    if (!office.delays || !last->delays) continue;
+    office.recent = {office.delays->judged.since(last->delays->judged),
+                     office.delays->committed.since(last->delays->committed),
+                     office.delays->locked_out.since(last->delays->locked_out)};
   }
   offices_ = report.offices;
 }

@@ -16,6 +16,7 @@
 #include "server/io/spare_heap.hpp"
 #include "server/io/stripe_file.hpp"
 #include "server/io/warm_memory.hpp"
+#include "server/times.hpp"
 #include "wire/url.hpp"
 
 namespace fablock::detail::word {
@@ -119,6 +120,7 @@ class StripeServer::Parts {
       store.describe_access = [this] { return server::describe_access(file_->medium()); };
       store.take_access = [this](View described) { server::take_access(file_->medium(), described); };
     }
+    if (options_.times) count_times(options_.times->of(options_.stripe), store);
     consensus_ = options_.make_consensus ? options_.make_consensus(loop_, sockets_, file_->disk(), store)
                                          : make_lone(store);
     front_end_.emplace(
@@ -162,6 +164,25 @@ class StripeServer::Parts {
   const std::string& address() const { return address_; }
 
  private:
+  void count_times(server::StripeTimes& times, server::StoreOptions& store) {
+    file_->disk().times = &times;
+    store.note_append = [this, &times](const auto& entry) {
+      times.note_append(entry.position.index, loop_.now());
+    };
+    store.note_apply = [this, &times](const auto& entry) {
+      times.note_apply(entry.position.index, loop_.now());
+    };
+    loop_.post([this, &times] { keep_timing_delay(times); });
+  }
+
+  void keep_timing_delay(server::StripeTimes& times) {
+    const Time due = loop_.now() + std::chrono::milliseconds(20);
+    loop_.post_at(due, [this, &times, due] {
+      times.add(server::StripeTimes::delay, loop_.now() - due);
+      keep_timing_delay(times);
+    });
+  }
+
   void keep_trimming_heap() {
     constexpr std::chrono::seconds kTrimEvery{1};
     loop_.post_at(loop_.now() + kTrimEvery, [this] {

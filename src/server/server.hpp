@@ -27,6 +27,7 @@ class Consensus;
 class Disk;
 class EventLoop;
 class Network;
+class ServerTimes;
 struct StoreOptions;
 }  // namespace fablock::detail::server
 
@@ -65,8 +66,9 @@ struct ServerOptions {
   std::size_t cache_bytes = std::size_t{256} << 20;
   // Hears what an operator should know. Any thread may call it.
   std::function<void(const std::string&)> report = [](const std::string&) {};
-  MakeConsensus make_consensus{};         // Empty for a lone server.
-  std::optional<std::uint32_t> mirror{};  // Its number, if it is one.
+  std::shared_ptr<server::ServerTimes> times{};  // If there are any, it counts its times in them.
+  MakeConsensus make_consensus{};                // Empty for a lone server.
+  std::optional<std::uint32_t> mirror{};         // Its number, if it is one.
   // Answers clients' requests about the restores' notes, which mean nothing to the server.
   std::function<std::vector<std::byte>(std::span<const std::byte>)> note_keeper{};
   // Given the region's first line, the id of its table, or 0. A mark goes by that id.

@@ -3,6 +3,7 @@
 #pragma once
 
 #include "lock/office/load.hpp"
+#include "steward/lock_waits.hpp"
 #include "steward/parcel.hpp"
 
 namespace fablock::detail {
@@ -14,11 +15,18 @@ class PassClock {
   void note_arrival(Seat sender, const ParcelCover& parcel, Time now) { arrival_of(sender, parcel) = now; }
   void note_judged(Seat sender, const ParcelCover& parcel, Time now) {
     judged_.add(now - arrival_of(sender, parcel));
+    delays_.judged.add(unseen_ + now - arrival_of(sender, parcel));
   }
-  void note_commit(Duration took) { committed_.add(took); }
+  void note_commit(Duration took) {
+    committed_.add(took);
+    delays_.committed.add(took);
+  }
 
   // The means since the last call. A parcel lay in its ring for about `unseen` before it arrived.
-  StewardTimes take(Duration unseen) { return {unseen + judged_.take(), committed_.take()}; }
+  StewardTimes take(Duration unseen) { return {(unseen_ = unseen) + judged_.take(), committed_.take()}; }
+  const StewardDelays& delays(Time now) { return lock_waits.describe(now, delays_), delays_; }
+
+  LockWaits lock_waits;
 
  private:
   class Mean {
@@ -41,6 +49,8 @@ class PassClock {
 
   std::vector<std::array<Time, OfficeMap::kWindow>> arrivals_;
   Mean judged_, committed_;
+  Duration unseen_{};
+  StewardDelays delays_;
 };
 
 }  // namespace fablock::detail

@@ -83,12 +83,12 @@ def test_keep_changes_only_the_limits_that_it_names(table: fablock.Table, comman
     rows = table.column("x", size=2**22) if kind == "column" else table.dataset("x", {"id": "int64"}, size=2**22)
     done = command("keep", "x", "--age", "30d", "--bytes", "2M")
     assert (done.stdout, done.stderr) == ("x keeps the last 2 MiB for up to 30d\n", "")
-    assert tuple(rows.retention()) == (2**21, 30 * 86400)
+    assert tuple(rows.retention().values()) == (2**21, 30 * 86400)
     command("keep", "x", "--age", "1.5h")
-    assert tuple(rows.retention()) == (2**21, 5400)
+    assert tuple(rows.retention().values()) == (2**21, 5400)
     assert command("keep", "x", "--no-bytes").stdout == "x keeps rows for up to 90m\n"
     assert json.loads(command("keep", "x", "--no-age", "--json").stdout)["limits"] == NO_LIMITS
-    assert tuple(rows.retention()) == (None, None)
+    assert tuple(rows.retention().values()) == (None, None)
 
 
 def test_keep_drops_rows_at_once_and_warns_of_a_limit_beyond_the_domain(table: fablock.Table, command: Command) -> None:
@@ -113,7 +113,7 @@ def test_bad_input_is_named_and_changes_nothing(table: fablock.Table, command: C
         assert "missing" in command(*arguments, status=os.EX_NOINPUT).stderr
     with table.lock("x"):
         command("keep", "x", "--age", "1d", "--wait", "0.05", status=os.EX_TEMPFAIL)
-    assert tuple(column.retention()) == (None, None)
+    assert tuple(column.retention().values()) == (None, None)
 
 
 @pytest.mark.parametrize("region", ["mapped"], indirect=True)

@@ -38,6 +38,7 @@ struct StoreOptions {
   StripeMarks* marks = nullptr;
   // Hears of each entry before it is applied. For checkers.
   std::function<void(const Entry&)> note_apply{};
+  std::function<void(const Entry&)> note_append{};  // The same, before it is logged.
   // Is called twice a second, and throws if the disk may no longer be used.
   Step watch{};
   std::uint64_t table_id = 0;  // As the file's stamp has it, for a mirror that has no file yet.
