@@ -42,5 +42,7 @@ Opening takes 14 to 34 ms, and a process then has 11 descriptors by path and 18 
 
 We guessed 40 to 100 ns for a record. It is about 330, since each lies on a page of its own and must really be fetched. So a look at 4,096 takes 1.3 ms with cold caches, and no tuning of it will reach either target.
 
+Through servers this has since been [replaced](following-many.md). What we planned then was as follows.
+
 The next step is a bell for each stripe, which a peer overwrites with its first commit in 10 ms. An idle follower then reads one line, and all the records only four times a second, in case a writer stopped between the two.
 Under load it needs the stewards' list of columns, or a line of recent columns for each seat.

@@ -25,9 +25,15 @@ void NewsReader::add_reads(AccessBatch& batch, std::size_t records) {
   entries_read_ = reads_entries ? list_->add_read(batch, next_, std::min(guess, most_bytes_)) : ReadSlot{};
 }
 
+void NewsReader::add_glance(AccessBatch& batch) {
+  words_read_ = batch.read_relaxed(NewsLines(layout_, stripe_).end_of_list(), sizeof words_);
+  entries_read_ = {};
+}
+
 const StripeNews& NewsReader::take(AccessBatch& batch, Time now) {
   const auto before = std::exchange(words_, load_plain<NewsLines::Words>(batch.result(words_read_)));
   const std::uint64_t end = ChangeList::position_in(words_[0]);
+  if (words_ != before || !has_looked_) last_news_at_ = now;
   news_.growths.clear();
   news_.is_all = true;
   if (!std::exchange(has_looked_, true)) {

@@ -23,10 +23,13 @@ class NewsReader {
 
   // The list is passed over wherever it would cost more than a look at so many records.
   void add_reads(AccessBatch& batch, std::size_t records);
+  // In place of that, for a relaxed batch, whose answer may be old. Only after a first look.
+  void add_glance(AccessBatch& batch);
   // Once that batch is done. The result lasts until the next call.
   const StripeNews& take(AccessBatch& batch, Time now);
 
-  // How fast the stripe's list has lately grown, whoever follows those columns.
+  // When the stripe last had any, and how fast its list has lately grown, whoever follows those columns.
+  Time last_news_at() const { return last_news_at_; }
   double bytes_in_a_second() const { return bytes_in_a_second_; }
 
  private:
@@ -45,7 +48,7 @@ class NewsReader {
   ReadSlot words_read_, entries_read_, space_read_;
   StripeNews news_;
 
-  Time counted_from_{};
+  Time last_news_at_ = kNever, counted_from_{};
   std::uint64_t counted_bytes_ = 0;
   double bytes_in_a_second_ = 0;
 };

@@ -51,6 +51,11 @@ class StripeWatch {
   void tell(Followed& domain, Followed::Told told);
   void take_news(Time now);
 
+  bool is_idle(Time now) const;
+  bool is_in_a_new_second(Time now) const;
+  void begin_glance(Time now);
+  void end_glance();
+
   void begin_look(Time now);
   void plan_probes();
   void add_records(Time now, bool thorough);

@@ -79,6 +79,31 @@ TEST(FollowMany, IdleColumnsAreNotRead) {
   EXPECT_LT(cost.request_bytes / cost.requests, 40U);
 }
 
+TEST(FollowMany, AnIdleFollowerCostsTheOtherMirrorsNothing) {
+  StewardScene scene(StewardScene::through_mirrors(),
+                     {.peers = 4, .domains = 20, .size = 4 << 20, .dead_after = 600s});
+  std::vector<Cursor> cursors;
+  while (cursors.size() < 20) cursors.push_back({scene.column(std::to_string(cursors.size()), kPage).name});
+  sim::Process& reader = scene.world.start_process();
+  const Follower follower =
+      detail::Following::open(reader.platform(), reader.pool(), cursors, Deadline::never());
+  EXPECT_THAT(follower.read(1500ms).value(), IsEmpty());
+  sim::Servers& servers = scene.world.servers();
+  const auto packets_among_mirrors_in = [&](const std::function<void()>& work) {
+    const auto count = [&] {
+      std::uint64_t packets = 0;
+      for (std::uint32_t mirror = 0; mirror < 3; ++mirror)
+        packets += servers.wires().packets(servers.leader(0).machine(), servers.server(0, mirror).machine());
+      return packets;
+    };
+    const std::uint64_t before = count();
+    work();
+    return count() - before;
+  };
+  const std::uint64_t followed = packets_among_mirrors_in([&] { follower.read(1s).value(); });
+  EXPECT_LT(followed, packets_among_mirrors_in([&] { scene.world.run_for(1s); }) + 20);
+}
+
 TEST(FollowMany, ALockersRowCostsAFewRecords) {
   ManyScene scene(1000);
   scene.follow(scene.names);
