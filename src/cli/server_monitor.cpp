@@ -3,7 +3,9 @@
 #include <condition_variable>
 
 #include "cli/prometheus.hpp"
+#include "fabric/word/client.hpp"
 #include "platform/interruption.hpp"
+#include "platform/network.hpp"
 
 namespace fablock::cli {
 namespace {
@@ -46,7 +48,8 @@ void ServerMonitor::start(const std::optional<std::string>& url, const word::Sec
     pthread_setname_np(pthread_self(), "fablock-monitor");
     const Interruption stopped(stop, "the server is stopping");
     std::optional<StewardWatch> stewards;
-    if (url) stewards.emplace(*url, secret);
+    if (url)
+      stewards.emplace([&] { return word::open_pool(system_platform(), system_network(), *url, secret); });
     std::mutex resting;
     std::unique_lock lock(resting);
     for (std::condition_variable_any rest; !stop.stop_requested();

@@ -7,6 +7,7 @@
 #include "cli/http_page.hpp"
 #include "inspect/steward_watch.hpp"
 #include "server/times.hpp"
+#include "wire/secret.hpp"
 
 namespace fablock::cli {
 

@@ -1,15 +1,13 @@
 #include "inspect/steward_watch.hpp"
 
 #include "catalogue/catalogue.hpp"
-#include "fabric/word/client.hpp"
 #include "lock/census.hpp"
-#include "platform/network.hpp"
 
 namespace fablock::inspect {
 
 std::optional<StewardSight> StewardWatch::look(std::uint32_t stripe, Time deadline) {
   const auto seen = attempt([&]() -> std::optional<StewardSight> {
-    if (!region_) region_.emplace(word::open_pool(system_platform(), system_network(), url_, secret_));
+    if (!region_) region_.emplace(open_());
     if (!spaces_) spaces_.emplace(region_->layout);
     Fabric& fabric = *region_->fabric;
     const ScopedDeadline bounded(fabric, deadline);

@@ -1,10 +1,9 @@
 // Looks at the stewards of some stripes again and again. It reads nothing of the other domains or the peers.
 #pragma once
 
-#include <map>
+#include <functional>
 
 #include "inspect/offices.hpp"
-#include "wire/secret.hpp"
 
 namespace fablock::inspect {
 
@@ -19,7 +18,8 @@ struct StewardSight {
 // Not thread-safe.
 class StewardWatch {
  public:
-  StewardWatch(std::string url, const word::Secret& secret) : url_(std::move(url)), secret_(secret) {}
+  // It calls `open` at its first look, and again after a failure.
+  explicit StewardWatch(std::function<std::shared_ptr<Pool>()> open) : open_(std::move(open)) {}
 
   // Empty if that stripe has no steward, or cannot be read by the deadline.
   std::optional<StewardSight> look(std::uint32_t stripe, Time deadline);
@@ -27,8 +27,7 @@ class StewardWatch {
   std::optional<Who> await_long_holder(DomainIndex index, Time deadline);
 
  private:
-  const std::string url_;
-  const word::Secret secret_;
+  const std::function<std::shared_ptr<Pool>()> open_;
   std::optional<Region> region_;
   std::optional<OfficeSpaces> spaces_;
 };

@@ -37,14 +37,16 @@ def test_a_dataset_is_described_whole(table: fablock.Table, command: Command) ->
         events.source(name).append((offset, None), offset)
     with events.snapshot(start=1, hold=PATIENCE):
         found, text = described(command, "events"), command("describe", "events").stdout
-    assert [(field["name"], field["type"]) for field in found["schema"]] == [("id", "int64"), ("note", "string")]
+    assert [(field["name"], field["type"]) for field in found["schema"]] == [
+        ("id", "int64"), ("note", "string")]
     assert (found["kind"], found["size_bytes"], found["first"], found["next"]) == ("dataset", 2**22, 0, 2)
     assert found["limits"] == {"bytes": 2**20, "age_seconds": 86400}
     assert found["sources"] == [{"name": "east", "offset": 9}, {"name": "west", "offset": 7}]
     assert [(hold["from"], hold["seat"], hold["pid"]) for hold in found["holds"]] == [
         (1, table.identity.seat, os.getpid())]
-    lines = [" ".join(line.split()) for line in text.splitlines()]
-    assert {"keeps: the last 1 MiB for up to 1d", "note string yes", "west 7", "rows: from 0 up to 2"} <= set(lines)
+    lines = {" ".join(line.split()) for line in text.splitlines()}
+    assert {"keeps: the last 1 MiB for up to 1d", "note string yes", "west 7",
+            "rows: from 0 up to 2"} <= lines
     assert described(command, "events")["holds"] == []
 
 
@@ -79,8 +81,9 @@ def test_a_plain_domain_is_described_and_has_no_limits(table: fablock.Table, com
 
 
 @pytest.mark.parametrize("kind", ["column", "dataset"])
-def test_keep_changes_only_the_limits_that_it_names(table: fablock.Table, command: Command, kind: str) -> None:
-    rows = table.column("x", size=2**22) if kind == "column" else table.dataset("x", {"id": "int64"}, size=2**22)
+def test_keep_changes_only_what_it_names(table: fablock.Table, command: Command, kind: str) -> None:
+    rows = (table.column("x", size=2**22) if kind == "column"
+            else table.dataset("x", {"id": "int64"}, size=2**22))
     done = command("keep", "x", "--age", "30d", "--bytes", "2M")
     assert (done.stdout, done.stderr) == ("x keeps the last 2 MiB for up to 30d\n", "")
     assert tuple(rows.retention().values()) == (2**21, 30 * 86400)
@@ -91,7 +94,7 @@ def test_keep_changes_only_the_limits_that_it_names(table: fablock.Table, comman
     assert tuple(rows.retention().values()) == (None, None)
 
 
-def test_keep_drops_rows_at_once_and_warns_of_a_limit_beyond_the_domain(table: fablock.Table, command: Command) -> None:
+def test_keep_drops_at_once_and_warns_of_a_large_limit(table: fablock.Table, command: Command) -> None:
     column = table.column("x", size=2**20)
     for _ in range(20):
         column.append(bytes(1000))
@@ -106,8 +109,8 @@ def test_bad_input_is_named_and_changes_nothing(table: fablock.Table, command: C
     column = table.column("x")
     for age in ("30", "30M", "0s", "-1d", "d", "nans", "1e3s", "99999d", ""):
         assert "--age" in command("keep", "x", f"--age={age}", status=os.EX_USAGE).stderr
-    for arguments, named in ((["--bytes", "0"], "--no-bytes"), (["--bytes", "1.5G"], "--bytes"), ([], "--age"),
-                             (["--age", "1d", "--no-age"], "--no-age")):
+    for arguments, named in ((["--bytes", "0"], "--no-bytes"), (["--bytes", "1.5G"], "--bytes"),
+                             ([], "--age"), (["--age", "1d", "--no-age"], "--no-age")):
         assert named in command("keep", "x", *arguments, status=os.EX_USAGE).stderr
     for arguments in (["describe", "missing"], ["keep", "missing", "--age", "1d"]):
         assert "missing" in command(*arguments, status=os.EX_NOINPUT).stderr

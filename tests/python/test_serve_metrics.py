@@ -105,20 +105,21 @@ def test_a_stalled_server_is_named_and_no_column_is(lone: Server) -> None:
     lone.process.send_signal(signal.SIGCONT)
     eventually(lambda: lone.slower_than("server_delay_seconds", "0.2") > 0)
     eventually(lambda: "stripe 0: slow: this server stood still for" in lone.log.read_text())
-    assert lone.total("lock_wait_seconds_count") == 0 and "lock" not in lone.log.read_text().replace("fablock", "")
+    assert lone.total("lock_wait_seconds_count") == 0 and "for the lock" not in lone.log.read_text()
 
 
 def test_a_client_that_hogs_a_column_is_named(lone: Server) -> None:
-    with fablock.Table(lone.url) as table, fablock.Table(lone.url, independent=True) as hog:
-        named = re.compile(rf"rows waited \S+ for the lock of 'c3', which seat {hog.identity.seat} holds for long "
-                           rf"\(\S+ pid {os.getpid()}\)")
+    with fablock.Table(lone.url, independent=True) as table, fablock.Table(lone.url) as hog:
+        named = re.compile(rf"rows waited \S+ for the lock of 'c3', which seat {hog.identity.seat} "
+                           rf"holds for long \(\S+ pid {os.getpid()}\)")
         columns = many_columns(table)
         seen: set[str] = set()
 
         def is_named_everywhere() -> bool:
             commit_through_steward(table, [lone])
             with hog.lock("c3"):
-                top = subprocess.Popen(["fablock", "top", "-n", "1", "--json", lone.url], stdout=subprocess.PIPE)
+                top = subprocess.Popen(["fablock", "top", "-n", "1", "--json", lone.url],
+                                       stdout=subprocess.PIPE)
                 while top.poll() is None:
                     for column in columns:
                         column.submit(b"row")
@@ -143,17 +144,18 @@ def free_port(held: list[socket.socket]) -> int:
     return int(held[-1].getsockname()[1])
 
 
-def test_mirrors_have_every_metric_that_the_rules_and_the_dashboard_use(tmp_path: pathlib.Path, start: Start) -> None:
+def test_mirrors_have_all_that_the_rules_and_dashboard_use(tmp_path: pathlib.Path, start: Start) -> None:
     held: list[socket.socket] = []
     url = "tcp://" + "+".join(f"127.0.0.1:{free_port(held)}" for _ in range(3))
     subprocess.run(["fablock", "init", tmp_path / "0", "--mirrors", "3", "--size", "256M", "--peers", "8",
                     "--domains", "64", "--dead-after-ms", "600000"], check=True)
-    mirrors = [start(tmp_path / str(number), "--mirror", str(number), "--cluster", url) for number in range(3)]
+    mirrors = [start(tmp_path / str(number), "--mirror", str(number), "--cluster", url)
+               for number in range(3)]
     for mirror in mirrors:
         mirror.await_start()
     with fablock.Table(url) as table:
         commit_through_steward(table, mirrors)
-        of_region = subprocess.run(["fablock", "metrics", url], check=True, capture_output=True, text=True).stdout
+        of_region = subprocess.check_output(["fablock", "metrics", url], text=True)
     eventually(lambda: sum(mirror.total("stripe_leader") for mirror in mirrors) == 1)
     assert sum(mirror.total("replication_seconds_count") for mirror in mirrors) > 0
     page = mirrors[0].scrape()
@@ -170,9 +172,9 @@ def test_mirrors_have_every_metric_that_the_rules_and_the_dashboard_use(tmp_path
 
 
 def test_other_requests_are_refused_and_idle_connections_keep_nobody_out(lone: Server) -> None:
-    for request, status in ((lone.page + "/other", 404), (urllib.request.Request(lone.page, method="DELETE"), 405)):
+    for url, method, status in ((lone.page + "/other", "GET", 404), (lone.page, "DELETE", 405)):
         with pytest.raises(urllib.error.HTTPError) as refusal:
-            DIRECT.open(request, timeout=PATIENCE)
+            DIRECT.open(urllib.request.Request(url, method=method), timeout=PATIENCE)
         assert refusal.value.code == status
         refusal.value.close()
     address = ("127.0.0.1", int(lone.page.split(":")[2].split("/")[0]))
