@@ -79,7 +79,7 @@ At 500,000 one host still committed only a third as much in its first second as 
 | A first look at a column by relaxed reads | It would save one round trip of three and a half, and needs a change to the model |
 | Larger passes behind a backlog | From 512 KiB to 1 MiB, a row's share of a column's two writes falls from 0.31 to 0.23. That is 0.15 µs of 7, by calculation |
 | One loop for all of a peer's stripes | With trunks a peer already makes one write for a tick. In a profile of 8 peers on 12 stripes, the switches between tasks and their waits took about 1% of a host. No function had 4%, and the largest were the cache misses of single rows |
-| Less of the steward's own time | It is 0.2 of a server's 2.3 cores. A third of that is cache misses in three loops over a parcel's runs, and in reading the rows for their frames. Skipping one loop would save about 1% of a server |
+| Less of the steward's own time | It is 0.2 of a server's 2.3 cores. A third of that is cache misses in three loops over a parcel's runs, and in reading the rows for their frames. `bench/alternatives/skip-ready-parcels.patch` skips two of those loops when every parcel has just come and found its columns ready. In two pairs of runs the steward's own code took 0.60 and 0.58 µs a row without it, and 0.55 and 0.48 with it. That is 1% of a server, for one more rule in a loop that loans also use |
 
 A parcel's cycle behind a backlog is still two polls and a send, of up to 96 ms each. With 16 MiB of credit, that bounds an overloaded stripe at about 450,000 rows a second, by calculation.
 
