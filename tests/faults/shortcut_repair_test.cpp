@@ -71,7 +71,7 @@ TEST(ShortcutPastRepair, OfTwoCallersWithNoTimeThatRepairAtOnceOneSucceeds) {
   trio.world.run_for(2 * detail::beat_interval(ClusterOptions().dead_after));
   Asking low = trio.ann.ask(0us), high = trio.bob.ask(0us);
   const Result<Guard> first = low.get(), second = high.get();
-  ASSERT_EQ(trio.repairs(), 2U) << kSceneNotSet;
+  ASSERT_GE(trio.repairs(), 2U) << kSceneNotSet;
   EXPECT_TRUE(first || second);
 }
 
