@@ -54,7 +54,7 @@ The stewards that `fablock-bench` starts for its own servers still use TCP.
 
 A row's 97 bytes cross the tunnel four times between the mirrors, in about 4,000 packets a second for each machine, by calculation. Passing entries from one follower to the other would move that work and not remove it.
 Feeding the slower follower less often would save it some syncs, but a commit could then no longer take whichever follower answers first. Neither was built.
-What the kernel's workers do is not known. If it is the disk's flushes, only fewer syncs will help.
+What the kernel's workers do there is not known. On the crowded machine their largest part was to tell the virtual disk of each flush, which only fewer syncs would help.
 
 ## Changed tests
 

@@ -77,7 +77,18 @@ A destroyed machine could not have met its 500 ms among 256 peers. The mirrors w
 So a crowd adds half as much patience, and those times are 240 and 250 ms. The price is that a leader which stands still once for 240 ms is replaced. An overloaded one still gets a second more.
 
 In the simulator, 256 senders of 42 rows a second for 32 columns then had these longest waits, with one seed: 384 ms for a destroyed machine, 72 for a leader that is stopped, and 96 for a killed steward. With no fault it was 48.
-That charges nothing for work, and has no spare. **Neither change has been timed on machines,** and nothing was done for a leader that is stopped on purpose. A follower that keeps stalling still delays an election by a second.
+That charges nothing for work, and has no spare. **Neither change has been timed on machines,** and nothing was done for a leader that is stopped on purpose.
+
+Real processes on a crowded machine gave the waits below, with 64 peers, 100,000 rows a second and one stripe, so with no spare. With no fault the longest wait was 63 to 108 ms, at 150,000 rows a second.
+
+| Fault | Longest wait, ms |
+|---|---|
+| The steward is killed | 168, 289 |
+| The leader gets SIGTERM | 176, 271 |
+| The leader gets SIGSTOP | 542, 1,898, 1,982, 2,419 |
+
+Two of the last were traced. A mirror led after 155 ms in the first, and after 1,188 in the third, which is the second of [leeway](overload.md) that any mirror gets for all once it keeps stalling.
+So a slow follower can delay the replacement of a healthy leader that is lost. Only the leader's own stalls should, but that was not tried: on one starved machine it may bring back needless elections.
 
 ## What is left
 
