@@ -86,7 +86,7 @@ TEST_F(Trunk, CarriesManyWindowsOnOneLaneWhileAnotherIsNotRead) {
   EXPECT_EQ(first_.connections(), 1);
 }
 
-TEST_F(Trunk, ThatFallsSilentIsReplacedAndEndsWithItsLastLane) {
+TEST_F(Trunk, ThatFallsSilentIsReplaced) {
   Proxy proxy(first_.address());
   in_task([&] {
     std::optional<Caller> stranded(std::in_place, host_, proxy.address(), Route::direct);
@@ -106,7 +106,9 @@ TEST_F(Trunk, ThatFallsSilentIsReplacedAndEndsWithItsLastLane) {
 }
 
 TEST_F(Trunk, IsMadeAheadToAFollowerAndAgainWhenThatReturns) {
-  std::optional<Echo> follower(std::in_place);
+  // Nobody else takes a port of that address while it is away.
+  std::optional<Echo> follower(std::in_place, echos_secret(), 0, std::make_shared<server::Switchboard>(),
+                               "127.0.77.1:0");
   follower->start();
   const std::string address = follower->address();
   in_task([&] { host_.dialler.prepare_for_failover(0, {address}, Route::direct); });

@@ -7,7 +7,8 @@ Lane::Lane(Platform& platform, Trunk& trunk, Signal& ready, Setup setup)
       trunk_(trunk),
       ready_(ready),
       setup_(std::move(setup)),
-      number_(trunk.add(*this)) {}
+      number_(trunk.add(*this)),
+      heard_(trunk.is_shaking_hands() && !setup_.is_relayed) {}
 
 Lane::~Lane() {
   trunk_.remove(number_);

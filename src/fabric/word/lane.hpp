@@ -53,7 +53,8 @@ class Lane final : public Connection, private Trunk::Rider {
 
   // For its loop's thread.
   MessageQueue inbox_, taking_;
-  bool heard_ = false, was_taken_ = false;
+  bool heard_;
+  bool was_taken_ = false;
   std::optional<uid_t> servers_user_;
   std::optional<Error> end_;
 };

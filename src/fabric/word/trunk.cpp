@@ -122,8 +122,7 @@ void Trunk::receive() {
       const Piece piece = Piece::from(*message);
       if (const auto found = riders_.find(piece.lane); found != riders_.end()) found->second->on_piece(piece);
     }
-    if (has_piece && framing_.untaken_bytes() == 0) continue;
-    for (const auto& [lane, rider] : riders_) rider->on_progress();
+    if (!has_piece || framing_.untaken_bytes() != 0) tell_of_progress();
   }
   // The handshake may have something to say, or the socket have room again.
   const std::lock_guard lock(mutex_);
@@ -131,6 +130,15 @@ void Trunk::receive() {
   write();
   framing_.shrink();
   shrink_after_burst(queued_);
+}
+
+// A long read comes in many parts, and each would wake every link.
+void Trunk::tell_of_progress() {
+  constexpr std::chrono::milliseconds kLeastPause{10};
+  const Time now = platform_.now();
+  if (now < told_of_progress_ + kLeastPause) return;
+  told_of_progress_ = now;
+  for (const auto& [lane, rider] : riders_) rider->on_progress();
 }
 
 void Trunk::take_welcome(View message) {

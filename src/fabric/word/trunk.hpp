@@ -47,6 +47,8 @@ class Trunk {
   void retire();
 
   bool is_ready() const { return ready_ && !has_ended(); }
+  // The other end has taken the connection, and has yet to answer the hello.
+  bool is_shaking_hands() const { return !ready_ && told_of_progress_ != Time::min(); }
   bool has_ended() const { return end_.has_value() || stopping_; }
   // It may be destroyed with no wait.
   bool is_spent() const { return end_.has_value() && riders_.empty(); }
@@ -73,6 +75,7 @@ class Trunk {
  private:
   void run();
   void receive();
+  void tell_of_progress();
   void take_welcome(View message);
   // The caller holds the mutex.
   void write();
@@ -83,6 +86,7 @@ class Trunk {
   std::unordered_map<LaneNumber, Rider*> riders_;
   LaneNumber last_lane_ = 0;
   bool ready_ = false, was_refused_ = false;
+  Time told_of_progress_ = Time::min();
   std::optional<Error> end_;
   std::vector<std::uint16_t> ports_;
   std::optional<uid_t> servers_user_;
