@@ -124,6 +124,9 @@ class LockTable {
   Epoch floor() const { return floor_.load(std::memory_order_relaxed); }
   bool has_floor() const { return has_floor_; }
 
+  // For a caller that is about to lock several columns. Their offices let go of them all at once, so it does
+  // not hold the first while it borrows the others. It waits for nothing.
+  void ask_for(std::span<const DomainIndex> columns);
   // Empty if the deadline passes.
   std::optional<Hold> acquire(LocalLock& local, Time deadline);
   // See DomainLock. If the visit has a grant, the caller must make a Hold of it. Behind one of this peer's
