@@ -62,7 +62,7 @@ std::uint32_t OfficeLink::poll_memory(Time now) {
     for (Mailbox& mailbox : mailboxes_) {
       OfficeOutbox& outbox = mailbox.sender.outbox;
       if (outbox.has_seen_a_seal() != for_verdicts) continue;
-      if (for_verdicts) mailbox.sender.prefetch_oldest_runs();
+      if (for_verdicts) mailbox.sender.prefetch_oldest_runs(Lock(context_.mutex));
       const std::optional<OutboxPoll> poll = outbox.add_poll(packet.batch, now);
       if (!poll) continue;
       const bool is_late = !for_verdicts && now - mailbox.sender.undecided().front().sent > pacing::kLazyTick;

@@ -32,7 +32,19 @@ ColumnQueue* RowQueue::queue_in_use(const OpenDomain& open, DomainIndex index) {
   return column == nullptr || is_at_rest(*column) ? nullptr : column;
 }
 
+// On memory the caller sends the packets that are due, as in submit().
 std::shared_ptr<LightRow> RowQueue::submit_light(OpenDomain& open, const Route& route, NewRow& made) {
+  std::shared_ptr<LightRow> row = add_light(open, route, made);
+  if (!row || context_.over_network) return row;
+  const Time now = made.call.queued_at;
+  paths_.send(now);
+  burst_.begin(now);
+  burst_.end(now);
+  paths_.leave_work_to_tasks();
+  return row;
+}
+
+std::shared_ptr<LightRow> RowQueue::add_light(OpenDomain& open, const Route& route, NewRow& made) {
   CallRecord& call = made.call;
   call.queued_at = context_.platform.now();
   Caller& sender = identify_caller(call);
@@ -85,6 +97,8 @@ std::shared_ptr<LightRow> RowQueue::submit_light(OpenDomain& open, const Route& 
 
 void RowQueue::commit_light(Lock& lock, LightColumn& column, std::uint32_t rows, Token token, bool dirty) {
   column.last_position = token.position;
+  if (!context_.over_network)
+    context_.demand.review(lock.now() - column.first->call.queued_at, last_serial(), lock.now());
   for (; rows != 0; --rows) {
     std::shared_ptr<LightRow> row = std::exchange(column.first, std::move(column.first->next));
     if (rows > 1) LightRow::prefetch(column.first.get());
