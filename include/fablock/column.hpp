@@ -197,7 +197,8 @@ class Column {
   // make room for it.
   Receipt append(Bytes row, Deadline deadline = Deadline::never()) const;
 
-  // Copies the row, and returns without waiting for another peer. See fablock/submit.hpp.
+  // Copies the row, and returns without depending on another peer. On memory it may first try a busy column's
+  // lock for up to 0.3 ms. See fablock/submit.hpp.
   Result<Submission> submit(Bytes row) const;
   Result<Submission> submit(Bytes row, const SubmitOptions& options) const;
   // The same for rows that are committed side by side, or not at all. The receipt has the first's position.

@@ -21,7 +21,7 @@ struct Situation {
   bool over_network = false;
   bool office_accepts = false;
   bool blocking = false;          // The job's caller waits in append().
-  bool must_queue = false;        // Looks at the lock will not do.
+  bool must_queue = false;        // Only a wait for the lock with no limit will do.
   bool may_share_a_task = false;  // It is the first try of a job that no guard binds.
 };
 
