@@ -52,7 +52,6 @@ class SubmitContext {
   Demand demand;
   AppendCounts counts;                            // The mutex guards it.
   std::atomic<std::uint32_t> threads_serving{0};  // Offices, on memory.
-  std::atomic<std::uint32_t> visits{0};           // Those that have a task, or wait for one.
   TaskSet tasks{platform};
 
  private:

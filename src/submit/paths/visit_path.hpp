@@ -32,8 +32,6 @@ class VisitPath final : public Path {
   };
 
   void queue_first_visit(Lock& lock, ColumnState& column);
-  void visit_as_task(ColumnState& column);
-  void give_up_task(Lock& lock, ColumnState& column, const Error& error);
   // One try at the lock. A `leader` is the job of a caller that waits. A visit with Time::min() is a brief
   // one. It asks for the present life after the job whose serial is `asked_after`.
   void visit(ColumnState& column, Job* leader, Time deadline);
