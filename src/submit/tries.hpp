@@ -16,8 +16,8 @@ struct SeenTail {
 struct Tries {
   // Whether brief tries will not do, so that a thread or a task must wait for the column.
   bool need_patience(Time now) const { return in_task || must_wait || need_a_place(now); }
-  // On memory, a queue that moves is short. A task would take longer to wake, and to take its turn, and so would
-  // make others queue behind it. So the next brief try joins the queue, once.
+  // On memory, a queue that moves is short. A task would take longer to wake, and to take its turn, and so
+  // would make others queue behind it. So the next brief try joins the queue, once.
   bool may_queue_briefly() const { return grants_missed >= kGrantsPastALook && !in_task && !must_wait; }
   bool need_a_place(Time now) const {
     const bool looked_long =
