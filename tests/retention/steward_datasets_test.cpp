@@ -1,4 +1,5 @@
 // Behind servers a steward packs its datasets, and keeps them within their limits, by itself.
+#include "capacity/backup.hpp"
 #include "fablock/source.hpp"
 #include "packed/drops.hpp"
 #include "packed/upkeep.hpp"
@@ -6,6 +7,7 @@
 #include "tests/dataset/ids.hpp"
 #include "tests/retention/scene.hpp"
 #include "tests/steward/steward_scene.hpp"
+#include "tests/support/temporary.hpp"
 
 namespace fablock::test {
 namespace {
@@ -32,17 +34,21 @@ class DatasetScene {
     for (; rows > 0; --rows) submit(1), scene.world.run_for(100ms);
   }
 
-  // Gives the first row's number.
-  RowNumber expect_newest_rows() {
-    const Snapshot snapshot = dataset.snapshot().value();
-    const RowNumber first = snapshot.range().first;
-    std::uint64_t number = first;
+  // Gives the number that follows the last row's.
+  static RowNumber expect_rows_of(const Snapshot& snapshot) {
+    RowNumber number = snapshot.range().first;
     Scan scan = snapshot.scan();
     while (const std::optional<Batch> batch = scan.next().value()) {
       for (std::size_t row = 0; row < batch->size(); ++row, ++number)
         EXPECT_EQ(batch->text(1, row), text_of(number));
     }
-    EXPECT_EQ(number, next);
+    return number;
+  }
+  // Gives the first row's number.
+  RowNumber expect_newest_rows() {
+    const Snapshot snapshot = dataset.snapshot().value();
+    const RowNumber first = snapshot.range().first;
+    EXPECT_EQ(expect_rows_of(snapshot), next);
     EXPECT_EQ(detail::verify_dataset(ring()).rows, next - first);
     return first;
   }
@@ -154,6 +160,27 @@ TEST_F(StewardsDataset, KeepsTheOffsetOfASourceWhoseLooseRowsExpire) {
   EXPECT_GT(expect_newest_rows(), 0U);
   EXPECT_THAT(*dataset.sources(), testing::ElementsAre(SourceInfo{"quiet", 7}));
   EXPECT_EQ(locked_upkeep(), 0);
+}
+
+TEST_F(StewardsDataset, IsBackedUpWholeWhileItIsPackedAndDropsRows) {
+  dataset.keep({.bytes = kSize / 8}).value();
+  submit(2000, 100);
+  bool running = true;
+  auto writer = scene.owner.process.async([&] {
+    while (running) submit(40);
+  });
+  const Table copier = scene.world.start_process().open().value();
+  detail::Peer& peer = detail::Access::peer(copier);
+  for (int copy = 0; copy < 6; ++copy, scene.world.run_for(copy * 1ms)) {
+    const TemporaryFolder folder;
+    const std::uint64_t least = next - 20;
+    write_backup(folder.file("copy"), peer.pool(), scene.world.layout(),
+                 [&](detail::Pool& target) { return back_up_table(peer, target, detail::kNever); });
+    const Snapshot snapshot = DatasetReader::open(folder.file("copy"), "events")->snapshot().value();
+    EXPECT_GE(expect_rows_of(snapshot), least);
+  }
+  running = false;
+  writer.get();
 }
 
 TEST(StewardsDatasetCrash, AnySuccessorGoesOnWithEveryRow) {

@@ -34,7 +34,7 @@ class BusyColumns : public testing::Test {
     world.run_for(300ms);
     longest = {};
   }
-  ~BusyColumns() override {
+  void TearDown() override {
     running = false;
     for (sim::Task<void>& task : tasks) task.get(60s);
   }
