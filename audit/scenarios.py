@@ -35,7 +35,7 @@ class Scenario:
     serve_options: tuple[str, ...] = ()
     proxied: bool = True  # Only a link through a proxy can be cut, but the proxy slows the load.
     mirrored: bool = False
-    streams: bool = False  # The clients mostly submit, to one hot column, so some rows must be offered.
+    streams: bool = False  # The clients mostly submit, to one hot column.
     calm: bool = False  # Only servers and connections fail, so no life may end.
     patient: bool = False  # Peers fail too, but none is revoked or silent for a lease, so survivors live on.
     busy: bool = False  # Everything runs on a few cores, beside a busy program for each.
@@ -169,7 +169,7 @@ def run_scenario(
                 world.fleet.chore("sweep", world.region)
             if time.monotonic() > end:
                 break
-        if scenario.streams:
+        if scenario.streams and scenario.back_end() == "servers":
             await_condition(partial(has_offers, folder), "a row to be offered")
         world.fleet.stop()
         world.fleet.finish(world.region)

@@ -43,7 +43,7 @@ def may_share(call: Call) -> bool:
 def epochs_rise(history: History, verdict: Verdict) -> None:
     """Between machines the replay of the ledgers shows it. This covers names that were deleted, too.
 
-    A holder that serves a column commits many queued rows in one epoch. No other two calls may share one.
+    A visit or a steward commits many queued rows in one epoch. No other two calls may share one.
     """
     granted = granted_epochs(history)
     every, exclusive = HighWater(granted), HighWater(each for each in granted if not may_share(each[2]))

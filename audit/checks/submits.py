@@ -177,11 +177,12 @@ def nothing_lands_after_a_revocation(history: History, verdict: Verdict) -> None
 
 
 def rows_are_offered(history: History, verdict: Verdict) -> None:
-    """Without offers, a scenario of streams would say nothing about them."""
+    """Through servers, a scenario of streams must reach a steward. On memory one comes only under load."""
     counts = [call for call in history.calls("counts") if call.ok]
     for call in counts:
         verdict.require(call["offered"] <= call["rows"], "more rows were offered than committed", call)
     last = {call.client: call for call in counts}.values()
     offered, rows = (sum(call[name] for call in last) for name in ("offered", "rows"))
-    verdict.require(offered > 0 or not history.setting("streams", False), "no row was offered")
+    expected = history.setting("streams", False) and history.setting("back_end", "servers") == "servers"
+    verdict.require(offered > 0 or not expected, "no row was offered")
     verdict.worst = f"{offered} of {rows} offered"

@@ -149,7 +149,7 @@ def revoke_host(world: World) -> Iterator[Hosts]:
 
 @contextmanager
 def revoke_sender(world: World) -> Iterator[Hosts]:
-    """A peer offers rows to holders that stand still. It is stopped and revoked, and never runs again."""
+    """A peer sends rows while the others stand still. It is stopped and revoked, and never runs again."""
     fleet = world.fleet
     victim = random.choice([member for member in fleet.members if member.role == "c++"])
     others = [member for member in fleet.members if member is not victim]

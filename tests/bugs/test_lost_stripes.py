@@ -27,7 +27,7 @@ def test_cut_off_call_keeps_healthy_lock(scene, call, theirs):
     other.run("table.domains(['spare', 'near', 'far', 'last'])")
     stranded = Peer(scene, url_of(first, link))
     stranded.run("near, far = table.column('near'), table.column('far'); near.append(b'a'); far.append(b'b')")
-    time.sleep(1.5)  # It no longer stays for offers.
+    time.sleep(1.5)  # It is idle by then.
     link.cut()
     stranded.begin(call)
     time.sleep(0.5)
