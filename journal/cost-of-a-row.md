@@ -9,7 +9,7 @@ This is one server of three, with one lead and two followers, at 250,000 rows a 
 
 | Part | Before | Why |
 |---|---|---|
-| The log, and the kernel's workers | 169 and 191 | Mostly paid for each sync. They were as busy while peers only joined |
+| The log | 169 | Mostly paid for each sync. It was as busy while peers only joined |
 | Applying entries | 220 | Misses of the processor's caches. A quarter was the way down the tree, which the shortcuts should have spared |
 | TLS and TCP between a steward and its server | About 120 | Estimated, from the steward's own 60 |
 | TLS between mirrors | About 45 | |
@@ -35,6 +35,7 @@ Its times are processor time on a crowded machine, in three runs. Whole runs on 
 
 With the first, fourth, fifth and sixth of these, and the others' work, a row cost the three servers **7.6 µs at 250,000 rows a second and 6.0 at 333,000.** The second figure includes a stripe that was behind, and so made large passes.
 A server's own processes fell from 1.59 cores to 1.0. The tunnel and the kernel's workers stayed at 0.9, and are now half of the cost.
+With all of them, 44 machines carried 4 M rows a second at **7.9 µs a row,** so the aim of 6 is missed there. The healthy servers computed on about 1.5 cores, and the tunnel took 1.2.
 
 GCC 12 turns `std::ranges::copy` from constant bytes into a loop of 16 bytes, where `std::copy_n` calls `memmove`. The log and the checkpoints had one each.
 
@@ -54,7 +55,7 @@ The stewards that `fablock-bench` starts for its own servers still use TCP.
 
 A row's 97 bytes cross the tunnel four times between the mirrors, in about 4,000 packets a second for each machine, by calculation. Passing entries from one follower to the other would move that work and not remove it.
 Feeding the slower follower less often would save it some syncs, but a commit could then no longer take whichever follower answers first. Neither was built.
-What the kernel's workers do there is not known. On the crowded machine their largest part was to tell the virtual disk of each flush, which only fewer syncs would help.
+The kernel's workers turned out to be mostly the tunnel's, and not the disk's as we had guessed.
 
 ## Changed tests
 

@@ -36,6 +36,8 @@ The longer stay of the old steward gained about 100 ms while the strict polls re
 The last two rows show that either rule for the notice is enough in the simulator. Both stay. A real server shakes hands on threads of their own, so it may keep up with its leader while its clients still wait. And no fixed estimate fits every machine.
 `CrowdedHandOver.WaitsForTheHandshakesAndCausesNoMore` fails without the rule for a lagging successor (401 ms and 777 connections), and with the strict poll (140 ms and 108).
 
+Since trunks, the first rule gives [at most 200 ms](slow-leaders.md#in-overload-and-with-cheaper-leads).
+
 **The target is met at 45% and missed at 80%.** There the new leader needs about 250 ms to welcome 1,000 links and to answer what they had queued. The office's move then takes a dozen round trips through the same queue.
 
 ## What is left

@@ -74,7 +74,10 @@ In another run, a pile had been shed to such a machine. So the fourth form diffe
 
 A stripe is loaded while its leader's process uses 0.3 cores. The first touches of fresh memory count as stolen time, and made one healthy machine show 73%. The thread that makes them ahead of need now rests five times as long as it works.
 
-A follower on a slow machine was only read for, and not changed. It holds up no commit, and its leader keeps 256 MiB for it, or about 8 s of the large load. One that falls further behind takes a copy, which does burden the leader. No run has shown that.
+On 44 machines at 4 M rows a second, that form made 11 hand-overs, and nine of them from machines that were at most 61% full, so probably before the load. The other two left machines that had begun to lose 30 and 40% of their time, but rows had waited 3 to 4 s by then.
+By calculation, 2.8 s went on an average over 2 s and its patience, and 1 s on the notice for handshakes that trunks have ended. So a loaded leader now also goes by its latest sample, and leaves at the third bad one. The notice is at most 200 ms, unless the successor lags.
+
+A follower on a slow machine was not changed, and we only read what it costs. It holds up no commit, and its leader keeps 256 MiB for it, or about 8 s of the large load. One that falls further behind takes a copy, which does burden the leader. No run has shown that.
 
 ## The first attempt
 

@@ -177,6 +177,33 @@ TEST(FullMachines, ARobbedLeaderGoesToAFreeCoreBesideAnotherLeadAndStaysThere) {
   EXPECT_EQ(seconds_to_hand_over({2.85, 0.11, 0.04, 1}, {1.2, 0.4, 0.07}), kNever);
 }
 
+// A loaded leader's machine is healthy for 10 s, and then loses 35% of its time for so many samples.
+std::optional<int> samples_to_hand_over(int robbed_samples) {
+  using namespace detail::server::mirror;
+  constexpr int kHealthySamples = 25;
+  const Tuning tuning;
+  RecentLoad own(tuning);
+  MachineTimes times;
+  own.add_sample(Time(0s), times, /*other_leads=*/0);
+  Comparison comparison(own, tuning, /*rank=*/0, /*was_invited=*/false);
+  comparison.hear(1, {.stalled = 2, .cores = 400, .wanted = 210, .other_leads = 1});
+  for (int sample = 1; sample < 3 * kHealthySamples; ++sample) {
+    const bool is_robbed = sample > kHealthySamples && sample <= kHealthySamples + robbed_samples;
+    (is_robbed ? times.stolen : times.idle) += tuning.sample * 14 / 10;
+    times.idle += tuning.sample * 6 / 10;
+    times.busy += tuning.sample * 2;
+    times.own += tuning.sample * 6 / 10;
+    own.add_sample(Time(sample * tuning.sample), times, /*other_leads=*/0);
+    if (comparison.favours(1)) return sample - kHealthySamples;
+  }
+  return std::nullopt;
+}
+
+TEST(FullMachines, ALoadedLeaderLeavesAtItsThirdBadSample) {
+  EXPECT_EQ(samples_to_hand_over(2), std::nullopt);
+  EXPECT_EQ(samples_to_hand_over(10), 3);
+}
+
 TEST(FullMachines, StripesLeaveOneAtATimeAndThePreferredLast) {
   const auto seconds = [](unsigned rank) { return seconds_to_hand_over(kWithTwoLeads, kWithNoLead, rank); };
   EXPECT_THAT(seconds(1), testing::AllOf(testing::Gt(2), testing::Lt(5)));

@@ -88,7 +88,8 @@ Duration Comparison::patience(unsigned theirs) const {
   if (was_invited_ && *slower_since_ < began_ + tuning_.settling &&
       is_slower_by(tuning_.clearly_slower, slowness_of(own_.usual()), slowness_as_follower_))
     return is_loaded() ? tuning_.rest_under_load : tuning_.rest;
-  if (is_loaded() && is_slower_by(tuning_.far_slower_under_load, loss_of(own_.usual()), theirs))
+  const unsigned worst_loss = std::max(loss_of(own_.usual()), loss_of(own_.latest()));
+  if (is_loaded() && is_slower_by(tuning_.far_slower_under_load, worst_loss, theirs))
     return tuning_.far_slower_under_load_for;
   if (is_slower_by(tuning_.far_slower, loss_of(own_.usual()), theirs)) return tuning_.far_slower_for;
   return tuning_.slower_for + turns_ * tuning_.turn;
@@ -98,7 +99,8 @@ bool Comparison::favours(std::optional<Number> fastest) {
   const auto is_slower = [&](const MachineLoad& own) {
     return fastest && is_slower_by(tuning_.clearly_slower, slowness_of(own), slowness(*fastest));
   };
-  if (!is_slower(own_.usual())) {
+  // A loaded leader would be seconds behind by the time that the usual figure showed it.
+  if (!is_slower(own_.usual()) && !(is_loaded() && is_slower(own_.latest()))) {
     slower_since_.reset();
     return false;
   }

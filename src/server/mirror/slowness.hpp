@@ -14,6 +14,7 @@
 // machine mostly have different ranks, and the preferred one goes last.
 #pragma once
 
+#include <algorithm>
 #include <deque>
 #include <optional>
 #include <string>
@@ -87,7 +88,7 @@ class Comparison {
   // The steward and the kernel's work for the packets take about as much again as the mirror's process. A
   // follower has a quarter of that sum already.
   unsigned work_of_leading() const { return 3 * own_.usual().own / 2; }
-  bool is_loaded() const { return own_.usual().own >= tuning_.loaded; }
+  bool is_loaded() const { return std::max(own_.usual().own, own_.latest().own) >= tuning_.loaded; }
   Duration patience(unsigned theirs) const;
 
   const RecentLoad& own_;

@@ -69,9 +69,10 @@ struct Tuning {
 
   // Before a planned hand-over, clients get this long to connect to the successor, and a tick more for each
   // so many of them. A successor that is still shaking hands is slow to stand, and then slow to lead.
+  // Most clients have a trunk open to it already, and a slow leader falls further behind meanwhile.
   Ticks notice = 3;
   std::size_t handshakes_in_a_tick = 10;
-  Ticks longest_notice = 100;
+  Ticks longest_notice = 20;
   Ticks notice_for_a_late_successor = 150;  // At most. Clients wait no longer than 2 s for it.
   // The office follows the lead this much later, so that no row waits for both moves.
   Ticks office_follows = 10;
