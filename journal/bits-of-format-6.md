@@ -10,7 +10,7 @@ Loans, wide holds, leases and shared holds all want bits of the record or the sl
 | Slot | 1 | The holder is a keeper of `fablock run` | The same |
 | Slot | 8 | The holder's lease, on a logarithmic scale, rounded up | The same |
 | Slot | 3 | `reading`, `for_reading`, and the companion of `inherited` | The same |
-| Slot | 3 | Spare | |
+| Slot | 3 | Spare. So are the first ten above, since [narrow holds](narrow-holds.md) needed none | |
 | The office's slot | A state | `waiting` | The bit that a seat's slot uses for it |
 | The catalogue's root | 3 checked words | The quotas of seats, domains and bytes | Its free lines |
 | Each stripe | 16 words | A word for each bank of 64 seats | The office's space |

@@ -103,6 +103,11 @@ void World::at(Time time, std::function<void()> action) {
 
 void World::revoke(Seat seat, Life life) { core_.revoke(seat, life); }
 
+bool World::is_shut_out(Seat seat, Life life, detail::DomainIndex index) const {
+  return revoked_through(seat) >= life ||
+         (core_.servers && servers().shut_out_through(layout().stripe_of(index), seat) >= life);
+}
+
 Life World::revoked_through(Seat seat) const { return device().revocation(seat).life; }
 
 detail::Fabric& World::memory() { return core_.servers ? core_.servers->memory() : device().memory(); }

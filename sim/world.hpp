@@ -58,6 +58,8 @@ class World {
   // Revokes as an operator would. It completes a little later.
   void revoke(Seat seat, Life life);
   Life revoked_through(Seat seat) const;
+  // Whether that life may lose this domain: it is revoked, or would be but for another stripe's outage.
+  bool is_shut_out(Seat seat, Life life, detail::DomainIndex index) const;
 
   // Past a thread's deadline, so many of its calls that wait for the pool time out, as over a network.
   void time_out_late_calls(std::uint32_t one_in) { core_.late_timeout_one_in = one_in; }

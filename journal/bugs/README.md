@@ -7,7 +7,7 @@ The work on format 3 had four stages. [The plan](../plan-of-format-4.md) has the
 
 ## What is left
 
-1. The open and partly fixed bugs below, worst first. An attempt failed at [dead-holder-waits-for-stripe](dead-holder-waits-for-stripe.md).
+1. The open and partly fixed bugs below, worst first.
 2. [What the testers of format 4 found](../checks-of-format-4.md) and nobody has fixed.
 3. The removals that [go unnoticed](../removals.md), and the two longest searches. `orders --peers 3` was stopped unfinished after over three CPU-hours, with no violation until then.
 4. The checkers. The search's 250 ms start at the last fault, and it accepts `unavailable` from any change that has a deadline, though only 2 s of silence should explain it. The audit has no power loss of a server, and its N counts every command that
@@ -434,7 +434,7 @@ A bug that has a file has its finder there. *Plain* needs only plain use or an o
 | [close-revokes-held-guard](close-revokes-held-guard.md) | late | plain | fixed |
 | [confined-survivor-never-revokes](confined-survivor-never-revokes.md) | late | plain | partly fixed |
 | [cron-job-never-frees-dead-holder](cron-job-never-frees-dead-holder.md) | late | plain | fixed |
-| [dead-holder-waits-for-stripe](dead-holder-waits-for-stripe.md) | late | plain | open |
+| [dead-holder-waits-for-stripe](dead-holder-waits-for-stripe.md) | late | plain | partly fixed |
 | [direct-container-restart-locked-out](direct-container-restart-locked-out.md) | late | plain | partly fixed |
 | [direct-debugged-holder-keeps-lock](direct-debugged-holder-keeps-lock.md) | late | plain | fixed |
 | [direct-large-crash-fences-host](direct-large-crash-fences-host.md) | late | plain | fixed |

@@ -1,6 +1,6 @@
 # dead-holder-waits-for-stripe
 
-State: open.
+State: partly fixed. Format 6 reclaims [narrow holds](../narrow-holds.md) while a stripe other than 0 is out. The rest of this entry is from before that.
 
 Found by a model whose part was not recorded.
 
@@ -35,4 +35,4 @@ One of them sees the other. Three things stand in its way.
 - A life's first write to a stripe would wait for stripe 0. Today a peer can begin on a healthy stripe while stripe 0 is out. The two histories above show that no design has both, so this trades one outage's stall for another's.
 - A life that has ever used the silent stripe gains nothing, and after a few locks that is every worker.
 
-**Tests.** `test_dead_holder_waits_for_stripe`, an expected failure. `Bystanders.NobodySucceedsAHolderThatCanStillWriteToAnotherStripe` is the second history.
+**Tests.** `test_dead_holder_waits_for_stripe` passes, and `test_dead_holder_waits_for_stripe_zero` is an expected failure. `Bystanders.NobodySucceedsAHolderThatCanStillWriteToAnotherStripe` is the second history.

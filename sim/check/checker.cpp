@@ -163,7 +163,8 @@ void Checker::returned(const Party& party, DomainIndex index, const std::optiona
 // A peer stops waiting at its deadline, though a pause may keep it from returning until much later.
 void Checker::count_bypasses(DomainIndex index, const Waiter* winner) {
   for (Waiter& waiter : ledgers_[index].waiters) {
-    if (world_.now() >= waiter.deadline || !waiter.party.process->alive() || revoked(waiter.party)) continue;
+    if (world_.now() >= waiter.deadline || !waiter.party.process->alive() || shut_out(waiter.party, index))
+      continue;
     if (waiter.announced_at == kNever) {
       extremes_.merge({.bypasses_from_call = ++waiter.bypasses_from_call});
       continue;
@@ -200,7 +201,10 @@ void Checker::check_grant(const Party* party, DomainIndex index, const Grant& gr
                      party != nullptr ? fmt::format("{}", *party) : "the office", index, grant.epoch,
                      ledger.epoch));
   };
-  const bool survived = ledger.owner && !revoked(*ledger.owner);
+  const bool survived = ledger.owner && !shut_out(*ledger.owner, index);
+  if (grant.dirty)
+    any_life_ended_ |=
+        std::ranges::any_of(occupants_, [&](const auto& one) { return shut_out(one.second, index); });
   const Succession succession{.last_epoch = ledger.epoch,
                               .last_still_held = ledger.delegated || (ledger.inside && survived),
                               .last_unfinished = ledger.inside || ledger.left_dirty,
@@ -227,7 +231,7 @@ void Checker::check_grant(const Party* party, DomainIndex index, const Grant& gr
 void Checker::check_overtaken_grant(const Party& party, DomainIndex index, const Grant& grant) {
   Ledger& ledger = ledgers_[index];
   const auto next = std::ranges::lower_bound(ledger.history, grant.epoch, {}, &Section::epoch);
-  if (!revoked(party) || next == ledger.history.end() || next->epoch == grant.epoch) {
+  if (!shut_out(party, index) || next == ledger.history.end() || next->epoch == grant.epoch) {
     return fail(fmt::format("promise 2: {} was granted domain {} at epoch {}, after epoch {}", party, index,
                             grant.epoch, ledger.epoch));
   }
@@ -239,7 +243,7 @@ void Checker::check_overtaken_grant(const Party& party, DomainIndex index, const
 
 // Only a large sweep goes by the footprints, so few runs would show a wrong one in any other way.
 void Checker::check_footprint(const Party& party, DomainIndex index) {
-  if (!party.process->alive() || revoked(party)) return;
+  if (!party.process->alive() || shut_out(party, index)) return;
   const detail::Layout& layout = world_.layout();
   const auto space =
       detail::attempt([&] { return read_office_space(world_.memory(), layout, layout.stripe_of(index)); });
@@ -266,7 +270,7 @@ void Checker::releasing(const Party& party, DomainIndex index, const Grant& outc
   ledger.released_epoch = outcome.epoch;
   if (ledger.lender && (!outcome.cargo.is_bare() || outcome.cargo.stamp != ledger.lender->stamp))
     ledger.lender.reset();
-  if (revoked(party)) return;
+  if (shut_out(party, index)) return;
   check_footprint(party, index);
   ledger.inside = false;
   ledger.leaving = true;

@@ -126,6 +126,9 @@ class Checker {
   };
 
   bool revoked(const Party& party) const { return world_.revoked_through(party.seat) >= party.life; }
+  bool shut_out(const Party& party, DomainIndex index) const {
+    return world_.is_shut_out(party.seat, party.life, index);
+  }
   bool speaks_for(const Ledger& ledger, const Party& party) const;
   void announced(DomainIndex index);
   void withdrew(DomainIndex index);

@@ -290,6 +290,10 @@ void Servers::revoke(Seat seat, const detail::Revocation& revocation) {
   });
 }
 
+Life Servers::shut_out_through(std::uint32_t stripe, Seat seat) {
+  return std::min(stripes_.at(stripe).ended[seat], stripes_.front().ended[seat]);
+}
+
 void Servers::shut_down() {
   if (!operators_.empty()) operators_.back()->kill();
 }
@@ -312,7 +316,10 @@ void Servers::fill_disks() {
 }
 
 std::function<void()> Servers::snapshot_revocations() {
-  return [this, before = core_.device->revocations()] { core_.device->revocations() = before; };
+  return [this, before = core_.device->revocations()] {
+    core_.device->revocations() = before;
+    for (Stripe& stripe : stripes_) stripe.ended.clear();
+  };
 }
 
 // Only stripe 0's revocations of peers are complete.
@@ -320,13 +327,16 @@ void Servers::note_applied(const Server& server, const server::Entry& entry) {
   Stripe& stripe = stripes_[server.stripe_];
   if (history_) history_->note_entry(server.stripe_, entry);
   if (entry.position.index <= stripe.applied) return;
-  stripe = {entry.position.index, server.mirror_};
+  stripe.applied = entry.position.index;
+  stripe.leader = server.mirror_;
   if (entry.kind != server::Entry::kCommands) return;
   for (server::CommandReader commands(entry); !commands.done();) {
     const server::Command command = commands.take();
-    if (const auto* const revoke = std::get_if<server::RevokeCommand>(&command);
-        revoke != nullptr && (server.stripe_ == 0 || detail::is_office_seat(revoke->seat))) {
-      core_.device->complete_revocation(revoke->seat, revoke->ended.revocation());
+    if (const auto* const revoke = std::get_if<server::RevokeCommand>(&command)) {
+      if ((server.stripe_ == 0 && revoke->ended.is_complete()) || detail::is_office_seat(revoke->seat))
+        core_.device->complete_revocation(revoke->seat, revoke->ended.revocation());
+      Life& ended = stripes_[server.stripe_].ended[revoke->seat];
+      ended = std::max(ended, revoke->ended.life);
     }
     const auto* const run = std::get_if<server::RunCommand>(&command);
     if (run == nullptr) continue;

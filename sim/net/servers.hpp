@@ -100,6 +100,8 @@ class Servers {
 
   // As an operator would, who keeps trying until shut_down().
   void revoke(Seat seat, const detail::Revocation& revocation);
+  // The seat's lives that are revoked on that stripe and on stripe 0, though perhaps not on every other.
+  Life shut_out_through(std::uint32_t stripe, Seat seat);
   // For a test that takes most disks back to a snapshot, after which lives are used again. The result takes
   // the World's own revocations back to the present too.
   std::function<void()> snapshot_revocations();
@@ -113,6 +115,7 @@ class Servers {
   struct Stripe {
     detail::server::Index applied = 0;
     std::uint32_t leader = 0;
+    std::map<Seat, Life> ended{};
   };
 
   bool may_spoil(const Server& victim);

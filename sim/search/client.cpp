@@ -26,6 +26,7 @@ Client::Client(Stage& stage, Process& process)
 
 void Client::explain(const Error& error, std::initializer_list<Errc> excuses) {
   if (error.code() == Errc::revoked || std::ranges::find(excuses, error.code()) != excuses.end()) return;
+  if (stage_.setting.outages && error.code() == Errc::unavailable && world_.now() < held_up_until_) return;
   stage_.checker.fail(
       fmt::format("p{} got the error {}: {}", process_.number(), name(error.code()), error.what()));
   process_.kill();
@@ -148,6 +149,7 @@ Guard Client::take_surely(const Domain& domain) {
 }
 
 void Client::use(const Domain& domain, Guard& guard) {
+  stage_.note_guard(process_);
   if (has_access(world_, guard)) stage_.names.locked(domain);
   stage_.witness.exercise(domain, guard);
   process_.stop_if_dead();

@@ -56,10 +56,11 @@ struct SwarmOptions {
 // Every kind of call; plain locks alone; those on a network's paths; mostly submits and appends; the same
 // with rows that are tied to guards; every kind, with growths and backups; mostly transactions and peeks; a
 // dataset's calls. `mailboxes` is `offers` on a network's paths, with no stewards. `sources` adds sources to
-// one of the others. `direct` is `stewards` with the offices of that back end.
-inline const std::set<std::string> kMixes{"all",     "capacity",  "datasets",  "direct",  "helpers",
-                                          "leaders", "locks",     "mailboxes", "network", "offers",
-                                          "raw",     "retention", "servers",   "sources", "stewards"};
+// one of the others. `direct` is `stewards` with the offices of that back end. `outages` has guards and their
+// rows, while a stripe is out for seconds.
+inline const std::set<std::string> kMixes{
+    "outages",   "all",     "capacity", "datasets", "direct",    "helpers", "leaders", "locks",
+    "mailboxes", "network", "offers",   "raw",      "retention", "servers", "sources", "stewards"};
 void search_swarms(Workers& workers, const SwarmOptions& options);
 void run_swarm(const Trial& trial, Tally& tally);
 

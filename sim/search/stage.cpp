@@ -226,6 +226,35 @@ void Stage::strike_a_server() {
   checker.disturbed_until(faults_until_);
 }
 
+void Stage::note_guard(Process& holder) {
+  if (!std::exchange(outage_is_due_, false) || calm_) return;
+  hold_up(holder, microseconds(400));
+  world.at(world.now() + Duration(world.random(400'000) >> world.random(6)),
+           [this, &holder] { put_a_stripe_out(holder); });
+}
+
+void Stage::put_a_stripe_out(Process& victim) {
+  using namespace std::chrono_literals;
+  if (world.now() < servers_whole_at_) return;
+  ++tally_.faults;
+  constexpr Duration kLongest = 2400ms;
+  const Machine server = world.servers().server(1 + world.random(setting.format.stripes - 1)).machine();
+  servers_whole_at_ = world.now() + kLongest + kLongestElection;
+  for (Client* const peer : peers_) {
+    Process& process = peer->process();
+    if (!process.alive()) continue;
+    world.servers().wires().cut(process.number(), server, kLongest - Duration(world.random(300'000'000)));
+    hold_up(process, kLongest + kLongestElection);
+    if (&process == &victim) continue;
+    start(*peer, [peer, &process] {
+      process.sleep_for(1600ms);
+      peer->lock_briefly();
+    });
+  }
+  const auto stop = [&victim, kills = world.random(2) == 0] { kills ? victim.kill() : victim.pause_for(2s); };
+  world.at(world.now() + Duration(world.random(400'000) >> world.random(8)), stop);
+}
+
 Duration Stage::at_least_round_trips(Duration limit, int count) const {
   return setting.world.servers ? std::max(limit, count * setting.world.servers->round_trip) : limit;
 }

@@ -25,7 +25,8 @@ struct Setting {
   bool retention = false;      // The columns have policies, and there is a dataset with one in place of that.
   bool offices = false;        // Every row that can goes to an office, with no wait for a demand.
   std::uint32_t stewards = 0;  // Processes that are no peers. With none, senders serve.
-  bool patient = false;        // No append has a deadline.
+  bool outages = false;
+  bool patient = false;  // No append has a deadline.
 };
 
 // Slow enough for the library to count as a network.
@@ -69,6 +70,11 @@ class Stage {
   void inject(Process& process, Fault fault);
   // It strikes no peer, so it must end no life. It does nothing while the last such fault lasts.
   void strike_a_server();
+  // Soon after the next grant of a guard, every peer is cut off from one stripe for seconds, each until a
+  // time of its own. That guard's process then stops, and the others want its locks.
+  void plan_an_outage() { outage_is_due_ = true; }
+  void note_guard(Process& holder);
+  Time faults_until() const { return faults_until_; }
 
   // The calm after the faults: every orphan is reclaimed, every peer is served and the data is all there.
   // Gives the report of the first violation, if there was one.
@@ -88,6 +94,7 @@ class Stage {
   SourceBook sources{checker};
 
  private:
+  void put_a_stripe_out(Process& victim);
   Duration at_least_round_trips(Duration limit, int count) const;
   void hold_up(Process& process, Duration length);
   void check_revocation(Seat seat, const detail::Revocation& revocation);
@@ -102,6 +109,7 @@ class Stage {
   std::map<std::pair<Seat, Life>, Time> first_written_;  // To the life's door.
   std::vector<Thread*> threads_;
   Time faults_until_{}, servers_whole_at_{};
+  bool outage_is_due_ = false;
   bool calm_ = false;
 };
 

@@ -112,7 +112,21 @@ Setting draw_direct_setting(Chance& chance, Trial trial, std::uint32_t peers) {
   return setting;
 }
 
+Setting draw_setting_of_outages(Chance& chance, Trial trial, std::uint32_t peers) {
+  trial.scenario = "leaders";
+  Setting setting = draw_base_setting(chance, trial, peers);
+  setting.outages = true;
+  setting.remote = Remote::all;
+  setting.format.stripes = 3;
+  setting.format.dead_after = 200ms;
+  setting.world.servers = {.round_trip = 50us, .sync_time = 20us};
+  setting.plain_domains = one_of(chance, {1U, 2U, 3U});
+  setting.offices = chance.one_in(2);
+  return setting;
+}
+
 Setting draw_setting(Chance& chance, Trial trial, std::uint32_t peers) {
+  if (trial.scenario == "outages") return draw_setting_of_outages(chance, trial, peers);
   if (trial.scenario == "direct") return draw_direct_setting(chance, trial, peers);
   if (trial.scenario != "sources") return draw_base_setting(chance, trial, peers);
   trial.scenario = base_of_sources(trial.seed);
@@ -161,6 +175,13 @@ Script draw_acts(Chance& chance, const Setting& setting, unsigned threads, const
                 &Client::feed_source);
     for (const Act act : {&Client::list_sources, &Client::remove_source})
       acts.insert(acts.end(), one_of<std::size_t>(chance, {0, 1, 1 + others / 16}), act);
+    return acts;
+  }
+  if (mix == "outages") {
+    Script acts{&Client::lock, &Client::lock_briefly, &Client::lock_for_long};
+    for (const Act act :
+         {&Client::lead, &Client::lead_helpers, &Client::lock_several, &Client::append_several})
+      acts.insert(acts.end(), one_of<std::size_t>(chance, {0, 1, 2}), act);
     return acts;
   }
   if (mix == "capacity") {
@@ -224,8 +245,10 @@ class Swarm {
         hiccup_odds_(one_of(chance_, {0U, 0U, 3U, 12U})),
         wavering_odds_(stage_.setting.remote == Remote::even ? one_of(chance_, {0U, 8U, 200U}) : 0),
         server_fault_odds_(stage_.setting.format.dead_after >= 100ms ? 1 + chance_.below(2) : 8),
-        calls_per_fault_(one_of(chance_, {10U, 50U, 250U}) *
-                         (trial.scenario == "locks" || trial.scenario == "network" ? 5 : 1)) {
+        calls_per_fault_(stage_.setting.outages
+                             ? 10
+                             : one_of(chance_, {10U, 50U, 250U}) *
+                                   (trial.scenario == "locks" || trial.scenario == "network" ? 5 : 1)) {
     stage_.world.on_step([this](Process& process, const Step& step) { on_step(process, step); });
     stage_.world.on_mark(
         [this](Process& process, std::string_view branch, std::uint64_t) { on_mark(process, branch); });
@@ -242,6 +265,7 @@ class Swarm {
       stage_.world.run_for(chance_.between(0us, stage_.setting.format.dead_after / 1ms * 250us));
       restart_the_dead();
       if (calls_left_ != before) last_call = stage_.world.now();
+      if (stage_.setting.outages) last_call = std::max(last_call, stage_.faults_until());
       if (stage_.world.now() - last_call > 2s) stage_.checker.fail("no progress: no call has ended for 2 s");
     }
     calls_left_ = 0;
@@ -306,6 +330,7 @@ class Swarm {
 
   void strike(Process& process) {
     aim_ = chance_.one_in(2) ? Aim::at_mark : Aim::nowhere;  // At the recovery.
+    if (stage_.setting.outages && !chance_.one_in(4)) return stage_.plan_an_outage();
     if (stage_.setting.world.servers && chance_.one_in(server_fault_odds_)) return stage_.strike_a_server();
     stage_.inject(process, faults_[chance_.below(faults_.size())]);
   }

@@ -14,7 +14,7 @@ DomainId id_of(const Domain& domain) {
 
 bool has_access(const World& world, const Guard& guard) {
   const detail::Member& member = *Access::holding(guard)->tenure().member;
-  return world.revoked_through(member.seat) < member.life;
+  return !world.is_shut_out(member.seat, member.life, Access::holding(guard)->entry().index);
 }
 
 void Witness::exercise(const Domain& domain, Guard& guard) {

@@ -8,6 +8,7 @@
 
 #include "lock/office/candidate.hpp"
 #include "lock/protocol.hpp"
+#include "lock/reach.hpp"
 #include "platform/gate.hpp"
 
 namespace fablock::detail {
@@ -148,6 +149,7 @@ class LockTable {
   std::map<DomainIndex, Epoch> refusals();
 
   Stake stake_in(std::uint32_t stripe);
+  Reach& reach() { return reach_; }
 
   // Whether that grant, or a later one, is known to have ended. It never waits.
   bool has_released(DomainIndex index, Epoch epoch);
@@ -177,6 +179,7 @@ class LockTable {
 
   Member& member_;
   const Protocol& protocol_;
+  Reach reach_{member_};
   Candidate candidate_{member_};
   const std::unique_ptr<OfficeAsker> office_asker_;
   const std::unique_ptr<FootprintWriter> footprint_;

@@ -66,6 +66,7 @@ class Repair {
   bool pass(Seat seat, Pace* pace);
   bool missed_a_joiner();
   bool revoked(Seat seat, Life life);
+  bool died_narrow(Seat seat, Life life);
   void consider(Seat seat, const Slot& slot);
   bool office_is_in_the_way();
   void note_death(Seat seat, Life life);

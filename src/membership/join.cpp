@@ -24,10 +24,17 @@ bool win_life(Member& member, const std::function<bool(const Door&)>& is_open, c
     door = read_doors(member.fabric, member.layout, std::span(&member.seat, 1)).front();
     return is_open(door);
   };
-  return wins_splitter(
-      member.platform, member.fabric, Layout::seat(member.seat).claim(), finds_door_open, [&] {
-        post_door(member.fabric, member.layout, member.seat, member.life, counted(door.revocations, last));
-      });
+  const auto shut_door = [&] {
+    post_door(member.fabric, member.layout, member.seat, member.life, counted(door.revocations, last));
+  };
+  const SeatLines lines = Layout::seat(member.seat);
+  if (!member.pool.costs().network)
+    return wins_splitter(member.platform, member.fabric, lines.claim(), finds_door_open, shut_door);
+  const auto was_open = [&](const Line& line) {
+    return is_open(decode_door(member.layout, member.seat, line));
+  };
+  return finds_door_open() && wins_splitter_at_once(member.platform, member.fabric, lines.claim(),
+                                                    lines.door(), was_open, shut_door);
 }
 
 // They held nothing, so a crowd's collisions need cost no sweeps. A long gap is a restore's, which may have
@@ -117,6 +124,26 @@ std::unique_ptr<Member> try_seat(const Applicant& applicant, Seat seat, const Va
   return nullptr;
 }
 
+// Takes the first of the seats whose door is as it was. In a crowd most have gone by now, and a look costs
+// far less than attaching.
+std::unique_ptr<Member> try_seats(const Applicant& applicant, Fabric& observer, std::span<const Seat> seats,
+                                  std::span<const Vacancy> vacancies) {
+  constexpr std::size_t kMostInALook = 64;
+  for (std::size_t wanted = 1; !seats.empty();) {
+    const std::vector<Door> doors =
+        read_doors(observer, applicant.layout, seats.first(std::min(wanted, seats.size())));
+    std::size_t gone = 0;
+    while (gone < doors.size() && doors[gone].life != vacancies[seats[gone]].door) ++gone;
+    if (gone < doors.size()) {
+      if (auto member = try_seat(applicant, seats[gone], vacancies[seats[gone]])) return member;
+      ++gone;
+    }
+    seats = seats.subspan(gone);
+    if (applicant.pool.costs().network) wanted = std::min(4 * wanted, kMostInALook);
+  }
+  return nullptr;
+}
+
 std::vector<SeatedLife> taken_seats(std::span<const Vacancy> vacancies) {
   std::vector<SeatedLife> taken;
   for (Seat seat = 0; seat < vacancies.size(); ++seat) {
@@ -171,14 +198,14 @@ std::unique_ptr<Member> take_seat(Applicant applicant, Seat first, const std::fu
   do {
     const std::vector<Vacancy> vacancies = read_vacancies(applicant, *observer);
     applicant.peers_seen = static_cast<std::uint32_t>(std::ranges::count_if(vacancies, &Vacancy::taken));
+    std::vector<Seat> candidates;
     for (std::uint32_t i = 0; i < seats; ++i) {
       const Seat seat = (first + i * stride) % seats;
       const Vacancy& vacancy = vacancies[seat];
       if (!vacancy.life || (vacancy.door == vacancy.life && !vacancy.needs_mending())) continue;
-      // In a crowd most have gone by now, and a look costs far less than attaching.
-      if (read_doors(*observer, applicant.layout, std::span(&seat, 1)).front().life != vacancy.door) continue;
-      if (auto member = try_seat(applicant, seat, vacancy)) return member;
+      candidates.push_back(seat);
     }
+    if (auto member = try_seats(applicant, *observer, candidates, vacancies)) return member;
     const std::vector<Vacancy> afterwards = read_vacancies(applicant, *observer);
     if (!std::ranges::equal(afterwards, vacancies, {}, &Vacancy::life, &Vacancy::life)) continue;
     const std::vector<SeatedLife> taken = taken_seats(afterwards);

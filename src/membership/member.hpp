@@ -85,8 +85,8 @@ class Member {
   Lookout lookout;
   MetFlags met_flags;
   Obstacles obstacles;
-  Rivals rivals;            // Only in a crowd.
-  Engagements engagements;  // Only over a network.
+  Rivals rivals;                                       // Only in a crowd.
+  Engagements engagements{layout.geometry().stripes};  // Only over a network.
   OfficeSpaces office_spaces{layout};
   OfficeDrain* office_drain = nullptr;  // That of its LockTable, while it has one.
   Roster roster;

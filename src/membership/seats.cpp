@@ -41,12 +41,7 @@ auto read_each(Fabric& fabric, const Layout& layout, std::span<const Seat> seats
 enum DoorWord { kUncheckedDoor, kCheckedDoor, kFirstRevocationCount };
 
 Door load_door(Fabric& fabric, const Layout& layout, Seat seat) {
-  const Address address = Layout::seat(seat).door();
-  const Line line = load_line(fabric, address);
-  Door door{static_cast<Life>(line[kUncheckedDoor]), get(line, layout, address, kCheckedDoor)};
-  for (std::size_t word = kFirstRevocationCount; RevocationCount & count : door.revocations)
-    count = std::bit_cast<RevocationCount>(line[word++]);
-  return door;
+  return decode_door(layout, seat, load_line(fabric, Layout::seat(seat).door()));
 }
 
 // The pulse needs no check, since a watcher asks only whether it has changed.
@@ -137,6 +132,14 @@ void post_door(Fabric& fabric, const Layout& layout, Seat seat, Life life,
   for (std::size_t word = kFirstRevocationCount; const RevocationCount count : revocations)
     line[word++] = std::bit_cast<std::uint64_t>(count);
   post_line(fabric, address, line);
+}
+
+Door decode_door(const Layout& layout, Seat seat, const Line& line) {
+  Door door{static_cast<Life>(line[kUncheckedDoor]),
+            get(line, layout, Layout::seat(seat).door(), kCheckedDoor)};
+  for (std::size_t word = kFirstRevocationCount; RevocationCount & count : door.revocations)
+    count = std::bit_cast<RevocationCount>(line[word++]);
+  return door;
 }
 
 std::vector<Door> read_doors(Fabric& fabric, const Layout& layout, std::span<const Seat> seats) {

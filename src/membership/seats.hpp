@@ -25,6 +25,7 @@ struct Door {
 
 void post_door(Fabric& fabric, const Layout& layout, Seat seat, Life life,
                const RevocationCounts& revocations = {});
+Door decode_door(const Layout& layout, Seat seat, const Line& line);
 std::vector<Door> read_doors(Fabric& fabric, const Layout& layout, std::span<const Seat> seats);
 
 inline constexpr std::chrono::seconds kQuietInterval{1};

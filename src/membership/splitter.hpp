@@ -10,4 +10,11 @@ namespace fablock::detail {
 bool wins_splitter(Platform& platform, Fabric& fabric, Address claim,
                    const std::function<bool()>& finds_door_open, const std::function<void()>& post_door);
 
+// The same steps in one round trip, for a contender that has just found the door open. A server takes them
+// together, so the first contender wins, and no seat is left shut with nobody in it. A loser shuts the door
+// again.
+bool wins_splitter_at_once(Platform& platform, Fabric& fabric, Address claim, Address door,
+                           const std::function<bool(const Line&)>& is_open,
+                           const std::function<void()>& post_door);
+
 }  // namespace fablock::detail

@@ -1,5 +1,7 @@
 #include "raw/commit.hpp"
 
+#include <bit>
+
 #include "catalogue/offer_space.hpp"
 #include "catalogue/redo_space.hpp"
 #include "column/commit.hpp"
@@ -83,10 +85,21 @@ class Commit {
       fail(Errc::invalid_argument, "a transaction has at most ", kMaxColumnsPerRow, " guards, not ",
            shares_.size());
     for (const Share& share : shares_) require_same_life(*shares_.front().guard, *share.guard);
-    if (std::ranges::any_of(shares_, &Share::ties)) return;
+    if (std::ranges::any_of(shares_, &Share::ties)) return widen_holds();  // [narrow-under]
     std::vector<std::reference_wrapper<Guard>> guards;
     for (const Share& share : shares_) guards.emplace_back(*share.guard);
     change_ = GuardsChange(guards, OnSilence::give_up);
+  }
+
+  // A transaction that names the guards it is under is bound to no others. If their life has ended, the
+  // commit fails.
+  void widen_holds() const {
+    LifeGuards& life = *holding_of(*shares_.front().guard).tenure().guards;
+    Stripes stripes = 0;
+    for (const Share& share : shares_)
+      stripes |= only_stripe(life.stripe_of(holding_of(*share.guard).entry().index));
+    if (const Stripes narrow = stripes & life.narrow_stripes(); narrow != 0 && !std::has_single_bit(stripes))
+      life.widen(narrow);
   }
 
   // The commit may still be on its way. The guards that it changes are given up behind it, and the others'

@@ -52,10 +52,6 @@ Result<Guards> hand_over(detail::Peer& peer, Result<Guards> locked, Deadline dea
   return locked;
 }
 
-void note_locker(const detail::Peer& peer) {
-  peer.process_guards()->strays.note_own_work(*detail::Caller::current(peer.platform())->worker);
-}
-
 std::shared_ptr<detail::Holding> acquire(OpenDomain& domain, Time deadline, bool waits) {
   if (waits) detail::require_not_pinned(domain.peer(), domain.entry());
   return domain.acquire(deadline);
@@ -109,6 +105,29 @@ detail::Stripes stripes_of(std::span<const Domain> domains) {
   return stripes;
 }
 
+// Lives for as long as a program's own lock call, and chooses whether its holds begin narrow: see
+// lock/reach.hpp.
+class Locker {
+ public:
+  explicit Locker(std::span<const Domain> domains) {
+    const detail::Peer& peer = Access::open(domains.front())->peer();
+    detail::Platform& platform = peer.platform();
+    detail::ProcessGuards& process = *peer.process_guards();
+    process.strays.note_own_work(*detail::Caller::current(platform)->worker);
+    if (peer.layout().geometry().stripes == 1 || !peer.pool().costs().network || peer.forked()) return;
+    const std::shared_ptr<detail::Tenure> tenure = process.any_open() ? peer.present_tenure() : nullptr;
+    // Guards on several stripes bind each other's writes, which must not fail for one stripe's later outage.
+    if (!std::has_single_bit(stripes_of(domains) | (tenure ? tenure->guards->stripes_of_guards() : 0))) {
+      if (tenure) tenure->locks.reach().try_to_widen(tenure->guards->stripes_of_narrow_guards());
+    } else if (!process.expects_bound_changes(platform.now())) {
+      narrow_.emplace(platform);
+    }
+  }
+
+ private:
+  std::optional<detail::MayBeNarrow> narrow_;
+};
+
 }  // namespace
 
 Time detail::no_deadline() {
@@ -125,7 +144,7 @@ Result<Guard> Access::lock_for_call(const Domain& domain, Deadline deadline) {
 }
 
 Result<Guard> Domain::lock(Deadline deadline) const {
-  note_locker(open_->peer());
+  const Locker locker({this, 1});
   return hand_over(open_->peer(), lock_by(*open_, deadline, Errc::timeout), deadline);
 }
 
@@ -135,14 +154,14 @@ Result<Guard> Domain::lock(std::stop_token stop, Deadline deadline) const {
 }
 
 Result<Guard> Domain::try_lock() const {
-  note_locker(open_->peer());
+  const Locker locker({this, 1});
   const detail::Trying trying(open_->peer().platform());
   return hand_over(open_->peer(), lock_by(*open_, detail::Duration(), Errc::busy), detail::Duration());
 }
 
 Result<std::vector<Guard>> lock_all(std::span<const Domain> domains, Deadline deadline) {
   if (domains.empty()) return std::vector<Guard>();
-  note_locker(Access::open(domains.front())->peer());
+  const Locker locker(domains);
   return hand_over(Access::open(domains.front())->peer(), Access::lock_all_for_call(domains, deadline),
                    deadline);
 }

@@ -13,8 +13,11 @@ constexpr const char* kOptOut =
 
 constexpr const char* kStillUnlocking = "a guard that the change is bound to is still being unlocked";
 
+constexpr std::uint32_t kManyChanges = 64;
+
 struct Scopes {
   std::shared_ptr<const EarlierGuardsScope::Link> innermost;
+  std::uint32_t changes = 0;
 };
 
 auto& innermost_scope(Platform& platform) { return platform.locals().get<Scopes>().innermost; }
@@ -74,7 +77,11 @@ void note_work_with_no_guard(const Peer& peer) {
 
 Fence Fence::of_process(const Peer& peer) {
   ProcessGuards& process = *peer.process_guards();
-  const EarlierGuardsScope::Link* scope = innermost_scope(peer.platform()).get();
+  Scopes& scopes = peer.platform().locals().get<Scopes>();
+  const EarlierGuardsScope::Link* scope = scopes.innermost.get();
+  const bool is_one_of_many = ++scopes.changes % kManyChanges == 0;
+  if ((is_one_of_many || process.any_open()) && peer.layout().geometry().stripes > 1)
+    process.expect_bound_changes(peer.platform().now());
   if (!process.any_open()) {
     note_work_with_no_guard(peer);
     if (scope == nullptr && !process.strays.any()) return {};
@@ -122,7 +129,7 @@ Fence Fence::of_process(const Peer& peer) {
 Fence Fence::of_guard(const GuardId& guard, std::stop_token unlocking) {
   Fence fence;
   fence.bonds_ = std::make_shared<const Bonds>(
-      Bonds{.all = {{.life = guard.life, .kind = Kind::tie, .domain = guard.domain}},
+      Bonds{.all = {{.life = guard.life, .kind = Kind::tie, .domain = guard.domain, .index = guard.index}},
             .unlocking = std::move(unlocking)});
   return fence;
 }
@@ -134,6 +141,12 @@ std::optional<std::string> Fence::Bond::binding_domain() const {
 std::optional<std::string> Fence::Bond::lost_domain() const {
   if (kind == Kind::lost_guard) return domain;
   return kind == Kind::open_guards ? life->lost_since(mark) : std::nullopt;
+}
+
+// A tied change may outlast its guard, and the hold then waits for it.
+Stripes Fence::Bond::narrow_stripes() const {
+  if (kind == Kind::tie) return life->narrow_stripes() & only_stripe(life->stripe_of(index));  // [narrow-tie]
+  return kind == Kind::open_guards ? life->stripes_of_narrow_guards() : 0;
 }
 
 Error Fence::Bond::refusal(const std::string& name, const char* fate) const {
@@ -158,6 +171,10 @@ bool Fence::own_bond_besides(LifeId life) const {
 bool Fence::has_lost_guard() const {
   return bonds_->strayed_from ||
          std::ranges::any_of(bonds_->all, [](const Bond& bond) { return bond.lost_domain().has_value(); });
+}
+
+bool Fence::has_narrow_guard() const {
+  return std::ranges::any_of(bonds_->all, [](const Bond& bond) { return bond.narrow_stripes() != 0; });
 }
 
 GuardNumber Fence::mark() const {
@@ -224,7 +241,13 @@ void Fence::confirm(const Member& member, DomainIndex held, Answers& answers) co
   require_life(life_id(member));
   if (!needs_confirming()) return;
   for (const Bond& bond : bonds_->all) {
+    const Stripes narrow = bond.narrow_stripes();
     if (const std::optional<std::string> lost = bond.lost_domain()) throw bond.refusal(*lost, "lost");
+    if (narrow != 0 && bond.binding_domain()) {
+      bond.life->process->expect_bound_changes(member.platform.now());
+      const bool is_wide = bond.life->widen(narrow);  // [widen]
+      if (const auto domain = is_wide ? std::nullopt : bond.binding_domain()) throw bond.refusal(*domain);
+    }
     if (bond.own) continue;
     auto answer = std::ranges::find(answers, bond.life.get(), &Answers::value_type::first);
     if (answer != answers.end() && answer->second) continue;

@@ -17,6 +17,8 @@
 // F5  Over a network an unlock can fail though its release lands. So it first waits for the bound changes
 //     that are on their way, and no other sets out until the unlock has its outcome.
 // F6  A lost guard that has been dropped still refuses the threads that may work for it: see strays.hpp.
+// F7  A change that is bound to a narrow hold is confirmed, which first makes that hold wide: see
+// lock/reach.hpp.
 //
 // journal/fences.md has the argument.
 #pragma once
@@ -46,8 +48,11 @@ class Fence {
   void keep_to(LifeId life) { only_in_ = life; }
 
   bool has_guards() const { return bonds_ != nullptr; }
-  // Whether it needs confirm(), for a guard of another Table or a lost one. Once true, it stays so.
-  bool needs_confirming() const { return bonds_ && (bonds_->other_tables || has_lost_guard()); }
+  // Whether it needs confirm(), for a guard of another Table or a lost one, which stays so, or for a narrow
+  // one.
+  bool needs_confirming() const {
+    return bonds_ && (bonds_->other_tables || has_narrow_guard() || has_lost_guard());
+  }
   bool is_cancelled() const { return bonds_ && bonds_->unlocking.stop_requested(); }
   // Whether a steward may commit it.
   bool may_be_sent() const { return !needs_confirming() && !is_cancelled(); }
@@ -82,8 +87,8 @@ class Fence {
   void leave_unattended();
   // Fails with refusal() if this process knows that the change cannot land in that life.
   void require_life(LifeId life) const;
-  // The same, but for F2 and F4 too, for which that domain must be held. It fails with Errc::unavailable if
-  // another table's life cannot be asked. Its Errc::revoked is no news of the member's own life, so keep
+  // The same, but for F2, F4 and F7 too, for which that domain must be held. It fails with Errc::unavailable
+  // if another table's life cannot be asked. Its Errc::revoked is no news of the member's own life, so keep
   // it from Peer::report().
   void confirm(const Member& member, DomainIndex held, Answers& answers) const;
   void confirm(const Member& member, DomainIndex held) const;
@@ -115,6 +120,7 @@ class Fence {
     // Of a guard that still binds the change, if any does.
     std::optional<std::string> binding_domain() const;
     std::optional<std::string> lost_domain() const;
+    Stripes narrow_stripes() const;
     Error refusal(const std::string& name, const char* fate = "revoked") const;
 
     std::shared_ptr<LifeGuards> life;
@@ -123,6 +129,7 @@ class Fence {
     Kind kind = Kind::open_guards;
     GuardNumber mark = 0;
     std::string domain{};
+    DomainIndex index = 0;  // Of a tie's guard.
   };
   struct Bonds {
     std::vector<Bond> all;
@@ -134,6 +141,7 @@ class Fence {
 
   bool own_bond_besides(LifeId life) const;
   bool has_lost_guard() const;
+  bool has_narrow_guard() const;
   bool any_unlocking() const;
   LifeGuards* find_lender() const;
 

@@ -17,7 +17,8 @@ void GuardsChange::begin(const Guard& first, std::size_t guards, OnSilence on_si
   const bool may_be_refused = life.any_lost() || life.process->has_several_lives() ||
                               life.process->strays.any() ||
                               EarlierGuardsScope::any(holding.peer().platform());
-  if (!(may_meet_an_unlock || may_be_refused) || holding.peer().forked()) return;
+  const bool may_span_stripes = guards > 1 && life.stripes_of_narrow_guards() != 0;  // [narrow-guards]
+  if (!(may_meet_an_unlock || may_be_refused || may_span_stripes) || holding.peer().forked()) return;
   const Fence fence = Fence::of_process(holding.peer());
   const auto confirm = [&] {
     if (!may_meet_an_unlock) return fence.confirm(*holding.tenure().member, holding.entry().index);

@@ -39,7 +39,9 @@ LifeGuards::LifeGuards(const Peer& owner, const std::shared_ptr<Tenure>& tenure)
       over_network(owner.pool().costs().network),
       platform_(owner.platform()),
       maker_(owner.platform()),
-      tenure_(tenure) {}
+      tenure_(tenure),
+      narrow_(tenure->locks.reach().narrow),
+      open_on_(owner.layout().geometry().stripes) {}
 
 std::shared_ptr<LifeGuards> LifeGuards::make(const Peer& peer, const std::shared_ptr<Tenure>& tenure) {
   std::shared_ptr<LifeGuards> made = Maker(peer.platform()).own(new LifeGuards(peer, tenure));
@@ -74,6 +76,7 @@ OpenGuardPointer LifeGuards::open(const DomainEntry& entry, const Caller::Pointe
   guard.unlocked = false;
   guard.place = shard.spare.begin();
   shard.open.splice(shard.open.end(), shard.spare, guard.place);
+  if (over_network) ++open_on_[stripe_of(entry.index)];
   ++open_;
   ++held_;
   ++process->open_;
@@ -115,6 +118,9 @@ void LifeGuards::unlist(OpenGuard& guard) {
   --open_;
   // Left in its shard, one that cannot be listed never counts as unlocked.
   const bool stays = !guard.unlocked && !list_as_lost(guard, next_number_++);
+  // Only now, so that a change which looks for narrow guards and then for lost ones finds it as one of the
+  // two.
+  if (over_network && !stays) --open_on_[stripe_of(guard.id.index)];
   if (std::exchange(guard.unlocking, false)) --unlocking_;
   guard.id.life.reset();
   if (!stays) shard.spare.splice(shard.spare.begin(), shard.open, guard.place);
@@ -203,12 +209,28 @@ std::optional<std::string> LifeGuards::lost_since(GuardNumber mark) {
 
 // A revocation is complete on every stripe before any domain is reclaimed, so one stripe's word is enough.
 bool LifeGuards::has_access(DomainIndex domain) {
+  return ask([domain](Tenure& tenure) { ask_for_access(*tenure.member, domain); });
+}
+
+Stripes LifeGuards::stripes_of_guards() const {
+  Stripes stripes = 0;
+  for (std::uint32_t stripe = 0; stripe < open_on_.size(); ++stripe) {
+    if (open_on_[stripe] != 0) stripes |= only_stripe(stripe);
+  }
+  return stripes;
+}
+
+bool LifeGuards::widen(Stripes stripes) {
+  return ask([stripes](Tenure& tenure) { tenure.locks.reach().widen(stripes); });
+}
+
+bool LifeGuards::ask(const std::function<void(Tenure&)>& question) {
   const std::shared_ptr<Tenure> tenure = tenure_.lock();
   if (!tenure || ended_) return false;
   Member& member = *tenure->member;
   const Result<> asked = attempt([&] {
     const SilenceLimit bounded(member.platform, member.fabric, member.platform.now() + kLongestSilence);
-    ask_for_access(member, domain);
+    question(*tenure);
   });
   if (asked.is(Errc::revoked)) return note_end(), false;
   if (asked.is(Errc::timeout)) fail(Errc::unavailable, asked.error().what());

@@ -98,6 +98,17 @@ class LifeGuards : public std::enable_shared_from_this<LifeGuards> {
   void note_end() { ended_ = true; }
   // Asks the fabric, on that domain's stripe. Fails with Errc::unavailable if the server stays silent.
   bool has_access(DomainIndex domain);
+  // Over a network, those of its open guards.
+  Stripes stripes_of_guards() const;
+  // The stripes on which its holds may be narrow, and those of them that have open guards: see
+  // lock/reach.hpp.
+  Stripes narrow_stripes() const { return *narrow_; }
+  Stripes stripes_of_narrow_guards() const {
+    return narrow_stripes() != 0 ? narrow_stripes() & stripes_of_guards() : 0;
+  }
+  std::uint32_t stripe_of(DomainIndex domain) const { return domain % open_on_.size(); }
+  // Makes its holds there wide. False if the life has ended, and it fails as has_access() does.
+  bool widen(Stripes stripes);
 
   // False for a peer of a copy of the region, which has the same id.
   bool shares_memory_with(const Peer& other);
@@ -125,6 +136,7 @@ class LifeGuards : public std::enable_shared_from_this<LifeGuards> {
   };
 
   LifeGuards(const Peer& owner, const std::shared_ptr<Tenure>& tenure);
+  bool ask(const std::function<void(Tenure&)>& question);
   void unlist(OpenGuard& guard);
   bool list_as_lost(const OpenGuard& guard, GuardNumber last_mark) noexcept;
   Shard& shard_of(DomainIndex index) { return shards_[index % shards_.size()]; }
@@ -132,6 +144,8 @@ class LifeGuards : public std::enable_shared_from_this<LifeGuards> {
   Platform& platform_;
   const Maker maker_;
   const std::weak_ptr<Tenure> tenure_;
+  const std::shared_ptr<const std::atomic<Stripes>> narrow_;
+  std::vector<std::atomic<std::uint32_t>> open_on_;  // For each stripe. It counts only over a network.
   std::atomic<std::size_t> open_{0};
   std::atomic<std::size_t> held_{0};
   std::atomic<std::size_t> unlocking_{0};
@@ -159,6 +173,11 @@ class ProcessGuards {
   // Those that have guards open, from the oldest.
   std::vector<std::shared_ptr<LifeGuards>> lives_with_guards();
 
+  // A process that makes many changes, or has bound one to a guard, will soon bind another. So its new holds
+  // are wide from the start, which spares that change a wait.
+  void expect_bound_changes(Time now) { bound_changes_until_ = now + std::chrono::seconds(1); }
+  bool expects_bound_changes(Time now) const { return now < bound_changes_until_.load(); }
+
   Strays strays;
 
  private:
@@ -166,6 +185,7 @@ class ProcessGuards {
 
   std::atomic<std::size_t> open_{0};
   std::atomic<std::size_t> life_count_{0};
+  std::atomic<Time> bound_changes_until_{Time::min()};
   std::mutex dropping_;  // Of lost guards.
   std::mutex mutex_;
   std::vector<LifeGuards*> lives_;

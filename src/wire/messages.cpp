@@ -15,7 +15,7 @@ Ended Ended::from(const Revocation& revocation) {
 
 Revocation Ended::revocation() const {
   if (life == 0) return {};
-  return {life, by == kByNobody ? kNoSeat : by, static_cast<Cause>(cause)};
+  return {life, by == kByNobody ? kNoSeat : by, static_cast<Cause>(cause & ~kIncomplete)};
 }
 
 Redirect Redirect::from(Reader rest) {

@@ -147,10 +147,15 @@ struct Ended {
   std::uint16_t by = 0;
   std::uint16_t cause = 0;
 
+  // Beside the cause, on stripe 0: the life may still write to a stripe that is out.
+  static constexpr std::uint16_t kIncomplete = 1U << 15;
+
   static Ended from(const Revocation& revocation);
   static Ended telling(FirstUse stage) { return {.cause = static_cast<std::uint16_t>(stage)}; }
   Revocation revocation() const;
+  bool is_complete() const { return (cause & kIncomplete) == 0; }
   bool supersedes(const Ended& other) const {
+    if (life != 0 && life == other.life) return is_complete() && !other.is_complete();
     return life > other.life || (other.life == 0 && cause > other.cause);
   }
 };

@@ -13,7 +13,6 @@ from scene import eventually
 from servers import Server, url_of
 
 
-@known_bug
 def test_dead_holder_waits_for_stripe(scene):
     """A dead holder's domain on a healthy stripe is reclaimed while another stripe is out."""
     servers = serve_stripes(scene)
@@ -23,6 +22,18 @@ def test_dead_holder_waits_for_stripe(scene):
     servers[1].process.end()
     holder.holding("healthy").process.end()
     promised_outcome(survivor.try_turn("healthy"), bug="Timeout")
+
+
+@known_bug
+def test_dead_holder_waits_for_stripe_zero(scene):
+    """The same, while the stripe that is out is the first."""
+    servers = serve_stripes(scene)
+    survivor, holder = Peer(scene, url_of(*servers)), Peer(scene, url_of(*servers))
+    survivor.run("healthy = table.domain('healthy'); healthy.lock().unlock()")
+    holder.holding("healthy")
+    servers[0].process.end()
+    holder.process.end()
+    promised_outcome(survivor.attempt("healthy.lock(3).unlock()"), bug="Timeout")
 
 
 def test_loss_notice_misses_stripe(scene):

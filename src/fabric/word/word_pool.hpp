@@ -3,7 +3,8 @@
 // A revocation goes to stripe 0 only after every other stripe has applied it. So stripe 0 alone knows which
 // are complete, and reading them costs one round trip whatever the other servers are doing. A revoker may
 // stop halfway, so each peer asks the other stripes about its own seat now and then, and finishes what it
-// finds. The revocation of an office's seat goes to that office's stripe alone.
+// finds. While a stripe is out, stripe 0 hears early too, and that revocation is marked as incomplete until
+// the last stripe has agreed. The revocation of an office's seat goes to that office's stripe alone.
 #pragma once
 
 #include <list>
@@ -74,6 +75,7 @@ class WordPool : public Pool {
   struct Revoking {
     Life life = 0;
     std::vector<RequestTicket> asked;  // For each stripe. Stripe 0's is null until the others have answered.
+    bool told_early = false;
   };
 
   struct Inquiry {
@@ -106,6 +108,8 @@ class WordPool : public Pool {
   void end_office_lives(std::uint32_t stripe, Cause cause);
   void await_revocation(Seat seat, Duration wait);
   bool start_revoking(Seat seat, const Revocation& revocation);
+  void tell_home_early(Seat seat, const Revocation& revocation);
+  std::vector<Ended> read_ends(std::uint32_t stripe, Seat first, std::size_t count);
   void continue_revoking(Seat seat, const Revocation& revocation);
   void ask_routine_questions(Seat seat);
   Revocation inquire(Seat seat, Duration pause, bool& has_queued);
