@@ -24,7 +24,8 @@ class LargeRegion:
         self.folder = pathlib.Path(self.region.path).parent
         self.served = served
         if served:
-            self.region.name = self.serve(self.region.path, "--memory", "--no-steward")
+            self.region.name = self.serve(self.region.path, "--memory", "--no-steward",
+                                          "--metrics", "127.0.0.1:0")
         self.rows = {f"c{each}": [f"c{each}/{row}" for row in range(1 + each % 7)] for each in range(COLUMNS)}
         self.datasets = {f"d{each}": 1 + each for each in range(DATASETS)}
         self.holders = {f"h{peer}.{each}": f"host{peer}" for peer in range(PEERS) for each in range(2)}

@@ -107,8 +107,8 @@ def dropping(large):
     large.firsts[LAST] = large.positions(large.rows[LAST][:10_000])
     large.rows[LAST] = large.rows[LAST][10_000:]
     large.run("truncate", LAST, "--before", large.firsts[LAST], "--wait", 60)
-    assert large.report("keep", LAST, "--bytes", "1G", "--wait", 60)["exceeds_size"]
-    assert large.report("keep", LAST, "--no-bytes")["limits"]["bytes"] is None
+    assert large.report("keep", LAST, "--bytes", "1G", "--age", "30d", "--wait", 60)["exceeds_size"]
+    assert large.report("keep", LAST, "--no-bytes", "--no-age")["limits"]["bytes"] is None
     large.run("rm", "c4097", "--wait", 60)
     del large.rows["c4097"], large.sizes["c4097"]
     large.run("rm", LAST_HELD, "--wait", 0.1, status=EX_TEMPFAIL)
