@@ -24,6 +24,12 @@ With several stripes a batch now has up to 4,096 names, since their servers writ
 
 On one crowded machine, 8 peers started and opened about 48,000 columns each with 1.5 s of processor time in all, and the three servers used 1.5 s for that and for idling.
 
+| On 44 machines | Before | After | Target |
+|---|---|---|---|
+| Creating 65,536 columns | 33 to 47 s | 15.9 s | 8 s, missed |
+| The same with limits | 137 s | 18.0 s | 8 s, missed |
+| Starting 256 peers, which open them all | 34 to 48 s | 14.5 s, of which 8.3 to open | 8 s, missed |
+
 ## Three rules that came with it
 
 **The bell rings before the columns exist.** A ring after the creation could be lost with its creator, and rows would then never expire. So it rings while the root says that a change is under way, and the timekeeper repeats a search that began at such a time.
@@ -41,7 +47,9 @@ A creation still sends a slot for each seat: 1.1 GB for 256 peers and 65,536 col
 | A blank slot counts as idle | A mirror's file may later be used by path, where zeros must read as damage. And a first lock would need a new page, which a full disk refuses by ending the life. It needs the regions that are for servers only, which come with growth |
 | The server makes the slots, from a short request | It keeps both promises, but servers would have to know the lock's lines, and old mirrors do not |
 
-Each opener reads 192 bytes for each entry from stripe 0, which is 3.2 GB for 256 peers. A third of that is the lists of free space. Skipping them needs a read for each entry, which by calculation costs the server what it saves.
+Every opener reads the entries from stripe 0. In the run above that was 3.2 GB, and its link seemed to be the limit. Since then the scan leaves out each entry's third line, which saves a third of the bytes. It takes a read for each entry, so an opening of 65,536 costs the server 37 ms of processor time, where it cost 31. That trade has not been timed on the machines. A larger gain needs the peers of one host to share one scan.
+
+Single creations queue for the catalogue's lock. A hold is about three commits, three reads and a handover, so by calculation a loaded region makes 3 to 10 a second. The mixed load asks for 20, and its median creation waited 15 s. The cure is for the holder to create for all who wait. We did not build it: the request of a caller that has died or timed out could then take effect after its revocation, which narrows a promise.
 
 Changing the limits of columns that exist still takes one `keep` after another. That call answers to the guards of the calling thread, so it cannot move to a task.
 

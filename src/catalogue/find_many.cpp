@@ -9,19 +9,24 @@ namespace {
 
 // Fewer names than this are found in their chains in a few round trips.
 constexpr std::size_t kFewestNames = 256;
-// The scattered reads of one name's chain cost a server and a client as much as this many entries in a range.
+// The scattered reads of one name's chain cost a server and a client as much as this many entries in order.
 constexpr std::size_t kEntriesWorthAName = 16;
 constexpr DomainIndex kEntriesPerRead = 1024;
 
-using EntryLines = std::array<Line, Layout::kEntryLines>;
+// The state and the name. Every opener asks one server, whose link is the limit, so the third line is left
+// out.
+using EntryLines = std::array<Line, 2>;
 
 // Says whether no change of the catalogue was under way at any time during the read.
 bool read_entries(Fabric& fabric, const Layout& layout, DomainIndex first, std::span<EntryLines> into) {
   std::array<Line, 2> roots{};
   const Copy before{kRootLine, std::as_writable_bytes(std::span(roots.front()))};
-  const Copy entries{layout.entry(first), std::as_writable_bytes(into)};
+  std::vector<Copy> entries;
+  entries.reserve(into.size());
+  for (EntryLines& lines : into)
+    entries.push_back({state_line(layout, first++), std::as_writable_bytes(std::span(lines))});
   const Copy after{kRootLine, std::as_writable_bytes(std::span(roots.back()))};
-  fabric.read_in_order(std::array{Copies(&before, 1), Copies(&entries, 1), Copies(&after, 1)});
+  fabric.read_in_order(std::array{Copies(&before, 1), Copies(entries), Copies(&after, 1)});
   const Result<Root> root = attempt([&] { return decode_root(layout, roots.front()); });
   return root && !root->changing() && roots.front() == roots.back();
 }
