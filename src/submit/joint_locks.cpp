@@ -5,12 +5,15 @@
 #include "lock/waits.hpp"
 #include "platform/memory.hpp"
 #include "platform/signal.hpp"
+#include "steward/round.hpp"
 
 namespace fablock::detail {
 namespace {
 
 // A free lock takes fewer, even if it has to come from a steward.
 constexpr int kAccessesOfPatience = 32;
+// Out of order it waits so many times as long, unless it sees that the holder wants one of its columns.
+constexpr int kPatiencesForAQueue = 16;
 
 Duration first_patience(const Pool& pool) {
   return std::max(Interruption::kPeriod, kAccessesOfPatience * pool.costs().access);
@@ -26,6 +29,8 @@ void ask_offices(LockTable& table, std::span<const DomainIndex> columns) {
   const UnlessSilent briefly(member.platform, member.fabric);
   std::ignore = attempt([&] { table.ask_for(columns); });
 }
+
+Error new_life() { return {Errc::timeout, "this peer began a new life while it took the locks"}; }
 
 // While it lives, a second task keeps asking a question, and interrupts the caller once the answer is yes.
 // The caller cannot read the region from inside its own wait.
@@ -60,7 +65,58 @@ JointLocks::JointLocks(std::vector<Domain> domains)
 }
 
 Result<std::vector<Guard>> JointLocks::take(const Lock& lock, LockTable& table) {
+  if (!std::exchange(has_begun_, true)) {
+    const auto places = attempt_in_memory([&] { return busiest_last(table.member()); });
+    if (places && !places->empty()) return take_one_by_one(*places, lock, table);
+  }
   return obstacle_ ? take_obstacle_first(*obstacle_, lock, table) : take_in_order(lock, table);
+}
+
+// It goes by the rows that each column has had, in powers of two, so that tasks seldom disagree.
+std::vector<std::size_t> JointLocks::busiest_last(Member& member) const {
+  if (!member.pool.costs().network || member.roster.live_count() < kCrowd) return {};
+  const ScopedDeadline bounded(member.fabric, peer_.platform().now() + patience_);
+  for (const DomainIndex index : order_) request_line(member.fabric, member.layout.domain(index).record());
+  member.fabric.fence();
+  std::vector<std::tuple<int, DomainIndex, std::size_t>> ranked;
+  bool has_a_steward = false;
+  for (const Domain& domain : domains_) {
+    const DomainEntry& entry = Access::open(domain)->entry();
+    Cell cell(member.layout.domain(entry.index).record(), member.layout.salt());
+    const auto record = unpack<Record>(cell.load(member.fabric));
+    has_a_steward |= record.delegated() || record.owes_office();
+    const Position tail = std::max(tail_of(record.cargo), entry.origin);
+    ranked.emplace_back(std::bit_width(entry.framing.bytes(tail - entry.origin)), entry.index, ranked.size());
+  }
+  std::ranges::sort(ranked);
+  const auto index = [](const auto& column) { return std::get<1>(column); };
+  if (!has_a_steward || std::ranges::is_sorted(ranked, {}, index)) return {};
+  std::vector<std::size_t> places;
+  places.reserve(ranked.size());
+  for (const auto& column : ranked) places.push_back(std::get<2>(column));
+  return places;
+}
+
+Result<std::vector<Guard>> JointLocks::take_one_by_one(std::span<const std::size_t> places, const Lock& lock,
+                                                       LockTable& table) {
+  std::vector<Guard> guards(domains_.size());
+  std::vector<DomainIndex> held;
+  ask_offices(table, order_);
+  for (const std::size_t place : places) {
+    const DomainIndex wanted = index_of(domains_[place]);
+    const Time since = peer_.platform().now();
+    const SideWatch watch(peer_.platform(), patience_, [&, held] {
+      return peer_.platform().now() >= since + patience_ && holder_wants(table, wanted, held);
+    });
+    Result<std::vector<Guard>> taken = lock({&domains_[place], 1}, kPatiencesForAQueue * patience_, nullptr);
+    if (taken.is(Errc::cancelled) && watch.has_seen()) return Error(Errc::timeout, taken.error().what());
+    if (!taken) return taken;
+    guards[place] = std::move(taken->front());
+    if (&Access::holding(guards[place])->tenure() != &Access::holding(guards[places.front()])->tenure())
+      return new_life();
+    held.push_back(wanted);
+  }
+  return guards;
 }
 
 Result<std::vector<Guard>> JointLocks::take_in_order(const Lock& lock, LockTable& table) {
@@ -96,13 +152,18 @@ Duration JointLocks::time_in_queue(Progress& progress) const {
   return progress.taken == 0 || progress.taken == order_.size() ? Duration{} : now - progress.since;
 }
 
-// The columns are given by their ranks. If the region cannot say, the task goes by its patience.
+// The columns are given by their ranks.
 bool JointLocks::is_in_a_circle(LockTable& table, std::size_t wanted, std::size_t first_held,
                                 std::size_t count) const {
+  return holder_wants(table, order_[wanted], std::span(order_).subspan(first_held, count));
+}
+
+// If the region cannot say, the task goes by its patience.
+bool JointLocks::holder_wants(LockTable& table, DomainIndex wanted, std::span<const DomainIndex> held) const {
   const Result<bool> waits = attempt_in_memory([&] {
     const ScopedDeadline bounded(table.member().fabric,
                                  peer_.platform().now() + first_patience(peer_.pool()));
-    return holder_waits_for(table, order_[wanted], std::span(order_).subspan(first_held, count));
+    return holder_waits_for(table, wanted, held);
   });
   return waits && *waits;
 }
@@ -129,7 +190,7 @@ Result<std::vector<Guard>> JointLocks::take_obstacle_first(Obstacle obstacle, co
     turns_[obstacle.rank] = std::min(2 * (granted_at - obstacle.met_at), most_patience_);
   if (!guards) return guards;
   if (&Access::holding(guards->front())->tenure() != &Access::holding(first->front())->tenure())
-    return Error(Errc::timeout, "this peer began a new life while it took the locks");
+    return new_life();
   guards->insert(guards->begin() + place, std::move(first->front()));
   return guards;
 }

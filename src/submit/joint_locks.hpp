@@ -1,6 +1,9 @@
 // How the task of a row for several columns gets their locks. No caller waits for that task, so none can keep
 // to the order of locks with it: a peer that holds a later column may well want an earlier one. So the task
 // does not wait long for one column while it holds another, until it has seen a peer do just that.
+//
+// Each column that a steward holds takes several round trips to borrow, and a busy one must not be kept for
+// all of those. So in a crowd the task first tries another order, with the busiest last.
 #pragma once
 
 #include <functional>
@@ -35,10 +38,15 @@ class JointLocks {
     Time met_at, gave_way_at;
   };
 
+  // Places in `domains_`. It is empty if the usual order will do.
+  std::vector<std::size_t> busiest_last(Member& member) const;
+  Result<std::vector<Guard>> take_one_by_one(std::span<const std::size_t> places, const Lock& lock,
+                                             LockTable& table);
   Result<std::vector<Guard>> take_in_order(const Lock& lock, LockTable& table);
   Result<std::vector<Guard>> take_obstacle_first(Obstacle obstacle, const Lock& lock, LockTable& table);
   Result<std::vector<Guard>> wait_in_order(const Lock& lock, LockTable& table, Progress& progress);
   Duration time_in_queue(Progress& progress) const;
+  bool holder_wants(LockTable& table, DomainIndex wanted, std::span<const DomainIndex> held) const;
   bool is_in_a_circle(LockTable& table, std::size_t wanted, std::size_t first_held, std::size_t count) const;
 
   const std::vector<Domain> domains_;
@@ -50,6 +58,7 @@ class JointLocks {
   // For each column that others wait for while they hold an earlier one, how long its queue may take. Taking
   // it first would only stop them, so the task waits its turn as they do.
   std::map<std::size_t, Duration> turns_;
+  bool has_begun_ = false;
   bool has_tried_ = false;  // Whether the task has taken an obstacle first before.
 };
 
