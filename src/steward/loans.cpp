@@ -40,6 +40,10 @@ bool Loans::is_worth_waiting(const Loan& loan, Time now) const {
          now < std::min(loan.moved_at + patience_, loan.out_since + kHoldsToWaitFor * patience_);
 }
 
+bool Loans::awaits_senders() const {
+  return std::ranges::any_of(loans_, [](const auto& entry) { return entry.second.unserved.any(); });
+}
+
 Loans::Step Loans::next_step(Loan& loan, Time now, bool may_lend) {
   loan.unserved &= ~std::exchange(loan.served, {});
   const bool is_out = loan.out_since != kNever;

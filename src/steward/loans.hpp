@@ -41,6 +41,9 @@ class Loans {
   // which that very locker may be holding.
   bool holds_up_a_locker(Seat sender) const { return in_the_way_[sender]; }
 
+  // Whether some sender is about to come back with a run that has bounced.
+  bool awaits_senders() const;
+
   enum class Step : std::uint8_t { none, take, lend, forget };
   // It comes between two passes, and says what to do about each column.
   void review(Time now, bool may_lend, const std::function<void(DomainIndex, Step)>& act);

@@ -1,6 +1,7 @@
 #include "submit/joint_locks.hpp"
 
 #include <algorithm>
+#include <numeric>
 
 #include "lock/waits.hpp"
 #include "platform/memory.hpp"
@@ -14,6 +15,7 @@ namespace {
 constexpr int kAccessesOfPatience = 32;
 // Out of order it waits so many times as long, unless it sees that the holder wants one of its columns.
 constexpr int kPatiencesForAQueue = 16;
+constexpr double kClearlyMore = 1.3;
 
 Duration first_patience(const Pool& pool) {
   return std::max(Interruption::kPeriod, kAccessesOfPatience * pool.costs().access);
@@ -65,6 +67,7 @@ JointLocks::JointLocks(std::vector<Domain> domains)
 }
 
 Result<std::vector<Guard>> JointLocks::take(const Lock& lock, LockTable& table) {
+  if (!obstacle_) ask_offices(table, order_);
   if (!std::exchange(has_begun_, true)) {
     const auto places = attempt_in_memory([&] { return busiest_last(table.member()); });
     if (places && !places->empty()) return take_one_by_one(*places, lock, table);
@@ -72,28 +75,29 @@ Result<std::vector<Guard>> JointLocks::take(const Lock& lock, LockTable& table) 
   return obstacle_ ? take_obstacle_first(*obstacle_, lock, table) : take_in_order(lock, table);
 }
 
-// It goes by the rows that each column has had, in powers of two, so that tasks seldom disagree.
+// It goes by the bytes that each column has had. Only one that clearly has the most is moved to the end, and
+// so on with the rest, so that tasks seldom disagree.
 std::vector<std::size_t> JointLocks::busiest_last(Member& member) const {
   if (!member.pool.costs().network || member.roster.live_count() < kCrowd) return {};
   const ScopedDeadline bounded(member.fabric, peer_.platform().now() + patience_);
   for (const DomainIndex index : order_) request_line(member.fabric, member.layout.domain(index).record());
   member.fabric.fence();
-  std::vector<std::tuple<int, DomainIndex, std::size_t>> ranked;
-  bool has_a_steward = false;
+  std::vector<double> bytes;
   for (const Domain& domain : domains_) {
     const DomainEntry& entry = Access::open(domain)->entry();
     Cell cell(member.layout.domain(entry.index).record(), member.layout.salt());
-    const auto record = unpack<Record>(cell.load(member.fabric));
-    has_a_steward |= record.delegated() || record.owes_office();
-    const Position tail = std::max(tail_of(record.cargo), entry.origin);
-    ranked.emplace_back(std::bit_width(entry.framing.bytes(tail - entry.origin)), entry.index, ranked.size());
+    const Position tail = std::max(tail_of(unpack<Record>(cell.load(member.fabric)).cargo), entry.origin);
+    bytes.push_back(static_cast<double>(entry.framing.bytes(tail - entry.origin)));
   }
-  std::ranges::sort(ranked);
-  const auto index = [](const auto& column) { return std::get<1>(column); };
-  if (!has_a_steward || std::ranges::is_sorted(ranked, {}, index)) return {};
-  std::vector<std::size_t> places;
-  places.reserve(ranked.size());
-  for (const auto& column : ranked) places.push_back(std::get<2>(column));
+  const auto size = [&](std::size_t place) { return bytes[place]; };
+  const auto index = [&](std::size_t place) { return index_of(domains_[place]); };
+  std::vector<std::size_t> places(domains_.size());
+  std::iota(places.begin(), places.end(), 0);
+  std::ranges::sort(places, {}, size);
+  std::size_t alike = places.size();
+  while (alike > 1 && size(places[alike - 1]) > kClearlyMore * size(places[alike - 2])) --alike;
+  std::ranges::sort(std::span(places).first(alike), {}, index);
+  if (std::ranges::is_sorted(places, {}, index)) places.clear();
   return places;
 }
 
@@ -101,7 +105,6 @@ Result<std::vector<Guard>> JointLocks::take_one_by_one(std::span<const std::size
                                                        LockTable& table) {
   std::vector<Guard> guards(domains_.size());
   std::vector<DomainIndex> held;
-  ask_offices(table, order_);
   for (const std::size_t place : places) {
     const DomainIndex wanted = index_of(domains_[place]);
     const Time since = peer_.platform().now();
@@ -120,7 +123,6 @@ Result<std::vector<Guard>> JointLocks::take_one_by_one(std::span<const std::size
 }
 
 Result<std::vector<Guard>> JointLocks::take_in_order(const Lock& lock, LockTable& table) {
-  ask_offices(table, order_);
   Progress progress{.since = peer_.platform().now()};
   const Interruption giving_way([&] {
     const auto turn = turns_.find(progress.taken);
