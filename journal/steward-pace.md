@@ -13,7 +13,7 @@ On one machine, 32 network namespaces stood for the hosts, each with a relay and
 | Finding | How it showed |
 |---|---|
 | **Taking the columns is cheap.** | With 64 peers at 250,000 rows a second it cost the steward about 50 ms of a core in all. 5,037 columns were held after 300 ms, and the longest wait was 95 ms |
-| It is slow only where round trips are | A parcel waits three and a half strict round trips for a new column, and until about 300,000 rows have come most large parcels have one. On starved servers, with passes of 100 to 400 ms, that lasted 4 s |
+| It is slow only where round trips are | A parcel waits three and a half strict round trips for a new column, and until about 300,000 rows have come most large parcels have one. With starved servers, senders for stewards and passes of 100 to 400 ms, that lasted 4 s |
 | **The 18 s were not the start's.** | Four of the twelve stripes had a p99 of about 300 ms. The worst one's leader lost two cores throughout. After the first second the hosts' deficit hardly grew, and yet the longest wait grew by 0.85 s each second |
 | A busy column starved behind a backlog | A column's turn was one run of at most 64 KiB, and a round of all columns lasts as long as the backlog. The hottest column needs 75 KB a second from each sender. So it fell behind whenever a round took a second |
 | The link for parcels was cold | A `Receipts` opened the mailbox by the main link. The link that carries parcels called its three mirrors and shook hands only at the first row, 3,072 times at once |
@@ -49,6 +49,19 @@ These are each change's own effects in its test, which are counts.
 | MiB posted behind a stalled disk while a column is taken | Up to 4 | 1.7 |
 | Of 3,500 rows in a backlog, those that were answered no later than the 500 of a busy column that came first | All | Under 3,000 |
 
+## On 44 machines
+
+With every change of this page, and the stage's others, one run carried 3.97 M rows a second, with no timeout and no violation. **It misses all three Musts for the wait.**
+
+| ms | p50 | Queued | Sent | Judged | Committed | Answered | p99 | The first second's p99 |
+|---|---|---|---|---|---|---|---|---|
+| Before, at 3 M/s | 98 | 23 | 7.6 | 18 | 26 | 22 | 3,825 | 3,792 |
+| After, at 4 M/s | 51 | 8.5 | 5.7 | 10 | 17 | 11 | 734 | 1,051 |
+| Must | 40 | | | | | | 100 | 500 |
+
+Two stripes began with leaders on slow machines, and have a sixth of the rows. Of six hosts, five had 65 to 81% of their first second's rows answered within it. The sixth had 14%, and why is not known.
+A peer's loop took 0.49 of a host's cores where it had taken 0.40, for a third more rows and about three times the packets. The mixed load fills the hosts, so that cost is the next to cut. By a rough estimate over half of it is paid for each packet of a link, at about 35 µs.
+
 ## Overload on two cores
 
 One stripe's three mirrors and its steward were pinned to two cores of the crowded machine, with their files in memory, and 256 peers sent through 32 relays for 5 s. *After* is the code of the later run above. Each figure is one run, and no audit found a violation.
@@ -65,7 +78,7 @@ At 500,000 one host still committed only a third as much in its first second as 
 
 ## What failed
 
-**A bound of 25 ms at all times.** On a leader that lost 1.7 cores, passes took 61 ms and about 1.4 MB were in flight. Parcels waited 350 ms for a pass while half a core was idle, so the bound was that stripe's rate. A machine that stalls needs a deep queue. The longer bound had not been run on such a machine when this was written.
+**A bound of 25 ms at all times.** On a leader that lost 1.7 cores, passes took 61 ms and about 1.4 MB were in flight. Parcels waited 350 ms for a pass while half a core was idle, so the bound was that stripe's rate. A machine that stalls needs a deep queue. The longer bound was not timed by itself.
 
 **Asking for the allowance ahead, a second time.** [The first try](grid.md#a-renewal-that-failed) asked on the passes' link, so this one used another. `SlowMirrors.RowsForManyColumnsFallBehind` then waited 1,550 ms, where it allows 500. The cause was again not traced. Counting fewer pages needs no question at all.
 
@@ -78,7 +91,7 @@ At 500,000 one host still committed only a third as much in its first second as 
 | Taking every column of the stripe once a rush begins | The steward learns a column's generation and origin only from a run |
 | A first look at a column by relaxed reads | It would save one round trip of three and a half, and needs a change to the model |
 | Larger passes behind a backlog | From 512 KiB to 1 MiB, a row's share of a column's two writes falls from 0.31 to 0.23. That is 0.15 µs of 7, by calculation |
-| One loop for all of a peer's stripes | With trunks a peer already makes one write for a tick. In a profile of 8 peers on 12 stripes, the switches between tasks and their waits took about 1% of a host. No function had 4%, and the largest were the cache misses of single rows |
+| One loop for all of a peer's stripes | With trunks a peer already makes one write for a tick. In two profiles of 8 peers on 12 stripes, the switches between tasks and their waits took 1 and 5% of a host, and no function of ours had 3%. Both are rough, since some of those peers were also the stewards |
 | Less of the steward's own time | It is 0.2 of a server's 2.3 cores. A third of that is cache misses in three loops over a parcel's runs, and in reading the rows for their frames. `bench/alternatives/skip-ready-parcels.patch` skips two of those loops when every parcel has just come and found its columns ready. In two pairs of runs the steward's own code took 0.60 and 0.58 µs a row without it, and 0.55 and 0.48 with it. That is 1% of a server, for one more rule in a loop that loans also use |
 
 A parcel's cycle behind a backlog is still two polls and a send, of up to 96 ms each. With 16 MiB of credit, that bounds an overloaded stripe at about 450,000 rows a second, by calculation.
