@@ -32,6 +32,9 @@ void Loans::note_back(Loan& loan, bool has_waiters, Time now) const {
     loan.was_long = now - std::exchange(loan.out_since, kNever) > 2 * kHoldsToWaitFor * patience_;
   loan.turn_ends = now + std::max(patience_, kLeastTimeForATurn);
   loan.is_asked_for |= has_waiters;
+  const SeatSet skipped = std::exchange(loan.hurried, {}) & ~loan.passed_over;
+  loan.unserved &= ~skipped;  // [turn-skips-borrowers]
+  loan.passed_over |= skipped;
 }
 
 bool Loans::is_worth_waiting(const Loan& loan, Time now) const {
@@ -45,9 +48,11 @@ bool Loans::awaits_senders() const {
 }
 
 Loans::Step Loans::next_step(Loan& loan, Time now, bool may_lend) {
+  loan.passed_over &= ~loan.served;
   loan.unserved &= ~std::exchange(loan.served, {});
   const bool is_out = loan.out_since != kNever;
   const bool is_wanted = now < loan.wanted_at + kWantedFor;
+  if (is_out && loan.borrower < borrowers_.size()) borrowers_.set(loan.borrower);  // [borrower-bounces]
   if (is_out && is_wanted) return Step::take;
   if (!is_out && now < loan.turn_ends && loan.unserved.any()) {  // [turn-lasts]
     if (loan.is_asked_for) in_the_way_ |= loan.unserved;
@@ -63,6 +68,7 @@ void Loans::review(Time now, bool may_lend, const std::function<void(DomainIndex
   if (loans_.size() >= kManyLoans && now < reviewed_at_ + std::ssize(loans_) * kPauseForEachLoan) return;
   reviewed_at_ = now;
   in_the_way_.reset();
+  borrowers_.reset();
   for (auto entry = loans_.begin(); entry != loans_.end();) {
     const Step step = next_step(entry->second, now, may_lend);
     if (step != Step::none) act(entry->first, step);

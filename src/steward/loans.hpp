@@ -18,10 +18,14 @@ struct Loan {
   Time moved_at{};          // When it last changed hands, if that was later.
   Time wanted_at{};         // By the last run.
   Time turn_ends{};
+  Seat borrower = kNoSeat;   // It is a guess.
   bool is_expected = false;  // The office is in the column's queue.
   bool was_long = false;     // The last time that the column was out.
   bool is_asked_for = false;
   SeatSet unserved{}, served{};  // The senders that the turn is for, and those that the open pass has served.
+  // Senders that were bounced for being borrowers. A turn does not wait for one, unless the last did not
+  // either.
+  SeatSet hurried{}, passed_over{};
 };
 
 // Not thread-safe.
@@ -37,23 +41,23 @@ class Loans {
   void note_back(Loan& loan, bool has_waiters, Time now) const;
   // Whether a parcel should wait for a column that is out.
   bool is_worth_waiting(const Loan& loan, Time now) const;
-  // Whether a locker waits for that sender's rows to be judged. They must then wait for no other column,
-  // which that very locker may be holding.
-  bool holds_up_a_locker(Seat sender) const { return in_the_way_[sender]; }
-
+  // Whether a locker waits for that sender's rows to be judged. They must then wait for no column, which that
+  // very locker may be holding. A borrower's unlock waits for its own process's rows.
+  bool holds_up_a_locker(Seat sender) const { return in_the_way_[sender] || is_borrowing(sender); }
+  bool is_borrowing(Seat sender) const { return borrowers_[sender]; }
   // Whether some sender is about to come back with a run that has bounced.
   bool awaits_senders() const;
 
   enum class Step : std::uint8_t { none, take, lend, forget };
   // It comes between two passes, and says what to do about each column.
   void review(Time now, bool may_lend, const std::function<void(DomainIndex, Step)>& act);
-  void clear() { loans_.clear(), in_the_way_.reset(); }
+  void clear() { loans_.clear(), in_the_way_.reset(), borrowers_.reset(); }
 
  private:
   Step next_step(Loan& loan, Time now, bool may_lend);
 
   std::map<DomainIndex, Loan> loans_;
-  SeatSet in_the_way_;
+  SeatSet in_the_way_, borrowers_;
   Time reviewed_at_{};
   Duration patience_ = std::chrono::milliseconds(1);
 };

@@ -163,6 +163,59 @@ TEST_F(CrowdOfSenders, LockersThatLeaveNoGapDelayRows) {
   EXPECT_LE(most_passed, kPeers);
 }
 
+TEST_F(CrowdOfSenders, AShortHoldBouncesNoRow) {
+  start_sending();
+  const std::uint64_t before = scene.stewards.front().counts().bounces;
+  start_locking(5ms, 50ms);
+  world.run_for(500ms);
+  expect_each_row_once_and_in_order();
+  EXPECT_GE(grants_to_lockers, 5);
+  EXPECT_EQ(scene.stewards.front().counts().bounces, before);
+}
+
+// Its unlock waits for the rows that its process has sent meanwhile.
+TEST_F(CrowdOfSenders, ABorrowersOwnRowsDoNotWaitForItsLoan) {
+  start_sending();
+  Duration longest_hold{};
+  senders[1]
+      .process
+      .async([&] {
+        for (int hold = 0; hold < 8; ++hold, senders[1].process.sleep_for(100ms)) {
+          Guard guard = senders[1].column.domain().lock().value();
+          const Time granted = world.now();
+          senders[1].process.sleep_for(12ms);
+          guard.unlock().value();
+          longest_hold = std::max(longest_hold, world.now() - granted);
+        }
+      })
+      .get(10s);
+  expect_each_row_once_and_in_order();
+  EXPECT_LT(longest_hold, 30ms);
+}
+
+TEST_F(CrowdOfSenders, FortyHoldsASecondKeepLockersAndAppendsWithinHalfASecond) {
+  start_sending();
+  Duration longest_lock{};
+  for (int locker = 0; locker < 4; ++locker) {
+    sim::Process& process = world.start_process();
+    tasks.push_back(process.async([&] {
+      const Domain domain = process.open()->find("hot").value();
+      for (Time due = world.now(); running; due += 1ms * world.random(200)) {
+        process.sleep_for(std::max<Duration>(due - world.now(), 0ms));
+        const Guard guard = domain.lock().value();
+        longest_lock = std::max(longest_lock, world.now() - due);
+        ++grants_to_lockers;
+        process.sleep_for(5ms);
+      }
+    }));
+  }
+  world.run_for(2s);
+  expect_each_row_once_and_in_order();
+  EXPECT_GE(grants_to_lockers, 60);
+  EXPECT_LT(longest_lock, 500ms);
+  EXPECT_LT(longest, 500ms);
+}
+
 TEST_F(CrowdOfSenders, OneSenderRepairsAColumnForAll) {
   start_sending();
   sim::Process& dying = world.start_process();
