@@ -65,9 +65,17 @@ Nothing has changed there. A chime would be one more line in each append, which 
 
 A look is one exchange for each stripe. The pause between two grows with the list's rate, up to 12 ms. So in the mixed load a server should answer about 670 looks a second, and a row should be seen within two pauses and a round trip of its commit.
 
-An idle follower's strict read made the leader ask the other mirrors 60 times a second. After a quiet second it now makes relaxed reads, and one strict one in each second.
+An idle follower's strict read made the leader ask the other mirrors 60 times a second. After a quiet second it now makes relaxed reads, and one strict one in each second. In the simulator the leader then sends its mirrors about 150 packets a second, as with no follower, where it sent 274.
 
 The catalogue was asked about each column at its first row. With over 64 names that listed every entry, which is 12 MB. A follower now reads one line for each name, all at the start.
+
+## Owners that are at work
+
+The first mixed run on 44 machines collapsed for other reasons, but its followers were also seconds behind the rows: a median of 5.2 s, where the rows had 0.3 s. Their hosts were full, and they have no profile, so one cause was found only by reading.
+A row for several columns marks each one's record while it is written. Any such mark sent the column to an ordinary read, which holds up all of the follower's stripes for several round trips, and for a second more if it times out.
+
+The frames up to a marked record's tail are committed, so they now come with the rest. The ordinary read is made only if the mark lasts for a second, or if the caller has run out of time with no news. That has not been run on the machines.
+Ordinary reads still hold up the other stripes. To make them on tasks, beside the looks, is the next step.
 
 ## Backlogs
 

@@ -35,6 +35,7 @@ class Followed {
     unread,       // It has to be read again.
     behind,       // The frames up to `fetch_to` are all its news.
     torn,         // Those have been given, but a write of it has not finished.
+    in_a_phase,   // Those have been given, but its owner may have had another column commit one more.
     unconfirmed,  // The catalogue must say whether the entry still holds.
     slow,         // Only an ordinary read can tell.
   };
@@ -46,8 +47,10 @@ class Followed {
   Ring ring() const { return {*onlooker_.fabric, onlooker_.layout, entry(), onlooker_.pool.get()}; }
   // Where its unread frames start. In a dataset that is known only after an ordinary read.
   std::optional<Position> position() const { return dataset_ ? dataset_->position_of(next) : next; }
-  // Whether the frames from there up to that record's tail are all its news, if the entry still holds.
-  bool has_plain_news(const Record& record) const;
+  // Whether the frames from there up to that record's tail are its next rows, if the entry still holds.
+  bool has_plain_frames(const Record& record) const;
+  // Whether that record has only a tail. If not, its owner is at work, and those frames may not be all.
+  static bool is_bare(const Record& record) { return record.cargo.value == tail_of(record.cargo); }
   // Whether a growth or a deletion may lie between that record and the last look at the catalogue.
   bool needs_the_catalogue(const Record& record) const;
 

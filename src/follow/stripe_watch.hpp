@@ -65,6 +65,7 @@ class StripeWatch {
   void end_look(std::vector<Update>& news);
   void judge(Followed& domain, Bytes seen, Time now);
   void take_probe(Followed& domain, Bytes seen);
+  bool note_caught_up(Time now);
   bool review_open(bool slow_work_is_answered);
   Duration pause(Time now, bool has_more) const;
 
@@ -90,7 +91,7 @@ class StripeWatch {
   SlowWork slow_work_;
   Time due_at_{}, changed_at_{};
   Time told_at_ = Time::min();  // Each domain that had changed by then has been opened.
-  Time up_to_ = Time::min();
+  Time up_to_ = Time::min(), asked_at_ = Time::min();
 };
 
 }  // namespace fablock::detail

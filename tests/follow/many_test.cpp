@@ -1,4 +1,7 @@
 // Followers of many columns and datasets, through a simulated server. They go by the stripe's news.
+#include <random>
+
+#include "column/owner.hpp"
 #include "follow/following.hpp"
 #include "tests/dataset/ids.hpp"
 #include "tests/steward/steward_scene.hpp"
@@ -11,12 +14,14 @@ using testing::IsEmpty;
 
 class ManyScene : public StewardScene {
  public:
-  explicit ManyScene(std::uint32_t count, std::uint64_t size = kPage, detail::Duration round_trip = 100us)
+  explicit ManyScene(std::uint32_t count, std::uint64_t size = kPage, detail::Duration round_trip = 100us,
+                     std::uint32_t stripes = 1)
       : StewardScene({.servers = {{.round_trip = round_trip, .memory = true}}},
                      {.peers = 4,
                       .domains = count + 40,
                       .size = count * size * 5 / 4 + (16 << 20),
-                      .dead_after = 10s}) {
+                      .dead_after = 10s,
+                      .stripes = stripes}) {
     while (names.size() < count) names.push_back(std::to_string(names.size()));
     domains = owner.table.domains(names, size).value();
   }
@@ -197,6 +202,87 @@ TEST(FollowMany, FindsARowThatNoNewsTellsOf) {
   scene.overwrite(detail::NewsLines(scene.world.layout(), 0).end_of_list(), sizeof(detail::NewsLines::Words));
   EXPECT_TRUE(scene.read(4s));
   EXPECT_THAT(scene.seen["30"], ElementsAre("row"));
+}
+
+// The two lie on different stripes. If one's record never shows the row, only a probe can find it.
+TEST(FollowMany, FindsBothPartsOfARowWhereverItsWriterIsPaused) {
+  bool struck = true;
+  for (std::uint64_t step = 1; struck && !HasFailure(); step += kSanitized ? 5 : 1) {
+    SCOPED_TRACE(step);
+    ManyScene scene(36, kPage, 100us, 2);
+    sim::Process& victim = scene.world.start_process(5);
+    const Peer writer{victim, victim.open().value()};
+    const std::vector<Column> columns = writer.columns({"1", "2"});
+    scene.follow(scene.names);
+    scene.read(10ms);
+    scene.world.servers().wires().set_distance(victim.number(),
+                                               40ms);  // The follower sees each of its writes.
+    victim.at_step(
+        step, [&] { victim.pause(); }, "task");
+    const auto writing = victim.async([&] { append_all(columns, bytes("both")).value(); });
+    for (const detail::Time end = scene.world.now() + 3100ms;
+         scene.world.now() < end && scene.seen.size() < 2;)
+      scene.read(end - scene.world.now());
+    struck = victim.paused();
+    for (const char* const name : {"1", "2"}) EXPECT_EQ(scene.seen[name], scene.rows(name));
+    victim.kill();
+  }
+}
+
+// An ordinary read would ask the catalogue, on the stripe that is silent here.
+TEST(FollowMany, AnOwnerThatIsAtWorkHoldsUpNoRows) {
+  ManyScene scene(36, kPage, 100us, 2);
+  scene.follow(scene.names);
+  scene.read(50ms);
+  const std::size_t first = scene.world.layout().stripe_of(scene.column("0", kPage).index) == 1 ? 0 : 1;
+  const Domain& domain = scene.domains[first];
+  Guard guard = domain.lock().value();
+  append(guard, bytes("row")).value();
+  detail::Owner(detail::holding_of(guard)).post_phase(detail::Phase::writing);
+  detail::holding_of(guard).fabric().complete();
+  scene.world.servers().server(0).pause_for(600ms);
+  EXPECT_LT(scene.cost_of([&] { scene.read(1s); }).time, 30ms);
+  EXPECT_THAT(scene.seen[scene.names[first]], ElementsAre("row"));
+  detail::Owner(detail::holding_of(guard)).post_phase(detail::Phase::none);
+}
+
+TEST(FollowMany, HasEveryRowOnceItsReceiptIsThereThoughStewardsAndServersFail) {
+  for (std::uint64_t seed = 1; seed <= 2 && !HasFailure(); ++seed) {
+    SCOPED_TRACE(seed);
+    StewardScene scene(StewardScene::through_mirrors(seed),
+                       {.peers = 4, .domains = 24, .size = 8 << 20, .dead_after = 60s});
+    std::vector<detail::DomainEntry> columns;
+    std::vector<Cursor> cursors;
+    while (columns.size() < 24)
+      cursors.push_back({columns.emplace_back(scene.column(std::to_string(columns.size()), kPage)).name});
+    TestSteward* steward = &scene.start_steward();
+    PlainSender& sender = scene.add_sender();
+    sim::Process& reader = scene.world.start_process();
+    const Follower follower =
+        detail::Following::open(reader.platform(), reader.pool(), cursors, Deadline::never());
+    std::map<std::string, Texts> seen;
+    const auto read = [&](detail::Duration timeout) {
+      const std::vector<Update> all = follower.read(timeout).value();
+      for (const Update& news : all) {
+        for (std::size_t row = 0; row < news.rows.rows.size(); ++row)
+          seen[news.name].push_back(as_text(news.rows[row]));
+      }
+      return !all.empty();
+    };
+    std::mt19937_64 random(seed);
+    for (int round = 0; round < 12; ++round) {
+      for (int run = 0; run < 6; ++run)
+        sender.send(columns[random() % columns.size()], {std::to_string(round)});
+      read(1us * (random() % 3000));
+      if (round % 3 == 0) scene.crash(*steward), steward = &scene.add_steward();
+      if (round % 4 == 1) scene.world.servers().leader(0).kill();
+      scene.owner.column(columns[random() % columns.size()].name).append(bytes("locked")).value();
+      ASSERT_TRUE(scene.decide_all());
+      scene.world.servers().start_all();
+      while (read(round % 4 == 1 ? 1s : 0s)) continue;
+      for (const detail::DomainEntry& column : columns) ASSERT_EQ(seen[column.name], scene.rows(column.name));
+    }
+  }
 }
 
 // An equal share of a look would be less than a row.
