@@ -33,7 +33,7 @@ void Loans::note_back(Loan& loan, bool has_waiters, Time now) const {
   loan.turn_ends = now + std::max(patience_, kLeastTimeForATurn);
   loan.is_asked_for |= has_waiters;
   const SeatSet skipped = std::exchange(loan.hurried, {}) & ~loan.passed_over;
-  loan.unserved &= ~skipped;  // [turn-skips-borrowers]
+  loan.unserved &= ~skipped;
   loan.passed_over |= skipped;
 }
 
@@ -52,7 +52,9 @@ Loans::Step Loans::next_step(Loan& loan, Time now, bool may_lend) {
   loan.unserved &= ~std::exchange(loan.served, {});
   const bool is_out = loan.out_since != kNever;
   const bool is_wanted = now < loan.wanted_at + kWantedFor;
-  if (is_out && loan.borrower < borrowers_.size()) borrowers_.set(loan.borrower);  // [borrower-bounces]
+  const bool may_wait_for_rows =
+      is_out && loan.borrower < kMaxPeers && bound_row_at_[loan.borrower] >= loan.out_since;
+  if (may_wait_for_rows) borrowers_.set(loan.borrower);  // [borrower-bounces]
   if (is_out && is_wanted) return Step::take;
   if (!is_out && now < loan.turn_ends && loan.unserved.any()) {  // [turn-lasts]
     if (loan.is_asked_for) in_the_way_ |= loan.unserved;

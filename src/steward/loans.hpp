@@ -45,6 +45,8 @@ class Loans {
   // very locker may be holding. A borrower's unlock waits for its own process's rows.
   bool holds_up_a_locker(Seat sender) const { return in_the_way_[sender] || is_borrowing(sender); }
   bool is_borrowing(Seat sender) const { return borrowers_[sender]; }
+  // It has sent a row that is bound to a guard. No other borrower's unlock waits for any.
+  void note_bound_row(Seat sender, Time now) { bound_row_at_[sender] = now; }
   // Whether some sender is about to come back with a run that has bounced.
   bool awaits_senders() const;
 
@@ -57,6 +59,7 @@ class Loans {
   Step next_step(Loan& loan, Time now, bool may_lend);
 
   std::map<DomainIndex, Loan> loans_;
+  std::vector<Time> bound_row_at_ = std::vector(kMaxPeers, Time::min());
   SeatSet in_the_way_, borrowers_;
   Time reviewed_at_{};
   Duration patience_ = std::chrono::milliseconds(1);
