@@ -25,8 +25,8 @@ Its times are processor time on a crowded machine, in three runs. Whole runs on 
 | Change | By itself | In the machines' profile, at a third more rows |
 |---|---|---|
 | A page has two places for its shortcut, and a write notes its lines there and not in the node | 355, 365 and 434 ns a row became 258, 261 and 336 | The way down the tree fell from 52 to 3 |
-| The shortcuts lie in huge pages | Then 173, 126 and 228 | Not yet profiled |
-| A follower applies 30 ms of large entries together | 258, 261 and 336 became 163, 155 and 164. Two entries together gave 260, 211 and 221 | Not yet profiled |
+| The shortcuts lie in huge pages | Then 173, 126 and 228 | Not profiled at this load |
+| A follower applies 30 ms of large entries together | 258, 261 and 336 became 163, 155 and 164. Two entries together gave 260, 211 and 221 | Not profiled at this load |
 | A steward reaches its server by Unix sockets | Not timed | The steward's 34 of TLS and 11 of the network's interrupts are gone |
 | Entries gather for a quarter of a commit's time, up to 5 ms and not 2 | Not timed | The log fell from 167 to 135 on a healthy machine |
 | The volatile pages that were used last have a small table | Not timed | 28 became about 6 |
@@ -36,6 +36,8 @@ Its times are processor time on a crowded machine, in three runs. Whole runs on 
 With the first, fourth, fifth and sixth of these, and the others' work, a row cost the three servers **7.6 µs at 250,000 rows a second and 6.0 at 333,000.** The second figure includes a stripe that was behind, and so made large passes.
 A server's own processes fell from 1.59 cores to 1.0. The tunnel and the kernel's workers stayed at 0.9, and are now half of the cost.
 With all of them, 44 machines carried 4 M rows a second at **7.9 µs a row,** so the aim of 6 is missed there. The healthy servers computed on about 1.5 cores, and the tunnel took 1.2.
+
+The longer gathering has a price, which was not measured. Where a commit takes over 8 ms, a lock's request that finds an entry under way waits up to 3 ms longer than it did.
 
 GCC 12 turns `std::ranges::copy` from constant bytes into a loop of 16 bytes, where `std::copy_n` calls `memmove`. The log and the checkpoints had one each.
 
