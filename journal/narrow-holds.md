@@ -33,7 +33,7 @@ Two bugs were found before this landed. We had believed that every bound change 
 since both guards must be locked at the same moment to stay narrow.
 
 The swarm found the other, at seed 1091. A newcomer took stripe 0's incomplete revocation as proof that every stripe had been used, and refused the one that had been out as an unused copy.
-At first it reached a narrow repair once in 684 faults, since the victim seldom had a guard. Its outages now follow a grant, and 13 of 60 faults get there.
+At first it reached a narrow repair once in 684 faults, since the victim seldom had a guard. Its outages now follow a grant, and 300 runs with 511 faults got there 30 times.
 
 Two existing things changed.
 

@@ -6,14 +6,18 @@ At 4 M rows a second about 200 healthy senders were revoked, and under the mixed
 **What was built.** Among more than 32 peers behind servers, a peer that holds nothing is quiet, as [the manual](../docs/membership.md#crowds) describes. Its keeper wakes as often as before, but sends a beat only if it finds a lock call or a hold under way,
 or its slow beat is due. So a short hold usually costs no beat. Whoever waits behind such a hold judges it: the holder is revoked once the same request has been seen in the way twice, a lease apart, with no beat between.
 
-These figures are from the simulator, with 4 stripes, a round trip of 2 ms and a lease of 500 ms. The columns for before are calculated from the old intervals.
+These figures are from the simulator, with 4 stripes, a round trip of 2 ms and a lease of 500 ms. The columns for before count requests, and are calculated from the old intervals. The simulator counts packets, and two answers may share one.
 
-| Answers a second, with idle peers | 256, before | 256 | 1,024, before | 1,024 |
+| A second, with idle peers | 256, before | 256 | 1,024, before | 1,024 |
 |---|---|---|---|---|
 | Stripe 0 | Over 3,000 | 303 | Over 8,800 | 1,250 |
 | Each other stripe | 1,024 | 64 | 4,096 | 256 |
 
 When 32 holders of 1,024 peers were killed at once, the longest reclaim took 28 ms, nobody else was revoked, and stripe 0 sent 7,900 packets and 47 MB in the next 3 s. Nearly all of those bytes are rosters, which every peer still reads whole.
+
+**On the 44 machines,** one run at 4 M rows a second and one of the mixed load at 2 M revoked nobody. The busiest server had 15,300 packets a second and a typical one 11,300. Those runs had the trunks and other changes too.
+
+**Just after a failover.** Among 64 peers with three mirrors, four holders were killed, and a leader lost its power within the next half second. Over eight simulated runs the longest reclaim took 55 ms. No reclaim has been timed under the mixed load or in overload.
 
 ## Options
 
