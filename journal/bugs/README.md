@@ -1234,6 +1234,7 @@ The first is only partly fixed.
 - [settle-confirms-row-of-abandoned-batch](settle-confirms-row-of-abandoned-batch.md)
 - [settle-confirms-row-that-restore-left-damaged](settle-confirms-row-that-restore-left-damaged.md)
 - [shared-file-lists-var-tmp-for-ever](shared-file-lists-var-tmp-for-ever.md)
+- [short-terms-send-no-errand](short-terms-send-no-errand.md)
 - [sigcont-runs-frozen-job-beside-next-owner](sigcont-runs-frozen-job-beside-next-owner.md)
 - [signal-fails-source-opening](signal-fails-source-opening.md)
 - [silent-callers-strand-relayed-rows](silent-callers-strand-relayed-rows.md)

@@ -1,6 +1,6 @@
 # appends-keep-steward-from-hot-column
 
-State: partly fixed. It remains for lockers that leave no gap. [A later entry](../no-fall-back.md) has the fix: the steward tells an append of other owners only once there is one ahead of it for every four senders. That needs no crowd, but changes nothing for fewer than four.
+State: fixed, since [the office queues](../loans.md). [An earlier entry](../no-fall-back.md) had the first fix: the steward tells an append of other owners only once there is one ahead of it for every four senders. That needs no crowd, but changes nothing for fewer than four.
 
 **Found by** a model that traced [senders-queue-for-full-column](senders-queue-for-full-column.md), in the same load.
 

@@ -33,6 +33,18 @@ class Loan : public testing::TestWithParam<LoansBackEnd>, public Trio {
     peer.process.at_mark("lock.announced", [&] { peer.process.pause(); });
     return queue(peer, timeout);
   }
+  // Bob's seat, between theirs, is idle.
+  bool comes_between_two_waiters(detail::Time patient_until) {
+    Asking first = queue(ann), second = queue(eve);
+    steward.lend(patient_until);
+    Guard guard = first.get().value();
+    steward.queue();
+    guard.unlock().value();
+    const bool came = record().delegated();
+    if (came) steward.lend();
+    EXPECT_TRUE(second.get());
+    return came;
+  }
   // The most grants that pass the office, while those peers lock with no gap and it lends after each commit.
   detail::Epoch longest_absence(const std::vector<Peer*>& lockers, detail::Time patient_until) {
     bool locking = true;
@@ -144,8 +156,42 @@ TEST_P(Loan, ComesBackAtAFloorThatItsBorrowersDoNotHave) {
   EXPECT_EQ(steward.columns().held(kDomainIndex)->epoch(), floor);
 }
 
+// The repairer saw no flag in the office's slot.
+TEST(LoanDamage, TheOfficeAdoptsNoRecordThatIsMendedMeanwhile) {
+  Trio trio;
+  QueueingHolder steward(trio.ann);
+  Asking asking = trio.queue(trio.bob);
+  steward.lend();
+  asking.get().value();
+  ASSERT_TRUE(trio.record().delegated()) << kSceneNotSet;
+  const detail::Line whole = detail::read_line(trio.world.memory(), trio.lines().record());
+  trio.ann.process.before_write(steward.map().slot(kDomainIndex),
+                                [&] { trio.turn_back(trio.lines().record()); });
+  EXPECT_FALSE(steward.take(0ms));
+  EXPECT_NE(detail::read_line(trio.world.memory(), trio.lines().record()), whole) << kSceneNotSet;
+}
+
+TEST_P(Loan, GoesToTheFirstWaiterFromTheCursor) {
+  lend_to(ann);
+  ASSERT_TRUE(steward.take());
+  ASSERT_EQ(record().cursor, bob.seat() + 1) << kSceneNotSet;
+  Asking behind = queue(bob), ahead = queue(eve);
+  steward.lend();
+  const Guard guard = ahead.get().value();
+  EXPECT_FALSE(behind.done());
+}
+
 TEST_P(Loan, TheOfficeHasTheTurnOfASeatThatDoesNotLock) {
   EXPECT_EQ(longest_absence({peers[0], peers[2]}, detail::Time::min()), 2U);
+}
+
+TEST_P(Loan, TheOfficeTakesTheFirstIdleSeatsTurnOnceItsPatienceIsOver) {
+  EXPECT_TRUE(comes_between_two_waiters(detail::Time::min()));
+}
+
+// On memory a release reads only one slot.
+TEST_P(Loan, APatientOfficeLetsTheNextWaiterGoFirstOverANetwork) {
+  EXPECT_EQ(comes_between_two_waiters(detail::kNever), !GetParam().world.servers);
 }
 
 TEST_P(Loan, TheOfficeHasATurnInEachLapThoughEveryPeerLocks) {

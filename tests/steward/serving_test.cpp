@@ -191,6 +191,31 @@ TEST_P(Stewarding, ALockedColumnDelaysOnlyItsOwnRowsAndKeepsTheirOrder) {
   scene.expect_all_committed();
 }
 
+TEST(StewardsTerm, OutlastsItsIdleLimitWhileABouncedSenderIsDueBack) {
+  StewardScene scene;
+  const detail::DomainEntry x = scene.column("x");
+  const Guard guard = scene.owner.column("x").domain().lock().value();
+  PlainSender& sender = scene.add_sender();
+  sender.send(x, {"held up"});
+  sim::Process& process = scene.world.start_process(1);
+  const detail::Steward* serving = nullptr;
+  const sim::Task<void> term = process.async([&] {
+    const std::shared_ptr<detail::Pool> pool = process.pool();
+    const std::unique_ptr<detail::Fabric> observer = pool->observe();
+    detail::Candidacy candidacy(process.platform(), *pool, *observer, scene.map, detail::Rank::standalone);
+    std::unique_ptr<detail::Stewardship> held;
+    while (!(held = candidacy.try_take())) process.sleep_for(100us);
+    detail::Steward steward(held->term());
+    serving = &steward;
+    steward.run({}, 20ms);
+  });
+  ASSERT_TRUE(scene.world.run_until([&] { return serving != nullptr && serving->counts().bounces > 0; }));
+  sender.process.pause();
+  scene.world.run_for(300ms);
+  EXPECT_FALSE(term.done());
+  EXPECT_TRUE(scene.world.run_until([&] { return term.done(); }, 2s));
+}
+
 TEST_P(Stewarding, ARevokedSendersParcelIsLeftAndItsSeatsNextLifeIsServed) {
   TestSteward& first = scene.start_steward();
   scene.verdict_of(bob.send(x, {"early"}));
