@@ -50,6 +50,7 @@ class Loan : public testing::TestWithParam<LoansBackEnd>, public Trio {
     bool locking = true;
     detail::Epoch grants = 0, longest = 0;
     std::vector<sim::Task<void>> tasks;
+    tasks.reserve(lockers.size());
     for (const Peer* peer : lockers) {
       tasks.push_back(peer->process.async([&, peer] {
         while (locking) {
