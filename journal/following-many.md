@@ -97,7 +97,8 @@ These are single runs on a machine of 32 cores whose load was 80 to 250, so they
 | A median append beside eight followers, without and with 4,095 idle columns | 2.13 and 2.44 ms. The server used 29% and 32% of a core |
 | 8,192 rows of 10 KB, from 16 columns and from 2,048 | 0.31 and 0.25 s |
 | The median time until a follower has a row, for columns and for datasets | 11 and 28 ms, where the receipts took 6 and 15 |
-| A lone server's processor with no follower; with one of 1 idle column; with one of 65,536 | 0.55%; 1.36%; 1.46%. This was before the relaxed reads |
+| A lone server's processor with no follower; with one of 1 idle column; with one of 65,536 | 0.55%; 1.36%; 1.46%. With the relaxed reads, which spare only mirrors, it was 0.71%, 1.61% and 1.58% |
+| 100,000 rows a second in 8,192 columns on two stripes of three mirrors, with four followers: p50 and p99 | Receipts 16 and 50 ms, and followers 25 and 63 |
 | Opening a follower of 65,536 columns | 0.6 s |
 
 A follower in Python then read 0.8 GB from a lone server that keeps 256 MiB in memory. The first time the kernel's cache was empty too. A writer appended meanwhile, and with no follower its p99 was 21 ms before and 11 ms after.
@@ -110,6 +111,21 @@ A follower in Python then read 0.8 GB from a lone server that keeps 256 MiB in m
 
 The noise is as large as the effect, so this does not show that the writers' p99 rises by at most a half.
 
+## Through each interface
+
+Each is the best of three, in ms, from opening a follower of a lone server on loopback until it has every row.
+
+| Rows | C++ | C | Python | `cat --follow`, into a pipe |
+|---|---|---|---|---|
+| One of 64 B | 15 | 9 | 8 | 23 |
+| 500,000 of 64 B in one column | 154 | 126 | 140 | 253 |
+| 50 of 64 B in each of 8,192 columns | 192 | 297 | 216 | |
+| 100 of 1 MiB | 229 | 247 | 172 | 538 |
+
+The command was the worst. It read the rows that were there already 1 MiB at a time, in several round trips each, and through servers it now reads 8 MiB. At a round trip of 2 ms, 100 MB took 2.3, 3.7 and 3.9 s before, and 0.9, 1.0 and 1.1 s after.
+
+`describe` took 46 ms, where `ls` took 55. It took 254 ms behind a source that had been idle for 500,000 rows, as did Python's `sources()` with 213. `keep` took 90 ms, nearly all of which is joining, and a scrape of `serve --metrics` took 1.4 ms.
+
 ## Tests that changed
 
-Every test of `Follow` now also runs beside 40 idle columns, so that it goes by the news. None was changed otherwise. The table of sizes has gained `describe` and `keep`.
+Every test of `Follow` now also runs beside 40 idle columns, so that it goes by the news. None was changed otherwise. The table of sizes has gained `describe`, `keep` and `serve --metrics`.

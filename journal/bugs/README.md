@@ -1035,11 +1035,13 @@ The first is only partly fixed.
 - [follow-overruns-its-timeout](follow-overruns-its-timeout.md)
 - [follower-keeps-removed-names-until-it-reads](follower-keeps-removed-names-until-it-reads.md)
 - [follower-misses-dead-writers-committed-row](follower-misses-dead-writers-committed-row.md)
+- [follower-of-datasets-falls-behind](follower-of-datasets-falls-behind.md)
 - [follower-rereads-column-after-restore](follower-rereads-column-after-restore.md)
 - [follower-skips-rows-after-memory-error](follower-skips-rows-after-memory-error.md)
 - [follower-thread-aborts-on-memory-shortage](follower-thread-aborts-on-memory-shortage.md)
 - [followers-checkpoint-ends-lone-writers-life](followers-checkpoint-ends-lone-writers-life.md)
 - [followers-descriptor-hides-rows](followers-descriptor-hides-rows.md)
+- [followers-slow-the-writers](followers-slow-the-writers.md)
 - [full-disks-refusal-drops-kept-rows](full-disks-refusal-drops-kept-rows.md)
 - [full-restored-column-overwrites-confirmed-rows](full-restored-column-overwrites-confirmed-rows.md)
 - [garbled-first-sector-keeps-mirror-down](garbled-first-sector-keeps-mirror-down.md)
@@ -1304,6 +1306,7 @@ The first is only partly fixed.
 - [upgrade-takes-room-of-free-domains](upgrade-takes-room-of-free-domains.md)
 - [upgraded-dataset-reads-garbage-in-added-column](upgraded-dataset-reads-garbage-in-added-column.md)
 - [watchers-unlock-frees-leader-task](watchers-unlock-frees-leader-task.md)
+- [wide-backlog-is-read-row-by-row](wide-backlog-is-read-row-by-row.md)
 - [write-fails-behind-unlock-behind-growth](write-fails-behind-unlock-behind-growth.md)
 - [write-hangs-beside-second-guard](write-hangs-beside-second-guard.md)
 - [zeroed-limits-go-unnoticed](zeroed-limits-go-unnoticed.md)

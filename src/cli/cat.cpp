@@ -11,6 +11,8 @@ namespace {
 
 // Small enough to stay in the processor's cache between the read and the write.
 constexpr std::size_t kBatchBytes = 1 << 20;
+// Through servers each read takes several round trips.
+constexpr std::size_t kServedBatchBytes = 8 << 20;
 
 struct CatArguments {
   RegionArguments region;
@@ -111,9 +113,11 @@ int cat(const CatArguments& arguments) {
     }
     return from.emplace(batch.next);
   };
+  const std::size_t batch_bytes =
+      arguments.region.path.starts_with("tcp://") ? kServedBatchBytes : kBatchBytes;
   const auto read_on = [&] {
     return print_rows(
-        column.read({.from = from, .max_bytes = kBatchBytes, .skip_damage = arguments.skip_damaged}).value());
+        column.read({.from = from, .max_bytes = batch_bytes, .skip_damage = arguments.skip_damaged}).value());
   };
   while (read_on() < tail) continue;
   if (!arguments.follow) return status;
