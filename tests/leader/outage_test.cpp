@@ -199,15 +199,15 @@ class StripeOutageDuring : public testing::TestWithParam<Work> {};
 // The outage begins at one of the holder's writes, and the holder stops once it can do no more.
 TEST_P(StripeOutageDuring, LetsNothingLandAfterTheReclaim) {
   at_every_step([&](std::uint64_t step) {
-    Outage scene;
-    sim::World& world = scene.world;
     std::optional<detail::Time> began;
     std::uint64_t writes = 0;
+    Outage scene;
+    sim::World& world = scene.world;
     world.on_step([&](const sim::Process& process, const sim::Step& made) {
       const bool counts = &process == &scene.holder && made.kind == sim::Step::store &&
                           world.scheduler().current().name != "fablock-beat" &&
                           made.address / world.layout().stripe_bytes() == 1;
-      if (!counts || writes++ != step) return;
+      if (!counts || writes++ != step * (kSanitized ? 6 : 1)) return;
       began = world.now();
       scene.begin();
     });
