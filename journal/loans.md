@@ -58,6 +58,7 @@ This is the simulator again, with 32 senders, 20 such rows and 5 locks of the ho
 | **Both** | 135, 232, 49 | 649, 2,336, 246 |
 
 "Busiest" means the most bytes ever, which is wrong once the hot set has moved. Then the order is no worse than that of the indices, but it may cross a `lock_all`, and the task then gives way after its patience.
+The fault search found what crossing costs. Among 16 peers with four small columns, tasks and callers of `append_all` met in a circle every 40 ms, and a call took over a second. So the order now changes only for a column that has had over 1 MiB, and that a steward has or awaits. Dense rows for several such columns, beside `append_all`, would still meet that often.
 Ranking by powers of two lost: columns that grow alike cross each step at different moments, so tasks disagreed.
 A patience of three or five times a bounce, and not two, changed the rows' p99 by under a fifth either way, and raised the median.
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <numeric>
 
+#include "lock/office/map.hpp"
 #include "lock/waits.hpp"
 #include "platform/memory.hpp"
 #include "platform/signal.hpp"
@@ -16,6 +17,7 @@ constexpr int kAccessesOfPatience = 32;
 // Out of order it waits so many times as long, unless it sees that the holder wants one of its columns.
 constexpr int kPatiencesForAQueue = 16;
 constexpr double kClearlyMore = 1.3;
+constexpr std::uint64_t kBytesOfABusyColumn = 1 << 20;  // Fewer say nothing.
 
 Duration first_patience(const Pool& pool) {
   return std::max(Interruption::kPeriod, kAccessesOfPatience * pool.costs().access);
@@ -80,14 +82,22 @@ Result<std::vector<Guard>> JointLocks::take(const Lock& lock, LockTable& table) 
 std::vector<std::size_t> JointLocks::busiest_last(Member& member) const {
   if (!member.pool.costs().network || member.roster.live_count() < kCrowd) return {};
   const ScopedDeadline bounded(member.fabric, peer_.platform().now() + patience_);
-  for (const DomainIndex index : order_) request_line(member.fabric, member.layout.domain(index).record());
+  const auto office = [&](DomainIndex index) {
+    return office_of(member.office_spaces, member.fabric, member.pool.costs(), index);
+  };
+  if (!std::ranges::all_of(order_, [&](DomainIndex index) { return office(index).has_value(); })) return {};
+  for (const DomainIndex index : order_) {
+    request_line(member.fabric, member.layout.domain(index).record());
+    request_line(member.fabric, office(index).value().slot(index));
+  }
   member.fabric.fence();
   std::vector<double> bytes;
   for (const Domain& domain : domains_) {
     const DomainEntry& entry = Access::open(domain)->entry();
     Cell cell(member.layout.domain(entry.index).record(), member.layout.salt());
     const Position tail = std::max(tail_of(unpack<Record>(cell.load(member.fabric)).cargo), entry.origin);
-    bytes.push_back(static_cast<double>(entry.framing.bytes(tail - entry.origin)));
+    bytes.push_back(static_cast<double>(
+        std::max<std::uint64_t>(entry.framing.bytes(tail - entry.origin), kBytesOfABusyColumn)));
   }
   const auto size = [&](std::size_t place) { return bytes[place]; };
   const auto index = [&](std::size_t place) { return index_of(domains_[place]); };
@@ -97,7 +107,11 @@ std::vector<std::size_t> JointLocks::busiest_last(Member& member) const {
   std::size_t alike = places.size();
   while (alike > 1 && size(places[alike - 1]) > kClearlyMore * size(places[alike - 2])) --alike;
   std::ranges::sort(std::span(places).first(alike), {}, index);
-  if (std::ranges::is_sorted(places, {}, index)) places.clear();
+  // Another order can cross that of a lock_all, which is worth it only if a steward has or awaits the column.
+  const DomainIndex last = index(places.back());
+  const OfficeMap map = office(last).value();
+  const bool has_a_steward = load_line(member.fabric, map.slot(last)) != map.clear_slot(last);
+  if (!has_a_steward || std::ranges::is_sorted(places, {}, index)) places.clear();
   return places;
 }
 

@@ -98,5 +98,36 @@ TEST_F(BusyColumns, SuchRowsFromSeveralPeersDoNotPileUp) {
   EXPECT_LT(longest / kRoundTrip, 250);
 }
 
+// The busiest column has the lowest index, and the other is held.
+TEST(RowForSeveralColumns, DoesNotHoldTheBusiestWhileItWaitsForAnother) {
+  StewardScene scene({.servers = {{.round_trip = kRoundTrip, .has_steward = true}}},
+                     {.peers = kSenders + 2, .domains = 4, .size = 1 << 28, .dead_after = 2s});
+  const detail::DomainEntry busy = scene.column("busy", 4 << 20);
+  scene.column("other");
+  scene.owner.column("busy").append(bytes(pattern(2 << 20))).value();
+  scene.start_steward();
+  std::vector<Table> crowd;
+  while (crowd.size() < kSenders) crowd.push_back(scene.world.start_process().open().value());
+  scene.world.run_for(1s);  // They learn of each other.
+  const Column column(crowd[0].find("busy").value());
+  const std::vector columns{Column(crowd[1].find("busy").value()), Column(crowd[1].find("other").value())};
+  column.submit(bytes("first"))->wait()->value();
+  for (int row = 0; row < 20; ++row) column.submit(bytes("row"))->wait()->value();
+  ASSERT_TRUE(scene.record(busy).delegated());
+
+  Guard guard = scene.owner.column("other").domain().lock().value();
+  bool took_the_busiest = false;
+  scene.world.on_mark([&](sim::Process&, std::string_view branch, std::uint64_t index) {
+    took_the_busiest |= index == busy.index && branch == "unlock.handed_back";
+  });
+  const Submission joint = submit_all(columns, std::vector(2, bytes("joint"))).value();
+  for (const Time until = scene.world.now() + 300ms; scene.world.now() < until;)
+    column.submit(bytes("row"))->wait()->value();
+  EXPECT_FALSE(took_the_busiest);
+  guard.unlock().value();
+  EXPECT_TRUE(joint.wait().value());
+  scene.world.shut_down();
+}
+
 }  // namespace
 }  // namespace fablock::test
