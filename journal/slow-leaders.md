@@ -68,7 +68,7 @@ In another run, a pile had been shed to such a machine. So the fourth form diffe
 |---|---|---|
 | The work that a lead adds | Twice the leader's process | One and a half times. A second lead took 0.77 cores |
 | The charge for one more lead, with no load | 25, so a leader left at a slowness of 53 | 10, so it leaves at 31 |
-| The same under load | 25 | None, since fullness is then measured |
+| The same under load | 25 | None if the leader's machine is 80% full, and otherwise 25 |
 | A loaded leader is far slower | By 27, for 1.6 s | By 20, for 0.8 s |
 | After a move that did not help, under load | 30 s | 6 s |
 
@@ -76,6 +76,10 @@ A stripe is loaded while its leader's process uses 0.3 cores. The first touches 
 
 On 44 machines at 4 M rows a second, that form made 11 hand-overs, and nine of them from machines that were at most 61% full, so probably before the load. The other two left machines that had begun to lose 30 and 40% of their time, but rows had waited 3 to 4 s by then.
 By calculation, 2.8 s went on an average over 2 s and its patience, and 1 s on the notice for handshakes that trunks have ended. So a loaded leader now also goes by its latest sample, and leaves at the third bad one. The notice is at most 200 ms, unless the successor lags.
+
+At first a loaded stripe never charged for a second lead. With blocking appends and large rows at 2 M a second, leaders then left machines that lost 21 to 29% of their time and were only 60% full. Two of their successors had 21,000 packets a second or more, and fell 7 s behind.
+Every leader that had fallen behind on a robbed machine was at least 82% full, counting the stolen time. So the charge is now waived only from 80%. That has not run on the machines.
+The same run had four hand-overs "since clients cannot reach it", all from machines under half full. An idle stripe still moves for one caller that is slow for 140 ms.
 
 A follower on a slow machine was not changed, and we only read what it costs. It holds up no commit, and its leader keeps 256 MiB for it, or about 8 s of the large load. One that falls further behind takes a copy, which does burden the leader. No run has shown that.
 

@@ -14,4 +14,4 @@ Such a hand-over gives no notice, and takes no account of slowness or of piles o
 **Fix.** A new connection's first request after its welcome counts as use. Visits count only if they are at most 300 ms apart. For its first 5 s, a leader that was handed the lead waits for 1 s, and not for 140 ms.
 
 **Tests.** `Strain.AClientThatWaitsForASlowLeaderMovesNothing`, `Strain.OneSlowCallerDoesNotDeposeAnIdleLeaderThatOthersCall` and `Strain.ClientsThatReachNoLeaderMoveTheLeadAtMostOnceASecond`, in simulated time. Each fails without the fix, and the last then has 24 changes of leader in 5 s.
-The logs have no times, so the cause is from their figures and from the code. The recorders' starved runs were not repeated.
+One slow caller can still move the lead of a stripe that nobody else is using: later runs on 44 machines had one to four such hand-overs. The logs have no times, so the cause is from their figures and from the code. The recorders' starved runs were not repeated.

@@ -174,6 +174,7 @@ TEST(FullMachines, ARobbedLeaderGoesToAFreeCoreBesideAnotherLeadAndStaysThere) {
   constexpr Machine kRobbed{1.9, 1.43, 0.1}, kRobbedALittle{1.96, 0.8, 0.05}, kHealthy{2.08, 0.05, 0.02, 1};
   EXPECT_DOUBLE_EQ(seconds_to_hand_over(kRobbed, kHealthy), 1.2);
   EXPECT_EQ(seconds_to_hand_over(kRobbedALittle, {2.08, 0.2, 0.02, 1}), kNever);
+  EXPECT_EQ(seconds_to_hand_over({1.3, 1.2, 0.06}, kHealthy), kNever) << "it has time to spare";
   EXPECT_EQ(seconds_to_hand_over({2.85, 0.11, 0.04, 1}, {1.2, 0.4, 0.07}), kNever);
 }
 

@@ -71,10 +71,17 @@ MachineLoad RecentLoad::between(const Sample& first, const Sample& last) {
           .own = percent(gain(&MachineTimes::own), length)};
 }
 
+// A leader whose machine has time to spare keeps up, and a second lead might sink the other machine.
+unsigned Comparison::charge_for_a_lead() const {
+  if (!is_loaded()) return tuning_.piling;
+  const bool is_full = std::max(fullness_of(own_.usual(), 0), fullness_of(own_.latest(), 0)) >= kFullPercent;
+  return is_full ? 0 : tuning_.piling_under_load;
+}
+
 unsigned Comparison::slowness(Number follower) const {
   const MachineLoad& its = followers_[follower];
   const unsigned more_leads = its.other_leads - std::min(its.other_leads, own_.usual().other_leads);
-  const unsigned piling = is_loaded() ? 0 : more_leads * more_leads * tuning_.piling;
+  const unsigned piling = more_leads * more_leads * charge_for_a_lead();
   return std::max(slowness_of(its, work_of_leading()), loss_of(its, work_of_leading()) + piling);
 }
 

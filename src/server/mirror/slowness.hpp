@@ -6,8 +6,8 @@
 //
 // An idle machine shows nothing of what its leads will cost under load, so they are counted too. A follower
 // whose machine leads more other stripes than the leader's is taken to be a little slow, and one whose
-// machine leads fewer gets the lead unless it is slow. Under load only the measurements count. A slow leader
-// then falls behind, so it leaves sooner, and no other moves.
+// machine leads fewer gets the lead unless it is slow. Under load a slow leader leaves sooner, and no other
+// moves. But it adds to another machine's leads only if its own is full, or very slow.
 //
 // Stripes that share machines know nothing of each other, and would all move to the same one. So unless the
 // matter is urgent they take turns, in which each sees what the last move has done. Their mirrors on one
@@ -89,6 +89,7 @@ class Comparison {
   // follower has a quarter of that sum already.
   unsigned work_of_leading() const { return 3 * own_.usual().own / 2; }
   bool is_loaded() const { return std::max(own_.usual().own, own_.latest().own) >= tuning_.loaded; }
+  unsigned charge_for_a_lead() const;
   Duration patience(unsigned theirs) const;
 
   const RecentLoad& own_;

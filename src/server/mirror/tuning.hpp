@@ -61,9 +61,9 @@ struct Tuning {
   // it on, if it became slow itself within `settling`.
   Duration rest = std::chrono::seconds(30);
   Duration settling = std::chrono::seconds(4);
-  // These three take the place of their namesakes while the leader uses so many hundredths of a core.
+  // These four take the place of their namesakes while the leader uses so many hundredths of a core.
   unsigned loaded = 30;
-  unsigned far_slower_under_load = 20;
+  unsigned far_slower_under_load = 20, piling_under_load = 25;
   Duration far_slower_under_load_for = std::chrono::milliseconds(800);
   Duration rest_under_load = std::chrono::seconds(6);
 
