@@ -180,6 +180,16 @@ TEST_P(Lending, NoLaterTermPassesAWaiterThatWasPausedBeforeItAsked) {
   EXPECT_TRUE(asking.get());
 }
 
+TEST_P(Lending, ACallerThatStandsInPassesNoWaiter) {
+  delegate(ann);
+  bob.process.at_mark("lock.announced", [&] { bob.process.pause(); });
+  Asking asking = queue(bob);
+  EXPECT_THAT(eve.domain.try_lock(), FailsWith(Errc::busy));
+  EXPECT_EQ(marks("office.stood_in"), 1U) << kSceneNotSet;
+  bob.process.resume();
+  EXPECT_TRUE(asking.get());
+}
+
 TEST_P(Lending, ARedoWritesOnlyARecordThatIsBehindIt) {
   OfficeHolder steward(ann);
   steward.open();
