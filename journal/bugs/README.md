@@ -1062,6 +1062,7 @@ The first is only partly fixed.
 - [held-snapshots-end-stops-event-loop](held-snapshots-end-stops-event-loop.md)
 - [independent-heartbeat-frees-leaders-thread](independent-heartbeat-frees-leaders-thread.md)
 - [inner-block-hears-for-deposed-leader](inner-block-hears-for-deposed-leader.md)
+- [joint-row-misses-the-circle](joint-row-misses-the-circle.md)
 - [joint-rows-and-truncations-hang-distant-reader](joint-rows-and-truncations-hang-distant-reader.md)
 - [keep-holds-lock-through-outage](keep-holds-lock-through-outage.md)
 - [keep-stalls-expiry-in-large-region](keep-stalls-expiry-in-large-region.md)

@@ -184,8 +184,8 @@ bool JointLocks::holder_wants(LockTable& table, DomainIndex wanted, std::span<co
   return waits && *waits;
 }
 
-// This is out of order, so at first the other columns get only a try each. No try gets past a queue, so from
-// then on the task queues for them while its patience lasts.
+// This is out of order, so at first the other columns get only a brief try each. No try gets past a queue, so
+// from then on the task queues for them while its patience lasts.
 Result<std::vector<Guard>> JointLocks::take_obstacle_first(Obstacle obstacle, const Lock& lock,
                                                            LockTable& table) {
   const auto place = std::ranges::find(domains_, order_[obstacle.rank], index_of) - domains_.begin();
@@ -198,7 +198,9 @@ Result<std::vector<Guard>> JointLocks::take_obstacle_first(Obstacle obstacle, co
 
   std::vector<Domain> others = domains_;
   others.erase(others.begin() + place);
-  const Duration wait = std::exchange(has_tried_, true) ? patience_ : Duration::zero();
+  // A peer that has only just won one of them needs a few accesses to show that it wants this one too.
+  const Duration a_try = kAccessesOfPatience * peer_.pool().costs().access;
+  const Duration wait = std::exchange(has_tried_, true) ? patience_ : a_try;
   std::size_t taken = 0;
   Result<std::vector<Guard>> guards = lock(others, std::min<Duration>(wait, kCloseTimeout), &taken);
   turns_.erase(obstacle.rank);
