@@ -44,7 +44,7 @@ So no rare end is written twice, and the paths still see only jobs.
 | Sources and guards? | The row carries its step and its fence, which are checked as it is packed. One that cannot go now is promoted |
 
 The list is part of `OfficeSender`, of which memory has one for each shard. So memory needs only to lift the test in `queue_light()`, to send from `submit()` as jobs do, and to tell `Demand` of light commits.
-`prefetch_oldest_runs()` would then need the mutex. Nothing in it knows of offers or mailboxes.
+`prefetch_oldest_runs()` would then need the mutex. Nothing in it knows of offers or mailboxes. That has [since been done](time-on-memory.md#rates-of-submit).
 
 ## What it gained
 
@@ -81,7 +81,7 @@ What is left is misses. A row, its column's record, its run and its receipt take
 - A token names a tail from before its run was sent, where a search for the run can start. A light row knows one only if its column has had jobs, or had a row committed while this one was in flight. It matters only if damage has destroyed the run's verdict,
   the run was not committed, and the column has dropped rows. The row then ends as `unknown`, as a peer's first row for a column always did.
 - Each `Column` is 32 bytes larger, and a `Submission` 16.
-- These are still jobs: appends, several rows in one call, rows over 1 KiB, datasets' rows, rows on memory, and rows that another `Table`'s guard [binds](bugs/unrelated-guard-keeps-rows-from-steward.md).
+- These are still jobs: appends, several rows in one call, rows over 1 KiB, datasets' rows, and rows that another `Table`'s guard [binds](bugs/unrelated-guard-keeps-rows-from-steward.md).
   A column that has had a job keeps its queue until the table closes.
 
 ## A share of the queue for each stripe

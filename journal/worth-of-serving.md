@@ -17,3 +17,5 @@ Offered 800,000 a second, `append` committed 391, 419 and 348 thousand with serv
 So the guess was wrong about which call needs it. `append` keeps its rate with no serving, and its p99 is 1 to 4 times as long. But `submit` would lose both of its floors, which are 0.4 ms idle and 8.3 beside busy programs. The switch left the senders' rules as they were, so some of that may be senders that wait for a holder who never serves.
 
 Serving was therefore not deleted in stage 1. The next thing to try is a steward for the few hot columns alone, asked for at once, with visits for the rest. Using stewards for every column took the median from 0.03 to 0.68 ms in an earlier trial.
+
+[Stage 2](no-offers.md) tried that, and found a better way.

@@ -183,6 +183,6 @@ def rows_are_offered(history: History, verdict: Verdict) -> None:
         verdict.require(call["offered"] <= call["rows"], "more rows were offered than committed", call)
     last = {call.client: call for call in counts}.values()
     offered, rows = (sum(call[name] for call in last) for name in ("offered", "rows"))
-    expected = history.setting("streams", False) and history.setting("back_end", "servers") == "servers"
+    expected = history.setting("streams", False) and history.has_servers()
     verdict.require(offered > 0 or not expected, "no row was offered")
     verdict.worst = f"{offered} of {rows} offered"

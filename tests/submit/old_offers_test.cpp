@@ -189,27 +189,64 @@ TEST_F(OldOffer, OfFormat3IsReadable) {
 }
 
 // The reader's cache has the mailboxes as they were before anything was written.
-TEST_F(OldOffer, IsNotHiddenByAStaleCache) {
+class OldOfferBehindAStaleCache : public testing::Test {
+ protected:
+  static constexpr detail::Seat kHolder = 2, kSender = 1;
+
+  OldOfferBehindAStaleCache() {
+    memory.discard(space.address, space.size);
+    std::vector<std::uint64_t> all(space.size / detail::kWordBytes);
+    detail::read_words(*reader, space.address, all);
+    write_life_table(memory, map, map.openings(kSender));
+    set_life(memory, map, map.openings(kSender), kHolder, 32);
+  }
+
+  static const detail::Layout& formatted(sim::World& world) {
+    world.format(table_of_four());
+    return world.layout();
+  }
+  void rule(detail::Fabric& fabric) {
+    rule_unused_slots(fabric, map, kHolder, [](const detail::MailboxMap&, detail::Seat) { return false; });
+  }
+
   sim::World world{{.cache_lines = 1 << 16, .hazard_one_in = 0, .stall_one_in = 0}};
-  world.format(table_of_four());
-  const detail::Extent space = detail::offer_space(world.memory(), world.layout(), 0);
-  const detail::MailboxMap boxes{world.layout(), space, {}};
-  const auto pool = world.start_process().pool();
-  const auto reader = pool->attach(0, 1);
-  world.memory().discard(space.address, space.size);
-  std::vector<std::uint64_t> all(space.size / detail::kWordBytes);
-  detail::read_words(*reader, space.address, all);
+  const detail::Layout& layout = formatted(world);
+  detail::Fabric& memory = world.memory();
+  const detail::Extent space = detail::offer_space(memory, layout, 0);
+  const detail::MailboxMap map{layout, space, {}};
+  const std::shared_ptr<detail::Pool> pool = world.start_process().pool();
+  const std::unique_ptr<detail::Fabric> reader = pool->attach(0, 1);
+};
 
-  write_life_table(world.memory(), boxes, boxes.openings(kSender));
-  set_life(world.memory(), boxes, boxes.openings(kSender), kHolder, 32);
-  rule_unused_slots(world.memory(), boxes, kHolder, [](const auto&, detail::Seat) { return false; });
-  keep_verdict(world.memory(), boxes, trail, detail::no_verdict());
-  EXPECT_EQ(find_verdict(*reader, boxes, trail, name, 0, 100).kind, Verdict::untouched);
+// Only one who has seen the ruling, every slot and the whole log can say that a parcel had no verdict.
+TEST_F(OldOfferBehindAStaleCache, Settles) {
+  const detail::Trail trail{kSender, 77};
+  rule(memory);
+  keep_verdict(memory, map, trail, detail::no_verdict());
+  EXPECT_EQ(find_verdict(*reader, map, trail, 7, 0, 100).kind, Verdict::untouched);
+}
 
-  overwrite_word(world.memory(), boxes.openings(kSender), 0);
-  EXPECT_THAT(
-      read_life_tables(*reader, std::array{detail::TablePlace{&boxes, boxes.openings(kSender)}}).at(0),
-      testing::ElementsAre(std::nullopt, 0, 32, 0));
+TEST_F(OldOfferBehindAStaleCache, ShowsItsOpeningAndAnyDamage) {
+  overwrite_word(memory, map.openings(kSender), 0);
+  EXPECT_THAT(read_life_tables(*reader, std::array{detail::TablePlace{&map, map.openings(kSender)}}).at(0),
+              testing::ElementsAre(std::nullopt, 0, 32, 0));
+}
+
+TEST_F(OldOfferBehindAStaleCache, ShowsAMigrationThatItsMailboxMayHaveBeenOpen) {
+  write_life_table(memory, map, map.openings(0));
+  detail::write_line(memory, map.openings(0), {});
+  detail::write_line(memory, map.anchor(map.openings(kSender)), {});
+  EXPECT_THAT(read_ever_opened_to(*reader, map, kHolder), testing::ElementsAre(true, true, false, false));
+}
+
+TEST_F(OldOfferBehindAStaleCache, KeepsItsVerdictAndItsAnchorWhenAMigrationRulesTheSlots) {
+  const Address anchor = map.anchor(map.farewells(kHolder));
+  for (const Address line : {map.verdicts(kHolder), anchor}) detail::write_line(memory, line, {5});
+  rule(*reader);
+  EXPECT_EQ(detail::read_word(memory, anchor), 5U);
+  const Line slots = detail::read_line(memory, map.verdicts(kHolder));
+  EXPECT_EQ(slots[0], 5U);
+  EXPECT_EQ(slots[1], detail::no_verdict()[1]);
 }
 
 // `fablock revoke` asks this of a region whose old peers may still be running.
