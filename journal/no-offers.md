@@ -52,7 +52,7 @@ A bound of 64 grants was the best in every run, has a median of 0.025 ms against
 | `Close.*` | Its peers take two turns, where they went on until one served |
 | `Router.*` | Now `Place.*`, without the rows for offers |
 | `LeavingTheQueue.AppendAmongShortHoldsIsPassedMoreThanNTimes`, `LateSteward.GuardedAppendToASharedColumnLosesItsTurn` | They were expected failures, and now pass with the same limits |
-| The audit's `offers` | It asks for a row that another committed only through servers. On memory a steward comes only under load |
+| The audit's `offers` | It asks for a row that another committed only through servers. On memory a steward comes only under load, and two of four scenarios there had none |
 | The checker's rule for visitors | A holder that serves no longer excuses a look |
 
 The fault search keeps its mixes `offers` and `mailboxes`, with their seeds. They are now contended submits, and the second has no stewards.

@@ -249,6 +249,21 @@ TEST_F(OldOfferBehindAStaleCache, KeepsItsVerdictAndItsAnchorWhenAMigrationRules
   EXPECT_EQ(slots[1], detail::no_verdict()[1]);
 }
 
+// A ruling that landed first would pass the blank slots of a migration that was cut short off as damage.
+TEST_F(OldOfferBehindAStaleCache, HasItsSlotsFilledBeforeTheirRuling) {
+  const Address anchor = map.anchor(map.farewells(kHolder));
+  int rulings = 0;
+  world.on_step([&](sim::Process& /*process*/, const sim::Step& step) {
+    if (step.kind != sim::Step::store || step.address != anchor) return;
+    ++rulings;
+    for (const detail::MailboxMap& each : {map, map.of_other_back_end()})
+      EXPECT_EQ(detail::read_word(memory, each.verdicts(kHolder)), detail::no_verdict()[0]);
+  });
+  rule(*reader);
+  world.on_step([](sim::Process&, const sim::Step&) {});
+  EXPECT_EQ(rulings, 1);
+}
+
 // `fablock revoke` asks this of a region whose old peers may still be running.
 TEST_F(OldOffer, HasAHolderUntilThatBidsItsSenderFarewell) {
   const auto holder = [&] { return holder_of_offers(*peer.process.pool(), memory, layout, kSender, 0, 1); };
