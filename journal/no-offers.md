@@ -45,6 +45,7 @@ A bound of 64 grants was the best in every run, has a median of 0.025 ms against
 |---|---|
 | `Offers.*`, `OffersToAKeptColumn.*`, `OffersOnAFullDisk.*`, `OfferFaults.*`, `DamagedVerdicts.*`, `Mailbox.*`, `NewLives.*`, `Parcels.*`, `SourceOffer.*`, `Doubts.OfferInDoubtSettlesAsCorrupt`, `TiedRows.AreNeverOffered`, `Bystanders.AServingHolderEndsTheGrantThatAnUnlockWaitsFor` | Deleted with the mechanism |
 | Two of `DisciplineOfParts`, three of `NeededColumnStepBesideANeighbour`, the monitor's kinds of line for mailboxes, `Visiting.AServedDomainReturnsAtOnce`, and `spec/offer.pml` | The same. They tested the writers |
+| `test_second_revoke_misses_offered_row` | The same. With no holder to offer to, it only skipped itself after 30 s |
 | The mailbox routes of `Ways` and `PathConformance`, and `Tries` beside a serving peer | The same |
 | `Landed/Verdicts.*`, `DeadSendersVerdicts.*`, `UnsealedVerdict.*`, `StaleCache.*` | What they said of a reader is in `old_offers_test.cpp`. Its mailboxes are written by the test, in the stored form. **No saved region of a release has a token of an offer** |
 | `DisciplineOfOffers` | Now `DisciplineOfContention`, with the same load. It kills a waiter or a holder, and no longer looks at mailboxes |

@@ -13,7 +13,7 @@ had ended before.
 **Fix.** It waits for all unswept lives of the victim's seat, and of any other seat in which the program may have sat. An ended life can be
 named for as long as a row of its own may land.
 
-**Test.** `test_second_revoke_misses_offered_row`.
+**Test.** `test_second_revoke_misses_offered_row`, until [offers were deleted](../no-offers.md).
 
 **Cost.** A seat remembers only its last occupant. So `revoke` may also wait for a row that an unknown earlier one offered to a paused
 holder.

@@ -128,29 +128,3 @@ def test_direct_admits_twin_containers(scene):
         for twin in twins:
             twin.begin(f"while time.time() < {start}: pass\ntable = fablock.Table({region!r})")
         promised(outcomes(twins).count("done") < 2, "both joined")
-
-
-def test_second_revoke_misses_offered_row(scene):
-    """While a paused holder may commit a row of an earlier life, no revocation of its program succeeds."""
-    url = Server(scene, scene.region()).start().url
-    for attempt in range(20):
-        sender, *writers = [Peer(scene, url) for _ in range(3)]
-        sender.run(f"column = table.column('events{attempt}'); column.append(b'first')")
-        for writer in writers:
-            writer.begin(f"column = table.column('events{attempt}')\nwhile True: column.append(b'busy')")
-        time.sleep(0.5)
-        for writer in writers:
-            writer.process.pause()
-        sender.run("receipt = column.submit(b'offered')")
-        time.sleep(0.3)
-        revoke = "revoke", "--pid", sender.process.pid, "-w", 0.5, url
-        if "may still commit" in scene.attempt(*revoke)[1]:
-            time.sleep(1)  # The program rejoins.
-            promised((ending := scene.attempt(*revoke))[0] == 75, ending)
-            for writer in writers:
-                writer.process.resume()
-            assert within(PATIENCE, lambda: scene.attempt(*revoke)[0] == 0)
-            return
-        for peer in sender, *writers:
-            peer.process.end()
-    pytest.skip("no row was offered to a paused holder")
