@@ -79,7 +79,7 @@ By calculation, 2.8 s went on an average over 2 s and its patience, and 1 s on t
 
 At first a loaded stripe never charged for a second lead. With blocking appends and large rows at 2 M a second, leaders then left machines that lost 21 to 29% of their time and were only 60% full. Two of their successors had 21,000 packets a second or more, and fell 7 s behind.
 Every leader that had fallen behind on a robbed machine was at least 82% full, counting the stolen time. So the charge is now waived only from 80%. That has not run on the machines.
-The same run had four hand-overs "since clients cannot reach it", all from machines under half full. An idle stripe still moves for one caller that is slow for 140 ms.
+The same run had four hand-overs "since clients cannot reach it", all from machines under half full. An idle stripe still moves for one caller that is slow for over 100 ms.
 
 A follower on a slow machine was not changed, and we only read what it costs. It holds up no commit, and its leader keeps 256 MiB for it, or about 8 s of the large load. One that falls further behind takes a copy, which does burden the leader. No run has shown that.
 

@@ -13,5 +13,8 @@ Such a hand-over gives no notice, and takes no account of slowness or of piles o
 
 **Fix.** A new connection's first request after its welcome counts as use. Visits count only if they are at most 300 ms apart. For its first 5 s, a leader that was handed the lead waits for 1 s, and not for 140 ms.
 
+A client now counts as stuck after 100 ms of visits, and not 140. `LightLoad.LostRepliesStallStripe` had come to miss its limit: after the hand-over, its eight senders' lock stood still for 135 ms until it was repaired, and the last row was about 15 ms late.
+That stillness is untraced. The earlier hand-over makes up for it, at the price that a slow caller moves an idle stripe a little more easily.
+
 **Tests.** `Strain.AClientThatWaitsForASlowLeaderMovesNothing`, `Strain.OneSlowCallerDoesNotDeposeAnIdleLeaderThatOthersCall` and `Strain.ClientsThatReachNoLeaderMoveTheLeadAtMostOnceASecond`, in simulated time. Each fails without the fix, and the last then has 24 changes of leader in 5 s.
 One slow caller can still move the lead of a stripe that nobody else is using: later runs on 44 machines had one to four such hand-overs. The logs have no times, so the cause is from their figures and from the code. The recorders' starved runs were not repeated.

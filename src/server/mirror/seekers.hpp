@@ -18,7 +18,7 @@ class Seekers {
   void note(std::uint64_t stream, Ticks now) {
     Visits& visits = by_stream_.try_emplace(stream, Visits{now}).first->second;
     visits.last = last_ = now;
-    if (now >= visits.first + tuning_.shunned) last_stuck_ = now;
+    if (now >= visits.first + tuning_.stuck) last_stuck_ = now;
   }
   // `serving` is the term of a leader that has committed an entry, or else 0.
   void tick(Ticks now, Term serving) {

@@ -26,6 +26,7 @@ struct Tuning {
   Ticks proven = 500;        // Once it has led for so long, the wait is short again.
   Ticks shunned = 14;  // A leader that no peer reaches for so long hands over to a mirror that clients try.
   Ticks unreachable = 50;  // So does one that such a mirror has called in vain for so long.
+  Ticks stuck = 10;        // A client counts as trying once it has kept coming for so long.
   // Every client is still connecting to a leader that has been handed the lead, and is not yet `proven`.
   Ticks shunned_when_new = 100;
   // A leader that slows its writers for so long hands over, but only to a mirror that would not have had to.
