@@ -69,12 +69,15 @@ An idle follower's strict read made the leader ask the other mirrors 60 times a 
 
 The catalogue was asked about each column at its first row. With over 64 names that listed every entry, which is 12 MB. A follower now reads one line for each name, all at the start.
 
+We thought that this would leave no questions for later, and the follower still waited for each answer. That was wrong. On 44 machines, with appends and large rows but no locks, the rows had a median of 45 ms and the followers one of 1.2 to 6.9 s, on a quarter of a core.
+By reading, a column's first grant raises its epoch to the clock's floor, which looks like a growth. So nearly every look of every stripe waited for stripe 0, and held up the other eleven. The question is now a batch that nobody waits for. That has not been run on the machines.
+
 ## Owners that are at work
 
 The first mixed run on 44 machines collapsed for other reasons, but its followers were also seconds behind the rows: a median of 5.2 s, where the rows had 0.3 s. Their hosts were full, and they have no profile, so one cause was found only by reading.
 A row for several columns marks each one's record while it is written. Any such mark sent the column to an ordinary read, which holds up all of the follower's stripes for several round trips, and for a second more if it times out.
 
-The frames up to a marked record's tail are committed, so they now come with the rest. The ordinary read is made only if the mark lasts for a second, or if the caller has run out of time with no news. That has not been run on the machines.
+The frames up to a marked record's tail are committed, so they now come with the rest. The ordinary read is made only if the mark lasts for a second, or if the caller has run out of time with no news. That alone did not help enough, as the last section says.
 Ordinary reads still hold up the other stripes. To make them on tasks, beside the looks, is the next step.
 
 ## Backlogs

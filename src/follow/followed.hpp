@@ -27,7 +27,7 @@ struct Onlooker {
   const bool over_network;
 };
 
-class Followed {
+class Followed : public std::enable_shared_from_this<Followed> {
  public:
   // What its record was last judged to need.
   enum class Standing : std::uint8_t {
@@ -37,6 +37,7 @@ class Followed {
     torn,         // Those have been given, but a write of it has not finished.
     in_a_phase,   // Those have been given, but its owner may have had another column commit one more.
     unconfirmed,  // The catalogue must say whether the entry still holds.
+    doubted,      // The same, and it takes more than one line to tell.
     slow,         // Only an ordinary read can tell.
   };
 
@@ -53,6 +54,12 @@ class Followed {
   static bool is_bare(const Record& record) { return record.cargo.value == tail_of(record.cargo); }
   // Whether a growth or a deletion may lie between that record and the last look at the catalogue.
   bool needs_the_catalogue(const Record& record) const;
+
+  // The entry holds for `record`, so its frames may be fetched.
+  void note_confirmed() {
+    fetch_to = told_to = tail_of(record.cargo);
+    standing = Standing::behind;
+  }
 
   // How many bytes of frames are known to be there, and how many are known or said to be.
   std::uint64_t committed_bytes() const { return bytes_up_to(fetch_to); }

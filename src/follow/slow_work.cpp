@@ -1,6 +1,5 @@
 #include "follow/slow_work.hpp"
 
-#include "catalogue/lines.hpp"
 #include "column/gaps.hpp"
 
 namespace fablock::detail {
@@ -19,21 +18,21 @@ constexpr int kMostPatience = 1 << 14;
 }  // namespace
 
 bool SlowWork::try_on(std::span<Followed* const> domains, std::uint64_t look, std::vector<Update>& news) {
-  unconfirmed_.clear();
+  doubted_.clear();
   slow_.clear();
   std::uint64_t bytes = 0;
   for (Followed* const domain : domains) {
-    if (domain->standing != Standing::unconfirmed && domain->standing != Standing::slow) continue;
+    if (domain->standing != Standing::doubted && domain->standing != Standing::slow) continue;
     if (domain->ended || domain->given_in == look) {
       domain->standing = Standing::unread;
-    } else if (domain->standing == Standing::unconfirmed) {
-      unconfirmed_.push_back(domain);
+    } else if (domain->standing == Standing::doubted) {
+      doubted_.push_back(domain);
     } else {
       slow_.push_back(domain);
       bytes += domain->committed_bytes();
     }
   }
-  if (slow_.empty() && unconfirmed_.empty()) return true;
+  if (slow_.empty() && doubted_.empty()) return true;
   const Time now = onlooker_.platform.now();
   if (now < next_try_) return false;
 
@@ -56,25 +55,17 @@ bool SlowWork::try_on(std::span<Followed* const> domains, std::uint64_t look, st
   return false;
 }
 
-// A growth stages its size before anything moves, so one line usually tells.
 void SlowWork::ask_the_catalogue() {
-  const Layout& layout = onlooker_.layout;
-  const auto address_of = [&](std::size_t i) { return state_line(layout, unconfirmed_[i]->entry().index); };
-  onlooker_.read_lines(unconfirmed_.size(), address_of, [&](std::size_t i, const Line& line) {
-    Followed& domain = *unconfirmed_[i];
-    const DomainEntry& entry = domain.entry();
-    onlooker_.fabric->secure(address_of(i));
-    const Result<bool> holds = attempt([&] {
-      return decode_state(layout, entry.index, line).holds(entry.generation) &&
-             (stages_size_of(entry, line) || still_exists(*onlooker_.fabric, layout, entry));
-    });
+  onlooker_.for_each(doubted_.size(), [&](std::size_t i) {
+    Followed& domain = *doubted_[i];
+    const auto holds =
+        attempt([&] { return still_exists(*onlooker_.fabric, onlooker_.layout, domain.entry()); });
     if (holds.is(Errc::corrupt) || !holds.value()) {
       domain.standing = Standing::slow;
       return slow_.push_back(&domain);
     }
     domain.found_at = domain.record.epoch;
-    domain.fetch_to = domain.told_to = tail_of(domain.record.cargo);
-    domain.standing = Standing::behind;
+    domain.note_confirmed();
   });
 }
 

@@ -15,6 +15,7 @@
 #pragma once
 
 #include "fabric/batch_stream.hpp"
+#include "follow/catalogue_check.hpp"
 #include "follow/followed.hpp"
 #include "follow/news_reader.hpp"
 #include "follow/slow_work.hpp"
@@ -66,7 +67,7 @@ class StripeWatch {
   void judge(Followed& domain, Bytes seen, Time now);
   void take_probe(Followed& domain, Bytes seen);
   bool note_caught_up(Time now);
-  bool review_open(bool slow_work_is_answered);
+  bool review_open(bool catalogue_answers, bool slow_work_is_answered);
   Duration pause(Time now, bool has_more) const;
 
   const Onlooker& onlooker_;
@@ -88,6 +89,7 @@ class StripeWatch {
   std::vector<Followed*> wanting_;
   bool has_backlog_ = false;  // The last look had no room for all frames.
 
+  CatalogueCheck catalogue_;
   SlowWork slow_work_;
   Time due_at_{}, changed_at_{};
   Time told_at_ = Time::min();  // Each domain that had changed by then has been opened.

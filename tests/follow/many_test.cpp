@@ -246,6 +246,25 @@ TEST(FollowMany, AnOwnerThatIsAtWorkHoldsUpNoRows) {
   detail::Owner(detail::holding_of(guard)).post_phase(detail::Phase::none);
 }
 
+// A limit of bytes raises the epoch as a growth does, so the follower must ask the catalogue.
+TEST(FollowMany, AQuestionForTheCatalogueHoldsUpNoOtherColumn) {
+  ManyScene scene(36, kPage, 100us, 2);
+  const std::size_t first = scene.world.layout().stripe_of(scene.column("0", kPage).index) == 1 ? 0 : 1;
+  const Column raised(scene.domains[first]), other(scene.domains[first + 2]);
+  other.append(bytes("early")).value();
+  scene.follow(scene.names);
+  scene.catch_up();
+  raised.keep({.bytes = kPage}).value();
+  raised.append(bytes("late")).value();
+  other.append(bytes("one")).value();
+  scene.world.servers().server(0).pause_for(600ms);
+  EXPECT_LT(scene.cost_of([&] { scene.read(1s); }).time, 30ms);
+  EXPECT_THAT(scene.seen[scene.names[first + 2]], ElementsAre("early", "one"));
+  EXPECT_THAT(scene.seen[scene.names[first]], IsEmpty());
+  scene.read(2s);
+  EXPECT_THAT(scene.seen[scene.names[first]], ElementsAre("late"));
+}
+
 TEST(FollowMany, HasEveryRowOnceItsReceiptIsThereThoughStewardsAndServersFail) {
   for (std::uint64_t seed = 1; seed <= 2 && !HasFailure(); ++seed) {
     SCOPED_TRACE(seed);
