@@ -11,7 +11,8 @@ About 2,300 lines of `src/` went: the exchange, both ends of a mailbox, the spar
 `bench/alternatives/offers.patch` puts it all back, on the commit that added that file.
 
 - `src/offer/` keeps the readers, for old tokens and for `fablock revoke` on a region that has not been migrated.
-- The sweep used to wipe a dead sender's rows out of its mailboxes. The migration from format 5 now wipes them all, or they would outlast an erasure.
+- The sweep used to wipe a dead sender's rows out of its mailboxes. The migration from format 5 now wipes those that are open, or their rows would outlast an erasure.
+  Its first form wiped every ring, which made `Migration.SurvivesAKillAtAnyStep` run out of time, and would have been 8 GB among 256 seats.
 - `fablock check` no longer reads the openings and farewells. Nobody would mend them, and their damage can only leave an old token in doubt.
 - New regions still reserve the mailboxes' space, because the redo areas and the seats' counts are placed by it.
 

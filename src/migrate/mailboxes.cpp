@@ -1,7 +1,7 @@
 // What becomes of the mailboxes between pairs of peers, which formats 2 to 5 had.
 #include "catalogue/offer_space.hpp"
 #include "migrate/steps.hpp"
-#include "offer/mailbox_map.hpp"
+#include "offer/life_table.hpp"
 
 namespace fablock::detail {
 
@@ -13,15 +13,20 @@ void clear_mailboxes(Fabric& fabric, const Layout& layout) {
 }
 
 // No sweep wipes a dead sender's rows out of its mailboxes any more, and they must not outlast an erasure. A
-// seat's ring to itself has verdicts, which stay.
+// mailbox that is closed has been wiped already, and a seat's ring to itself has verdicts, which stay.
 void wipe_offered_rows(Fabric& fabric, const Layout& layout) {
   const Result<std::vector<Extent>> spaces = attempt([&] { return offer_spaces(fabric, layout); });
   if (spaces.is(Errc::corrupt)) return;
   for (const Extent& space : spaces.value()) {
     const MailboxMap map(layout, space, {});
-    for (Seat seat = 0; seat + 1 < map.seats(); ++seat) {
-      const Address after = map.ring(seat, seat) + map.ring_bytes();
-      fabric.discard(after, map.ring(seat + 1, seat + 1) - after);
+    std::vector<TablePlace> tables;
+    for (Seat sender = 0; sender < map.seats(); ++sender) tables.push_back({&map, map.openings(sender)});
+    for (Seat sender = 0; const Lives& openings : read_life_tables(fabric, tables)) {
+      for (Seat holder = 0; holder < map.seats(); ++holder) {
+        if (holder != sender && openings[holder] != Life{0})
+          fabric.discard(map.ring(holder, sender), map.ring_bytes());
+      }
+      ++sender;
     }
   }
 }

@@ -103,16 +103,15 @@ TEST_F(OldOffer, SettlesByTheCopyOfAVerdictWhoseSlotWasUsedAgain) {
 TEST_F(OldOffer, LosesItsRowsInTheMigrationAndKeepsItsVerdict) {
   keep_verdict(memory, map, trail, sealed);
   write_slot(detail::no_verdict());
+  overwrite_word(memory, map.openings(kSender), 0);  // So the mailbox to seat 0 may be open too.
   const auto for_each_end_of_a_ring = [&](const auto& visit) {
-    for (detail::Seat pair = 0; pair < map.seats() * map.seats(); ++pair) {
-      if (pair / map.seats() == pair % map.seats()) continue;
-      const Address ring = map.ring(pair / map.seats(), pair % map.seats());
+    for (const Address ring : {map.ring(kHolder, kSender), map.ring(0, kSender)})
       visit(ring), visit(ring + map.ring_bytes() - detail::kLineBytes);
-    }
   };
   for_each_end_of_a_ring([&](Address at) { detail::write_line(memory, at, {1, 2, 3}); });
   run_steps(memory, layout, detail::leaving(5), detail::Space::arranged, [](detail::Format) {});
   for_each_end_of_a_ring([&](Address at) { EXPECT_EQ(detail::read_line(memory, at), Line{}); });
+  set_life(memory, map, map.openings(kSender), 0, 0);
   drop_rows();
   expect_both_known();
 }
