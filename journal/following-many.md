@@ -77,7 +77,7 @@ By reading, a column's first grant raises its epoch to the clock's floor, which 
 The first mixed run on 44 machines collapsed for other reasons, but its followers were also seconds behind the rows: a median of 5.2 s, where the rows had 0.3 s. Their hosts were full, and they have no profile, so one cause was found only by reading.
 A row for several columns marks each one's record while it is written. Any such mark sent the column to an ordinary read, which holds up all of the follower's stripes for several round trips, and for a second more if it times out.
 
-The frames up to a marked record's tail are committed, so they now come with the rest. The ordinary read is made only if the mark lasts for a second, or if the caller has run out of time with no news. That alone did not help enough, as the last section says.
+The frames up to a marked record's tail are committed, so they now come with the rest. The ordinary read is made only if the mark lasts for a second, or if the caller has run out of time with no news. That alone did not help enough, as the section before this one says.
 Ordinary reads still hold up the other stripes. To make them on tasks, beside the looks, is the next step.
 
 ## Backlogs
@@ -101,7 +101,7 @@ These are single runs on a machine of 32 cores whose load was 80 to 250, so they
 | 8,192 rows of 10 KB, from 16 columns and from 2,048 | 0.31 and 0.25 s |
 | The median time until a follower has a row, for columns and for datasets | 11 and 28 ms, where the receipts took 6 and 15 |
 | A lone server's processor with no follower; with one of 1 idle column; with one of 65,536 | 0.55%; 1.36%; 1.46%. With the relaxed reads, which spare only mirrors, it was 0.71%, 1.61% and 1.58% |
-| 100,000 rows a second in 8,192 columns on two stripes of three mirrors, with four followers: p50 and p99 | Receipts 16 and 50 ms, and followers 25 and 63 |
+| 100,000 rows a second in 8,192 columns on two stripes of three mirrors, with four followers: p50 and p99 | Receipts 16 and 50 ms, and followers 25 and 63. In a worse moment, 113 and 749, and 142 and 833 |
 | Opening a follower of 65,536 columns | 0.6 s |
 
 A follower in Python then read 0.8 GB from a lone server that keeps 256 MiB in memory. The first time the kernel's cache was empty too. A writer appended meanwhile, and with no follower its p99 was 21 ms before and 11 ms after.
