@@ -260,3 +260,158 @@ A quarter of the target asks each server for the same work as the whole: 3 serve
 2. What does each change of this stage gain there by itself?
 3. Are 4 M rows a second held, and is the mixed load? What happens at twice the rate?
 4. What do faults cost at peak traffic, and does a loss of power on all three mirrors lose a confirmed row?
+
+### On the quarter
+
+There were two sittings, on other machines, and every figure is one run of 17 to 22 s. Times are in ms. *Midway* has trunks, quiet peers, larger passes and the steward's Unix sockets, but no loans and the leaders' third rule.
+
+| Code | Rows a second for each stripe | Committed | p50 | p99 | Servers' µs for a row | Remarks |
+|---|---|---|---|---|---|---|
+| Stage 1, three runs | 250,000 | All | 88, 57, 79 | 401, 260, 243 | 9.2 in the first | The last two ran under a profiler. Peers were ready after 18 to 22 s |
+| Stage 1 | 333,000 | 251,000 | 2,366 | 15,771 | 9.5 | Each server had 0.4 to 0.7 cores idle |
+| Midway | 250,000 | All | 30 | 124 | 7.6 | Peers were ready after 10 s |
+| Midway | 333,000 | 278,000 | 68 | 9,798 | 6.8 | Two servers lost 1.7 cores. The third led two stripes, at a p99 of 151 |
+| Midway, with limits | 333,000 | All, late | 43 | 6,191 | 6.0 | One leader lost 1.4 cores, and did not move. The other stripes had 130 |
+
+The profile was flat: no function of ours had a tenth of a core. A server was half as busy while peers merely started, so fixed costs ruled. A first touch of memory is very dear there, and shows as steal: the thread that warms memory burnt a whole core for 4 s.
+The quarter hid the start. Its first second's p99 was 143, where the 44 machines' was over 1,000. [cost-of-a-row.md](cost-of-a-row.md) and [steward-pace.md](steward-pace.md) have what was changed.
+
+### How long it took
+
+This was one sitting of 44 machines, with relays, and nobody placed leaders. Every figure is one run. *First* is the code after loans had landed, and *later* is 14 minutes of work on, with narrow holds and leaders that left a robbed machine sooner.
+
+| Load | Code | Committed a second | p50 | p99 | First second's p99 | Remarks |
+|---|---|---|---|---|---|---|
+| **Large, 4 M/s, 30 s** | First | **All: 3.97 M, with no timeout or revocation** | 51 | **734** | 1,051 | The two stripes whose leaders were robbed had 1,342 and 2,147, and the others 268 to 738 |
+| | Later | All: 3.94 M | 90 | **3,163** | 3,762 | The start's backlog lasted 20 s. Two machines had two leads each. After it a host's longest wait in each second was 205 to 364 |
+| | NATS, from 64 senders | 3.99 M | 25 | 214 | 216 | |
+| Large, 8 M/s for 10 s | Later | **4.8 M,** counting the drain | 598 | 7,801 | | Nobody was revoked. Stage 1 fell to 1.9 M at half this offer |
+| Large, 2 M/s, with limits and eight followers | First | All | 30 | 75 | 369 | The median host's, over 8 s |
+| Large and mixed, 2 M/s | First | **0.65 M,** counting the drain | 288 | 34,494 | | `lock` had a p50 of 3.4 s, and a creation 15 s |
+| Only the mix's appends and large rows | Later | All, 3 s late | 50 | 4,547 | | Two machines got a second lead. Followers had a p50 of 1.7 s |
+| Only its 100 cold locks and 20 truncations a second | Later | **0.93 M,** counting the drain | 826 | 12,885 | | The hosts had 0.01 cores idle. 1,000 locks caused 10,000 visits to locks |
+| Headline, 20 s | Later | All | 19 | 64 | 124 | The median host's p99 was 39 |
+| | NATS | All | 16 | 57 | | |
+| 1,024 peers, 400,000/s, 15 s | Later | All | 97 | 2,164 | 2,512 | The start's backlog lasted 10 s, and then the longest waits were 117 to 240. Starting took 41 s |
+
+All but the run with limits and followers were audited, with no violation. One further mixed run reported 32, each of them that one host's accounts never came: our time limit had ended that host. Four more runs were lost to a script whose machines drifted apart.
+Starting 256 peers took 12 to 15 s.
+
+The limit is as before: 8 ms, 20 at the p99, and 12 M rows a second. So at 4 M/s the better run's median is **six times the limit,** and the highest rate is 40% of it.
+
+### Faults at 2 M rows a second
+
+One run of 40 s had them all, with the later code. These are one host's longest waits in each second, which were about 200 ms between faults. **The audit verified all 80 million rows, with no violation.** Three lives were revoked.
+
+| Fault | Longest wait | Must |
+|---|---|---|
+| A steward is killed | Hidden by the start's backlog of 4 s | 250 |
+| A leader is stopped on purpose | 515 in the next second or two, and rising to 1,876 as its successor's machine fell behind | 150 |
+| A leader's machine is cut off for 4 s | 1,508 | 500 |
+| All three machines of stripe 0 lose power and their unsynced writes, a second apart, and start again 2 s later | That stripe was back after about 13 s. The others' rows waited up to 1,670 | No loss |
+
+The machines lost power one after another, and not at one instant. No run had a slow disk or a destroyed one.
+
+### The table for 4 M rows a second
+
+This is the bold run, as in stage 1.
+
+| Committed a second | p50, ms | p99, ms | Timeouts | Violations |
+| --- | --- | --- | --- | --- |
+| 3,966,246 | 51.2 | 734 | 0 | 0 |
+
+| A row's phases, ms | queued | sent | judged | committed | answered |
+| --- | --- | --- | --- | --- | --- |
+| At the p50 | 8.50 | 5.73 | 10.3 | 16.5 | 11.3 |
+| At the p99 | 169 | 46.6 | 147 | 49.6 | 292 |
+
+| Stripe | 0 | 1 | 2 | 3 | 4 | 5 | 6 | 7 | 8 | 9 | 10 | 11 |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| p99, ms | 2,147 | 369 | 302 | 738 | 470 | 268 | 470 | 268 | 369 | 336 | 268 | 1,342 |
+
+| Hosts | Half | 90% | The last |
+| --- | --- | --- | --- |
+| Its peers were ready, s | 15.0 | 15.1 | 15.1 |
+| Its rows were answered, s | 48.1 | 48.2 | 48.3 |
+| It had audited, s | 68.6 | 71.1 | 81.5 |
+| p50, ms | 48.1 | 80.7 | 161 |
+| p99, ms | 589 | 686 | 1,485 |
+| The first second's p99, ms | 1,051 | 1,523 | 2,743 |
+
+| Servers | Median | 90% | Most |
+| --- | --- | --- | --- |
+| Computing, cores | 1.52 | 1.67 | 1.70 |
+| Sending | 1.18 | 1.29 | 1.29 |
+| Waiting for the disk | 0.13 | 0.23 | 0.30 |
+| Stolen | 0.05 | 0.65 | 0.84 |
+| Idle | 0.99 | 1.16 | 1.38 |
+| Threads that wait for a core | 3.98 | 5.01 | 6.99 |
+| Packets a second | 11,254 | 13,951 | 15,268 |
+| Of those, sent again | 2.42 | 9.52 | 12.8 |
+| Sent, MB/s | 65.4 | 102 | 108 |
+| Disk, MB/s | 172 | 213 | 219 |
+| Disk busy, % | 35.1 | 48.2 | 52.6 |
+| `fablock-steward/fablock-tasks` | 0.24 | 0.27 | 0.36 |
+| `fablock/fablock-ckpt` | 0.15 | 0.18 | 0.19 |
+| `fablock/fablock-log` | 0.18 | 0.19 | 0.20 |
+| `fablock/fablock-mirror` | 0.34 | 0.37 | 0.37 |
+| `fablock/fablock-net` | 0.25 | 0.29 | 0.35 |
+| `fablock/fablock-server` | 0.29 | 0.32 | 0.35 |
+| `fablock/fablock-warm` | 0.09 | 0.11 | 0.12 |
+| `python3/python3` | 0.02 | 0.02 | 0.02 |
+
+| Servers together | Processor, µs | Bytes sent | Bytes received | Bytes on disks |
+| --- | --- | --- | --- | --- |
+| For a row | 7.93 | 205 | 276 | 547 |
+
+| Hosts | Median | 90% | Most |
+| --- | --- | --- | --- |
+| Computing, cores | 0.79 | 0.97 | 1.17 |
+| Sending | 0.26 | 0.29 | 0.33 |
+| Waiting for the disk | 0.00 | 0.00 | 0.00 |
+| Stolen | 0.02 | 0.18 | 0.69 |
+| Idle | 0.80 | 1.01 | 1.10 |
+| Threads that wait for a core | 5.31 | 8.77 | 11.8 |
+| Packets a second | 2,290 | 2,435 | 2,820 |
+| Of those, sent again | 0.11 | 2.70 | 16.1 |
+| Sent, MB/s | 10.4 | 10.4 | 10.4 |
+| Disk, MB/s | 0.00 | 5.77 | 6.49 |
+| Disk busy, % | 0.00 | 0.46 | 0.53 |
+| `bench-peer/bench-peer` | 0.35 | 0.40 | 0.47 |
+| `bench-peer/fablock-tasks` | 0.49 | 0.53 | 0.56 |
+| `fablock/fablock-tasks` | 0.17 | 0.19 | 0.20 |
+| `python3/python3` | 0.02 | 0.03 | 0.03 |
+| `fablock-bench/fablock-bench` | 0.02 | 0.02 | 0.02 |
+
+| Hosts together | Processor, µs | Bytes sent | Bytes received | Bytes on disks |
+| --- | --- | --- | --- | --- |
+| For a row | 8.73 | 83.8 | 12.4 | 8.93 |
+
+| Machine | computing | sending | stolen | idle | queued | disk_busy | packets |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| m0 | 1.17 | 0.94 | 0.84 | 0.88 | 4.92 | 0.48 | 9,167 |
+| m1 | 1.67 | 1.29 | 0.05 | 0.84 | 4.42 | 0.39 | 12,022 |
+| m2 | 1.57 | 1.11 | 0.05 | 0.99 | 3.31 | 0.34 | 11,532 |
+| m3 | 1.45 | 1.10 | 0.03 | 1.16 | 3.17 | 0.40 | 10,823 |
+| m4 | 1.55 | 1.17 | 0.09 | 1.04 | 3.81 | 0.32 | 11,137 |
+| m5 | 1.49 | 1.27 | 0.05 | 1.01 | 4.21 | 0.35 | 11,502 |
+| m6 | 1.54 | 1.23 | 0.19 | 0.88 | 4.92 | 0.42 | 11,254 |
+| m7 | 1.46 | 1.22 | 0.05 | 0.92 | 3.98 | 0.53 | 11,174 |
+| m8 | 1.70 | 1.29 | 0.24 | 0.68 | 6.99 | 0.32 | 15,268 |
+| m9 | 1.52 | 1.22 | 0.12 | 1.02 | 5.01 | 0.31 | 13,951 |
+| m10 | 1.57 | 1.18 | 0.02 | 1.07 | 3.78 | 0.34 | 11,416 |
+| m11 | 0.92 | 0.81 | 0.65 | 1.38 | 2.71 | 0.46 | 5,561 |
+| m41 | 0.93 | 0.28 | 0.35 | 0.40 | 8.76 | 0.00 | 2,260 |
+| m20 | 0.78 | 0.26 | 0.65 | 0.28 | 10.4 | 0.00 | 2,207 |
+| m35 | 0.85 | 0.27 | 0.69 | 0.18 | 11.8 | 0.00 | 2,320 |
+
+### Why the last were last
+
+1. **The start.** The first second commits a tenth to a half of its rows, and at 4 M/s the servers have only a fifth to spare, so that takes 7 to 20 s to drain. It sets the p99 of every large run. Nobody has traced it on the 44 machines. A steward that prints its progress was written, and not run there.
+2. **A second lead.** A healthy machine carries two stripes on the quarter, but among the 44 it is 90% full with them, and falls behind. A lead that leaves a robbed machine can only go to one that has another. More stripes than machines would let load move in smaller pieces.
+3. **A lock in a process that also sends.** Its rows are bound to the guard, and those left the steward for the locks.
+
+### What stands in the way
+
+A row costs the servers 7.9 µs, of which the tunnel is 3.5. NATS's servers were as busy as ours, at 1.45 cores of computing and 1.11 of sending against 1.52 and 1.18. So the gap in the wait is no longer processor time.
+It is the five hops of a row, on machines where four threads wait for a core: each phase takes 6 to 17 ms, where a round trip is 3.
