@@ -67,6 +67,7 @@ A patience of three or five times a bounce, and not two, changed the rows' p99 b
 - **A borrower waited for itself.** Its unlock waits for the rows that its process has sent under the guard, and those waited at the steward for that unlock. The 44 machines showed it as 11,733 waits of an unlock. Such parcels now bounce at once, and a test's hold fell from 41 ms to 18. The first fix bounced every borrower's parcels, and those senders then missed a turn.
 - **Borrowers slept.** A waiter judged its turn by the seats ahead of it, and a loan skips them all. Loans lasted 40 to 80 ms for a hold of 5.
 - **Every sender of 1,000 held columns went on an errand** after 250 ms, each with a task. Errands for stillness are now spaced out over the whole office.
+- [A dead steward's successor skipped its borrower](bugs/successor-skips-borrower.md), which broke promise 5.
 - [Short terms never sent an errand](bugs/short-terms-send-no-errand.md).
 - We expected asking for all of a row's columns to gain nothing, and nearly deleted it. It halves the waits at 2 ms.
 

@@ -1273,6 +1273,7 @@ The first is only partly fixed.
 - [submit-all-deadlocks-guard-again](submit-all-deadlocks-guard-again.md)
 - [submit-all-deadlocks-with-other-peers-guard](submit-all-deadlocks-with-other-peers-guard.md)
 - [submit-all-still-deadlocks-if-first-column-is-busy](submit-all-still-deadlocks-if-first-column-is-busy.md)
+- [successor-skips-borrower](successor-skips-borrower.md)
 - [sudo-work-runs-beside-next-owner](sudo-work-runs-beside-next-owner.md)
 - [swarms-steward-leaves-before-its-first-pass](swarms-steward-leaves-before-its-first-pass.md)
 - [sweep-waits-for-state-folder](sweep-waits-for-state-folder.md)

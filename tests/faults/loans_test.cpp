@@ -157,6 +157,33 @@ TEST_P(Loan, ComesBackAtAFloorThatItsBorrowersDoNotHave) {
   EXPECT_EQ(steward.columns().held(kDomainIndex)->epoch(), floor);
 }
 
+TEST(LoanCutShort, SuccessorSkipsBorrower) {
+  Trio trio;
+  const Peer& next = trio.join();
+  QueueingHolder steward(trio.ann);
+  std::vector<Asking> waiters;
+  waiters.reserve(2);
+  for (const Peer* waiter : {&trio.bob, &trio.eve}) {
+    waiter->process.at_mark("lock.announced", [waiter] { waiter->process.pause(); });
+    waiters.push_back(trio.queue(*waiter));
+  }
+  trio.ann.process.before_write(trio.lines().record(), [&] {
+    trio.ann.process.before_write(steward.map().slot(kDomainIndex),
+                                  [&] { trio.ann.process.kill(Fate::lost); });
+  });
+  const auto lending = trio.ann.process.async([&] { steward.lend(); });
+  trio.await([&] { return lending.done(); });
+  trio.crash(trio.ann);
+  const Record first = trio.record();
+  ASSERT_TRUE(first.lent()) << kSceneNotSet;
+  OfficeHolder successor(next);
+  successor.open();
+  successor.lend();
+  ASSERT_GT(trio.record().epoch, first.epoch) << kSceneNotSet;
+  EXPECT_TRUE(trio.record().lent());
+  EXPECT_EQ(trio.record().seat, first.seat);
+}
+
 // The repairer saw no flag in the office's slot.
 TEST(LoanDamage, TheOfficeAdoptsNoRecordThatIsMendedMeanwhile) {
   Trio trio;
