@@ -37,6 +37,8 @@ A wrong guess: we first meant to count a lease from one sight of a holder. But a
 
 In a crowd the revoker used to bid for the baton, wait 12 ms, and read the whole roster before it began. With eight deaths or fewer it now sweeps at once. A quiet peer that has heard of a death would hear of its sweep only a second later, so it reads the swept mark before it takes over.
 
+A life that an operator revokes has no revoker, and fell to the seat before it, which might sleep for most of a second. The others then waited a turn, and `SweepsDuty.LargeClusterStallsAfterDeaths` took 431 ms. Now whoever hears of such a death bids for the baton at once.
+
 Each stripe still has a sweeping thread. A task shares its thread with the links, so a pass over 16,384 domains there would hold up the peer's rows, and the threads cost nothing while they sleep.
 
 ## Joining

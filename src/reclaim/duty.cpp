@@ -19,6 +19,12 @@ Seat sweeper_of(const Member& member, Seat dead) {
   return kNoSeat;
 }
 
+bool is_for_the_first_to_hear(const Member& member, Seat dead) {
+  const SeatState state = member.roster.state(dead);
+  return member.in_a_crowd() && state.peer_needs_sweep() &&
+         (state.revoker >= member.layout.seats() || state.revoker == dead);
+}
+
 std::vector<Seat> dead_seats(const Roster& roster) {
   std::vector<Seat> seats = roster.present_seats();
   std::erase_if(seats, [&](Seat seat) { return !roster.state(seat).needs_sweep(); });
@@ -44,7 +50,7 @@ std::vector<SeatedLife> Duties::take_own() {
   if (crowd && (!member_.in_a_crowd() || dead.size() > Tuning::kFewDead)) return {};
   std::vector<SeatedLife> deaths;
   for (const Seat seat : dead) {
-    if (sweeper_of(member_, seat) == member_.seat)
+    if (sweeper_of(member_, seat) == member_.seat && !is_for_the_first_to_hear(member_, seat))
       deaths.push_back({seat, member_.roster.state(seat).revoked});
   }
   return take(std::move(deaths));

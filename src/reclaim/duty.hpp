@@ -14,6 +14,10 @@ namespace fablock::detail {
 // which is its watcher.
 Seat sweeper_of(const Member& member, Seat dead);
 
+// Whether no peer has revoked that life, in a crowd behind servers. The seat before it may be quiet and not
+// hear of that for a second, so whoever does hear bids for the baton at once.
+bool is_for_the_first_to_hear(const Member& member, Seat dead);
+
 std::vector<Seat> dead_seats(const Roster& roster);
 
 // The deaths that one peer's threads have taken on in one part of the table. Any thread may use it.

@@ -83,9 +83,12 @@ Time Sweep::take_over() {
   const bool leads = now < leading_until_;
   Time due = leads ? now + kBetweenQuestions : kNever;
   std::vector<SeatedLife> overdue;
+  bool may_be_swept = false;
   for (const Death& death : deaths_) {
     if (duties_.taken(death.who)) continue;
-    if (now >= death.overdue_at || leads || (crowd && sweeper_of(member_, death.who.seat) == member_.seat)) {
+    may_be_swept |= now >= death.overdue_at;
+    if (now >= death.overdue_at || leads || is_for_the_first_to_hear(member_, death.who.seat) ||
+        (crowd && sweeper_of(member_, death.who.seat) == member_.seat)) {
       overdue.push_back(death.who);
     } else {
       due = std::min(due, death.overdue_at);
@@ -93,7 +96,7 @@ Time Sweep::take_over() {
   }
   if (overdue.empty()) return due;
   if (crowd && now < baton_due_) return std::min(due, baton_due_);
-  if (member_.in_a_crowd() && learn_of_sweeps(overdue)) return now;
+  if (may_be_swept && member_.in_a_crowd() && learn_of_sweeps(overdue)) return now;
   if (!baton_.held()) return std::min(due, baton_due_ = baton_.next_look());
   clearance_.add(duties_.take(crowd ? lead() : std::move(overdue)));
   return crowd ? now : due;

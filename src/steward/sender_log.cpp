@@ -51,12 +51,12 @@ void SenderLog::keep(const KeptFates& fates) {
   member_.fabric.complete();
 }
 
-bool declare_fenced_rows(LockTable& locks) {
+std::optional<std::vector<BatchTicket>> declare_fenced_rows(LockTable& locks) {
   Member& member = locks.member();
   std::vector<OfficeMap> firsts;
   for (std::uint32_t stripe = 0; stripe < member.layout.geometry().stripes; ++stripe) {
     const OfficeSpace space = locks.office_spaces().on(member.fabric, stripe);
-    if (!space) return false;
+    if (!space) return std::nullopt;
     firsts.emplace_back(member.layout, space, member.pool.costs());
   }
   // As batches, so that none of the thread's later accesses has to wait behind a silent stripe's.
@@ -67,9 +67,7 @@ bool declare_fenced_rows(LockTable& locks) {
     batch.write(line, plain_bytes(encode_life_line(map, line, member.life)));
     tickets.push_back(open_stream(member.fabric, map.stripe())->post(batch));
   }
-  return std::ranges::all_of(tickets, [&](const BatchTicket& ticket) {
-    return ticket.wait({.deadline = member.fabric.deadline()}) == WaitEnd::done;
-  });
+  return tickets;
 }
 
 }  // namespace fablock::detail

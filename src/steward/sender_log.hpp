@@ -1,6 +1,7 @@
 // What one life stores in one office besides its parcels: its opening, and the seat's log of kept_lines.hpp.
 #pragma once
 
+#include "fabric/batch.hpp"
 #include "steward/fates.hpp"
 
 namespace fablock::detail {
@@ -34,8 +35,8 @@ class SenderLog {
   std::optional<std::uint64_t> next_line_;
 };
 
-// Before a life's first fenced row. False if a stripe has no place for the declaration, or has not confirmed
-// it.
-bool declare_fenced_rows(LockTable& locks);
+// Before a life's first fenced row, which must wait until all the tickets are done. Empty if a stripe has no
+// place for the declaration.
+std::optional<std::vector<BatchTicket>> declare_fenced_rows(LockTable& locks);
 
 }  // namespace fablock::detail

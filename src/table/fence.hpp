@@ -54,8 +54,11 @@ class Fence {
     return bonds_ && (bonds_->other_tables || has_narrow_guard() || has_lost_guard());
   }
   bool is_cancelled() const { return bonds_ && bonds_->unlocking.stop_requested(); }
-  // Whether a steward may commit it.
-  bool may_be_sent() const { return !needs_confirming() && !is_cancelled(); }
+  // Whether a steward may commit it, once it no longer awaits the widening that confirm() makes.
+  bool may_be_sent() const {
+    return !(bonds_ && (bonds_->other_tables || has_lost_guard())) && !is_cancelled();
+  }
+  bool awaits_widening() const { return bonds_ && has_narrow_guard(); }
   std::stop_token unlocking() const { return bonds_ ? bonds_->unlocking : std::stop_token(); }
 
   // If so, it must not set out yet (F5). Ask after Leftovers::begin_sending(), and before the questions

@@ -2,6 +2,7 @@
 #include "fablock/raw.hpp"
 #include "fablock/submit.hpp"
 #include "sim/net/servers.hpp"
+#include "submit/submitter.hpp"
 #include "table/open_domain.hpp"
 #include "tests/column/scene.hpp"
 
@@ -124,6 +125,30 @@ TEST(StripeOutage, PassesOverADeadWaiter) {
   EXPECT_FALSE(scene.rival_locks("leader", 100ms).value().dirty());
 }
 
+// The holder's rows go to a steward from now on.
+Column through_a_steward(Outage& scene, std::string_view name) {
+  detail::Submitter::of(detail::Access::peer(scene.table)).offices.use_for_every_row();
+  Column column(scene.mine(name));
+  column.append(bytes("first")).value();
+  return column;
+}
+
+// Its first such row must widen the hold, and be declared on every stripe.
+TEST(BoundRows, WaitForASlowStripeAndTakeNoLock) {
+  Outage scene;
+  const Column column = through_a_steward(scene, "out");
+  const Guard guard = scene.mine("leader").lock().value();
+  int visits = 0;
+  scene.world.on_mark([&](sim::Process&, std::string_view branch, std::uint64_t) {
+    visits += branch == "submit.asked_for_life" ? 1 : 0;
+  });
+  scene.world.servers().server(0).overwork_for(400ms);
+  const Submission bound = column.submit(bytes("bound")).value();
+  EXPECT_TRUE(bound.wait(2s).value());
+  EXPECT_EQ(visits, 0);
+  scene.world.shut_down();
+}
+
 // Each makes a change to "out" that "leader" must outlast.
 struct Work {
   std::string name;
@@ -155,6 +180,12 @@ std::vector<Work> every_work() {
        [](Outage& scene) {
          hold(scene, "leader");
          Column(scene.mine("out")).submit(kRow).value();
+       }},
+      {"SubmitToASteward",
+       [](Outage& scene) {
+         const Column column = through_a_steward(scene, "out");
+         hold(scene, "leader");
+         column.submit(kRow).value();
        }},
       {"TiedAppend",
        [](Outage& scene) {

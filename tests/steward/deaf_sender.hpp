@@ -26,7 +26,10 @@ class DeafSender {
   std::vector<Token> send_to_all(std::span<const detail::DomainEntry> columns, const std::string& row,
                                  bool fenced = false) {
     if (!std::exchange(open_, true)) log_.open();
-    if (fenced) detail::declare_fenced_rows(locks());
+    if (fenced) {
+      const std::vector<detail::BatchTicket> tickets = detail::declare_fenced_rows(locks()).value();
+      for (const detail::BatchTicket& ticket : tickets) std::ignore = ticket.wait({});
+    }
     for (const detail::DomainEntry& column : columns) {
       outbox_.begin_run({.index = column.index,
                          .generation = column.generation,

@@ -1,23 +1,63 @@
 #include "submit/paths/fenced_sending.hpp"
 
 #include "fabric/access.hpp"
+#include "membership/patience.hpp"
 #include "steward/sender_log.hpp"
 #include "submit/pacing.hpp"
 
 namespace fablock::detail {
 
 void FencedSending::begin_packing(Tenure& tenure, Time now) {
-  may_declare_ = now >= next_try_;
+  now_ = now;
   if (declared_) sending_ = tenure.guards->leftovers.begin_sending();
 }
 
-void FencedSending::declare_if_wanted(Tenure& tenure) {
-  if (!std::exchange(wanted_, false)) return;
+bool FencedSending::asks_to_wait(const Fence& fence, bool is_blocking) {
+  if (!fence.has_guards() || !fence.may_be_sent()) return false;
+  const bool is_narrow = fence.awaits_widening();
+  if (is_narrow && now_ < next_widening_) return false;
+  if (is_narrow) to_widen_ = fence;
+  if (declared_) return is_narrow;
+  wanted_at_ = std::min(wanted_at_, now_);
+  return !is_hopeless_ && !(is_slow_ && is_blocking);
+}
+
+void FencedSending::prepare(Tenure& tenure) {
+  if (!to_widen_ && (declared_ || wanted_at_ == kNever)) return;
+  Member& member = *tenure.member;
+  if (to_widen_) widen(member);
+  if (!declared_ && wanted_at_ != kNever) declare(tenure, member.platform.now());
+}
+
+void FencedSending::declare(Tenure& tenure, Time now) {
   const Member& member = *tenure.member;
-  const ScopedDeadline bounded(member.fabric, member.platform.now() + pacing::look_for(member.pool.costs()));
-  const Result<bool> done = attempt([&] { return declare_fenced_rows(tenure.locks); });  // [declares]
-  declared_ = !done.is(Errc::timeout) && done.value();
-  next_try_ = member.platform.now() + pacing::kPauseOffersFor;
+  const Duration a_look = pacing::look_for(member.pool.costs());
+  bool has_no_place = false;
+  if (!declarations_) {
+    if (now < next_declaration_) return;
+    const ScopedDeadline bounded(member.fabric, now + a_look);
+    auto posted = attempt([&] { return declare_fenced_rows(tenure.locks); });  // [declares]
+    if (!posted.is(Errc::timeout)) {
+      declarations_ = std::move(posted).value();
+      has_no_place = !declarations_;
+    }
+    now = member.platform.now();
+  }
+  declared_ = declarations_ && std::ranges::all_of(*declarations_, &BatchTicket::poll);
+  is_slow_ = now - wanted_at_ >= a_look;
+  const bool was_hopeless = is_hopeless_;
+  is_hopeless_ = has_no_place || ((was_hopeless || now - wanted_at_ >= patience::kLostStripe) &&
+                                  !member.fabric.trouble().empty());
+  if (!is_hopeless_ || declarations_) return;
+  wanted_at_ = kNever;
+  next_declaration_ = now + pacing::kPauseOffersFor;
+}
+
+// If it fails, such rows take the lock for a while, and learn the cause there.
+void FencedSending::widen(Member& member) {
+  const Fence fence = *std::exchange(to_widen_, std::nullopt);
+  if (!attempt([&] { fence.confirm(member, kCatalogueIndex); }))
+    next_widening_ = member.platform.now() + pacing::kPauseOffersFor;
 }
 
 }  // namespace fablock::detail

@@ -1,6 +1,7 @@
 // What one life must do to send a steward rows that its guards bind. See F1 and F4 in table/fence.hpp.
 #pragma once
 
+#include "fabric/batch.hpp"
 #include "table/fence.hpp"
 
 namespace fablock::detail {
@@ -17,18 +18,28 @@ class FencedSending {
   }
   const Leftovers::Sending& sending() const { return sending_; }
 
-  bool allows(const Fence& fence) const { return !fence.has_guards() || (declared_ && fence.may_be_sent()); }
-  // If so, the job should wait for declare_if_wanted().
-  bool wants_declaration_for(const Fence& fence) {
-    if (declared_ || !may_declare_ || !fence.has_guards() || !fence.may_be_sent()) return false;
-    return wanted_ = true;
+  bool allows(const Fence& fence) const {
+    return !fence.has_guards() ||
+           (declared_ && !fence.awaits_widening() && fence.may_be_sent());  // [sent-wide]
   }
-  // It waits only briefly, since it needs every stripe. If it fails, such rows take the lock for a while.
-  void declare_if_wanted(Tenure& tenure);
+  // For a job that it does not allow. If so, prepare() will see to that, and the job should keep its place. A
+  // row that took the lock instead would keep the column from its steward, and so make others follow.
+  bool asks_to_wait(const Fence& fence, bool is_blocking);
+  // Declares fenced rows, and widens narrow holds, for the jobs that wait. The declaration needs every
+  // stripe, so it does not wait for the answers.
+  void prepare(Tenure& tenure);
 
  private:
-  bool wanted_ = false, may_declare_ = true, declared_ = false;
-  Time next_try_ = Time::min();
+  void declare(Tenure& tenure, Time now);
+  void widen(Member& member);
+
+  bool declared_ = false;
+  Time wanted_at_ = kNever;
+  std::optional<std::vector<BatchTicket>> declarations_;
+  bool is_slow_ = false;      // The declaration has taken too long for a caller that waits.
+  bool is_hopeless_ = false;  // A stripe is out, or has no place for it.
+  std::optional<Fence> to_widen_;
+  Time now_{}, next_declaration_ = Time::min(), next_widening_ = Time::min();
   Leftovers::Sending sending_;
   GuardNumber mark_ = 0;
 };
