@@ -68,6 +68,7 @@ A patience of three or five times a bounce, and not two, changed the rows' p99 b
 - **Borrowers slept.** A waiter judged its turn by the seats ahead of it, and a loan skips them all. Loans lasted 40 to 80 ms for a hold of 5.
 - **Every sender of 1,000 held columns went on an errand** after 250 ms, each with a task. Errands for stillness are now spaced out over the whole office.
 - [A dead steward's successor skipped its borrower](bugs/successor-skips-borrower.md), which broke promise 5.
+- **The office queued for whichever stamp the record showed.** A growth shows another until its release, which then did not hand the column back. The search's count of the grants past a lender found that in four mixes. The steward now says which stamp it wants.
 - [Short terms never sent an errand](bugs/short-terms-send-no-errand.md).
 - We expected asking for all of a row's columns to gain nothing, and nearly deleted it. It halves the waits at 2 ms.
 
@@ -94,6 +95,7 @@ A patience of three or five times a bounce, and not two, changed the rows' p99 b
 | Test | Change |
 |---|---|
 | `Lending.AColumnThatIsLockedOftenStaysOutForAWhile` | Deleted with its mechanism |
+| `AnothersDomain.IsNoLeftoverIfItsOwnerWasServing` | Deleted with serving. The bit that it set now says that the office is owed a turn |
 | `CrowdOfSenders.LockersThatLeaveNoGapDelayRows` | It was an expected failure. It must now keep its limit, and no row may take the lock |
 | `CrowdOfSenders.OneSenderGoesToALockThatStandsStill` | It counts the senders that queue, which must be one. It counted their grants, and now the office may come first |
 | `OfficeFaults.AHolderThatLeavesAndComesBackDuringATakeKeepsTheColumn` | It first overwrites the claim. Otherwise the office finds the holder by that hint, and never reaches the step under test |

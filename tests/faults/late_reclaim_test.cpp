@@ -97,15 +97,6 @@ TEST_F(AnothersDomain, IsWatchedWithoutReadingEverySlot) {
   EXPECT_EQ(meter.reads(crowd.lines().slot(bystander.seat())), 0);
 }
 
-TEST_F(AnothersDomain, IsNoLeftoverIfItsOwnerWasServing) {
-  detail::Cell cell(crowd.lines().record(), crowd.world.layout().salt());
-  auto record = detail::unpack<Record>(cell.read(crowd.world.memory()));
-  record.biased = true;
-  cell.post(crowd.world.memory(), detail::pack(record));
-  crowd.world.memory().complete();
-  EXPECT_EQ(meter_a_sweep().reads(crowd.lines().slot(owner.seat())), 1);
-}
-
 TEST(LateReclaim, SlowLinkReclaimsLate) {
   Crowd crowd({.seats = 4, .domains = 64, .dead_after = 10s, .world = served(40ms)});
   expect_late(time_a_reclaim(crowd), kLimit, 400ms);

@@ -7,10 +7,10 @@ namespace {
 // A steward that holds a column with one row, and queues for it whenever it is without.
 struct QueueingHolder : OfficeHolder {
   explicit QueueingHolder(const Peer& peer) : OfficeHolder(peer) {
-    origin = 0;
     open();
     EXPECT_TRUE(take(50ms)) << kSceneNotSet;
     commit();
+    wanted = {.stamp = detail::Access::open(peer.domain)->entry().stamp()};
   }
 };
 
@@ -121,6 +121,18 @@ TEST_P(Loan, TheOfficeQueuesBehindAHolderThatItNeverLentTo) {
   EXPECT_TRUE(record().delegated());
 }
 
+// A growth shows another stamp until its release.
+TEST_P(Loan, ComesBackThoughItsBorrowerShowedAnotherStampMeanwhile) {
+  Guard guard = lend_to(bob);
+  detail::Hold& hold = detail::Access::holding(guard)->hold();
+  const detail::Cargo cargo = hold.grant().cargo;
+  hold.commit({cargo.value, cargo.stamp ^ 1});
+  steward.queue();
+  hold.commit(cargo);
+  guard.unlock().value();
+  EXPECT_TRUE(record().delegated());
+}
+
 TEST_P(Loan, AWaitingOfficeStopsNoRepair) {
   const Guard dead = lend_to(bob);
   crash(bob);
@@ -150,7 +162,7 @@ TEST_P(Loan, ComesBackAtAFloorThatItsBorrowersDoNotHave) {
   lend_to(bob);
   Asking asking = queue(eve);
   const detail::Epoch floor = record().epoch + 1000;
-  steward.columns().take(kDomainIndex, floor, 0);
+  steward.columns().take(kDomainIndex, floor, steward.wanted);
   steward.finish();
   asking.get().value();
   ASSERT_TRUE(steward.take(50ms));

@@ -38,7 +38,7 @@ class OfficeHolder {
   // False if the column was not to be had in that time.
   bool take(Duration limit = 2ms, detail::DomainIndex index = kDomainIndex) {
     const detail::Time until = member_.platform.now() + limit;
-    for (; columns_->take(index, 0, origin) != detail::TakeState::held; finish()) {
+    for (; columns_->take(index, 0, wanted) != detail::TakeState::held; finish()) {
       if (!columns_->idle()) continue;
       if (member_.platform.now() >= until) return false;
       process_.sleep_for(50us);
@@ -47,12 +47,12 @@ class OfficeHolder {
   }
   // Makes one try for the column.
   void queue() {
-    for (columns_->take(kDomainIndex, 0, origin); columns_->idle(); columns_->take(kDomainIndex, 0, origin))
+    for (columns_->take(kDomainIndex, 0, wanted); columns_->idle(); columns_->take(kDomainIndex, 0, wanted))
       process_.sleep_for(50us);
     finish();
   }
   void lend(detail::Time patient_until = detail::Time::min()) {
-    columns_->lend(kDomainIndex, origin, patient_until);
+    columns_->lend(kDomainIndex, wanted, patient_until);
     finish();
   }
   void let_go(detail::DomainIndex index = kDomainIndex) {
@@ -79,7 +79,7 @@ class OfficeHolder {
     for (;; process_.sleep_for(20us)) answer_requests();
   }
 
-  std::optional<std::uint64_t> origin;  // If it is set, the office queues for a column whose tail is past it.
+  std::optional<detail::WantedColumn> wanted;  // If it is set, the office queues.
 
  private:
   sim::Process& process_;
