@@ -61,4 +61,4 @@ The kernel's workers turned out to be mostly the tunnel's, and not the disk's as
 
 ## Changed tests
 
-`CrowdedFailover.ThatIsPlannedCostsEachLinkOneCall` now waits for a second before it stops the leader, with the same limits. Other changes had left one sender with a sixth link that was used during the start, and it counted 101 calls for 101 links where it allows 100.
+`CrowdedFailover.ThatIsPlannedCostsEachLinkOneCall` was made to wait for a second before it stopped the leader, with the same limits. Other changes had left one sender with a sixth link that was used during the start, and it counted 101 calls for 101 links where it allows 100. [That wait has since been taken out.](changed-tests-of-stage-2.md)

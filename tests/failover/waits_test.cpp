@@ -245,7 +245,6 @@ TEST_F(CrowdedFailover, AfterHalfOfThePeersHaveDiedTakesLittleLongerAndCostsNoOt
 }
 
 TEST_F(CrowdedFailover, ThatIsPlannedCostsEachLinkOneCall) {
-  stripe.longest_wait_after(1s);  // By then a link that one sender used only at the start is idle.
   const std::uint64_t before = stripe.calls_of_senders();
   stripe.stop(0);
   EXPECT_LT(stripe.longest_wait_after(100ms), 80);

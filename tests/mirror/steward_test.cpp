@@ -28,7 +28,7 @@ pid_t child_named(const std::vector<pid_t>& servers, const std::string& name, pi
     std::getline(std::ifstream(file), line);
     return line;
   };
-  EXPECT_TRUE(eventually([&] {
+  const auto look = [&] {
     return std::ranges::any_of(std::filesystem::directory_iterator("/proc"), [&](const auto& entry) {
       found = std::atoi(entry.path().filename().c_str());
       return found > 0 && found != other_than &&
@@ -36,7 +36,8 @@ pid_t child_named(const std::vector<pid_t>& servers, const std::string& name, pi
              first_line(entry.path() / "comm") == name &&
              first_line(entry.path() / "cmdline").find("--stripe\0"s + "0") != std::string::npos;
     });
-  }));
+  };
+  if (!eventually(look)) detail::fail(Errc::timeout, "no server has a child named ", name);
   return found;
 }
 
