@@ -283,6 +283,7 @@ TEST_F(Order, AppendPassedMoreThanNTimes) {
 constexpr int kLockers = 4, kPeers = kLockers + 2;
 
 // A submitter and lockers take turns at the column, and the submitter sits in the seat before the append's.
+// If the append leaves the queue, it then loses its core for a while.
 int most_grants_past_an_append(detail::Duration hold) {
   Scene scene(1, {.peers = kPeers, .domains = 4, .size = 64 << 20, .dead_after = 2s});
   std::array<const Peer*, kPeers> by_seat{};
@@ -314,6 +315,7 @@ int most_grants_past_an_append(detail::Duration hold) {
   }
   scene.world.on_mark([&](sim::Process& process, std::string_view branch, std::uint64_t) {
     if (&process == &submitter.process && branch == "submit.granted") ++grants;
+    if (&process == &appender.process && branch == "lock.left_queue") process.sleep_for(1ms);
   });
   int most_grants = 0;
   for (int call = 0; call < 8; ++call) {
