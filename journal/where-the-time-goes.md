@@ -407,7 +407,7 @@ This is the bold run, as in stage 1.
 
 ### Why the last were last
 
-1. **The start.** The first second commits a tenth to a half of its rows, and at 4 M/s the servers have only a fifth to spare, so that takes 7 to 20 s to drain. It sets the p99 of every large run. Nobody has traced it on the 44 machines. A steward that prints its progress was written, and not run there.
+1. **The start.** On the host that we read, the first second committed 76% of its rows in one run and 10% in the other. At 4 M/s the servers have only a fifth to spare, so that takes 7 to 20 s to drain. It sets the p99 of every large run. Nobody has traced it on the 44 machines. A steward that prints its progress was written, and not run there.
 2. **A second lead.** A healthy machine carries two stripes on the quarter, but among the 44 it is 90% full with them, and falls behind. A lead that leaves a robbed machine can only go to one that has another. More stripes than machines would let load move in smaller pieces.
 3. **A lock in a process that also sends.** Its rows are bound to the guard, and those left the steward for the locks.
 
