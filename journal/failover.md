@@ -76,6 +76,8 @@ One simulated run with 256 senders lost its leader's machine with a wait of 300 
 A destroyed machine could not have met its 500 ms among 256 peers. The mirrors waited for 440 ms of silence, and the clients for 400, because a false alarm cost a thousand handshakes. With trunks that stay open to the followers it costs none.
 So a crowd adds half as much patience, and those times are 240 and 250 ms. The price is that a leader which stands still once for 240 ms is replaced. An overloaded one still gets a second more.
 
+**The clients' half was taken back.** A cut of 300 ms then made 256 peers call 71 times, where `Crowd.SparesItsLeaderAndStillReclaimsInTime` allows 15. Without a secret there are no trunks, so those calls are new connections. Clients wait 400 ms again, and the figures below are from before that.
+
 In the simulator, 256 senders of 42 rows a second for 32 columns then had these longest waits, with one seed: 384 ms for a destroyed machine, 72 for a leader that is stopped, and 96 for a killed steward. With no fault it was 48.
 That charges nothing for work, and has no spare. **Neither change has been timed on machines,** and nothing was done for a leader that is stopped on purpose.
 

@@ -59,7 +59,7 @@ def test_settle_names_another_row(scene):
 
 @pytest.mark.parametrize("attempt", range(6))
 def test_append_prints_position_zero(scene, attempt):
-    """The command's time runs out while its row lies in the mailbox of a steward, while the other writers are paused.
+    """The command's time runs out while its row lies in a steward's mailbox, and other writers are paused.
 
     About one attempt in three goes just so. The position must be right however it goes.
     """
