@@ -86,6 +86,7 @@ A patience of three or five times a bounce, and not two, changed the rows' p99 b
 - **The mixed load has not been seen to hold on real machines.** A loan and its turn take about eight round trips, and a hold in a process that also sends rows lasts one row's wait longer. With round trips of 15 to 30 ms on full hosts, that gives the hottest column 4 to 8 loans a second by calculation, and the load wants 11.
 - On the 44 machines, 100 cold locks and 20 truncations a second collapsed 2 M rows a second by themselves, with these changes in. Rows that a guard of their own process bound left the steward and took locks, ten for each real one. The simulated loads here have one stripe, and did not show it.
 - Rows' p99 under the simulated mix is 130 ms at a round trip of 2 ms, where their median is 20. Twice the plain p99 needs shorter loans: the steward could commit rows for several columns of a shard itself, and a loan could reuse the slots that the adoption has read.
+- Two seeds beyond CI's end in "timed out too late": `swarm/stewards/1033/3/1000` and `8149/8/1000`. In each a `lock` waited behind an office while a server lost power, and returned after about 300 ms. By reading, the outage added to the old allowances for standing in and for an office's answer. We did not check whether format 5 does the same, and no test shows it yet.
 - The holder of a row's last column releases the four one after another.
 - An `append` whose deadline is near still queues for the lock, and in a collapse thousands did.
 - A column that has been handed back keeps its bell rung, so the next term reads all its slots once.
