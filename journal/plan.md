@@ -1,12 +1,12 @@
 # The plan
 
-This round grows the system, in four stages. **Stage 1 has landed, with its goal half met. Stage 2 comes next, and begins with [what stage 1 left](#left-by-stage-1-in-order).** [The plan of format 5](plan-of-format-5.md) has the round before, and its leads that nobody has run.
+This round grows the system, in four stages. **Stages 1 and 2 have landed, and neither met its goal. Stage 3 comes next, and begins with [what stage 2 left](#left-by-stage-2-in-order).** [The plan of format 5](plan-of-format-5.md) has the round before, and its leads that nobody has run.
 
 | Stage | What | State |
 |---|---|---|
 | 1 | No fall-back, the light sender, dense rows, leaders that move, and locks beside busy programs | Landed. 44 machines carried 3 M rows a second, but the start's backlog lasted 18 s, where there should be none |
-| 2 | Loans, no mailboxes, hard traffic, followers, trunks, membership by stripe and failover | Next |
-| 3 | Growth, shared holds, and the operator's remaining tools | |
+| 2 | Loans, no mailboxes, hard traffic, followers, trunks, membership by stripe and failover | Landed. 44 machines carry 4 M rows a second, but with a p99 of 0.7 to 3.2 s, and the mixed load collapsed |
+| 3 | Growth, shared holds, and the operator's remaining tools | Next |
 | 4 | No new protocol or format. The long run, the misses, the last check and the manual | |
 
 ## What was decided
@@ -25,21 +25,30 @@ This round grows the system, in four stages. **Stage 1 has landed, with its goal
 | What serving gives | [worth-of-serving.md](worth-of-serving.md) |
 | The losses that format 5 left | [losses-left-by-format-5.md](losses-left-by-format-5.md) |
 | The mixed load and a row's phases | [mixed-load.md](mixed-load.md) |
-| The independent checks | [check-of-stage-1.md](check-of-stage-1.md), [changed-tests-of-format-6.md](changed-tests-of-format-6.md) |
+| The office lends its columns, and offers are gone | [loans.md](loans.md), [no-offers.md](no-offers.md), [time-on-memory.md](time-on-memory.md) |
+| The steward's pace, and what a row costs a mirror | [steward-pace.md](steward-pace.md), [cost-of-a-row.md](cost-of-a-row.md), [failover.md](failover.md) |
+| Trunks and keys | [trunks.md](trunks.md), [keys.md](keys.md) |
+| Quiet peers and narrow holds | [quiet-peers.md](quiet-peers.md), [narrow-holds.md](narrow-holds.md) |
+| Datasets, large rows and joint rows; creating and opening | [hard-rows.md](hard-rows.md), [creating-and-opening.md](creating-and-opening.md) |
+| Followers go by a stripe's news; metrics | [following-many.md](following-many.md), [metrics.md](metrics.md) |
+| The independent checks | [check-of-stage-1.md](check-of-stage-1.md), [changed-tests-of-format-6.md](changed-tests-of-format-6.md), [check-of-stage-2.md](check-of-stage-2.md), [changed-tests-of-stage-2.md](changed-tests-of-stage-2.md) |
 
-## Left by stage 1, in order
+## Left by stage 2, in order
 
-1. **The start.** The first second commits under half of its rows, and near the limit that backlog takes many seconds to drain. Taking cold columns is the first suspect. Nobody has measured it.
-2. **Overload collapses.** Offered 4 M/s, the 44 machines committed about 2, which is less than they carry at 3. They made 39 hand-overs and revoked about 200 healthy lives.
-3. **Leaders that move** have not been compared with fixed ones in their third form, at either load. A change of leader with no notice costs 1.3 to 3 s, in handshakes. The tester also saw mirrors that [kept electing](check-of-stage-1.md#finds) on a starved machine, which is untraced.
-4. **The mixed load collapses** on the 44 machines at 1 M/s. **Not begun** are its remedies: the model of loans, and the deletion of offers and mailboxes. Serving [is worth more than was thought](worth-of-serving.md) to `submit` on memory, so win that back first. Lockers that leave no gap still hold rows up for 5 s.
-5. **On memory,** `lock` still collapses under steal, [it and `append` are worse than format 5 with a little of it](waiting-on-memory.md#the-final-code-beside-the-release), idle `submit` is at or over its floor, and 40 peers to a core are worse than in format 5.
-6. **The benchmark.** A large run's audit takes longer than its load: 31 to 55 s for 33. Creating the columns takes 33 to 47 s, and starting the peers 34 to 48 s. `scripts/compare targets` has the old targets. `judged` and `committed` are the steward's means, and not each row's own.
-7. **CI** is still over 30 minutes. Only the joined tests and the precompiled headers have landed. The builds inside the FetchContent and Arm tests still use every core. `OverloadedSender.FewOfManyHeldColumnsGetATask` has become several times slower, in the simulator's reads, which is untraced. Under the thread sanitizer it was taken for hung at 202 s, so that is now its recorded time. Alone it takes 139.
-8. **Not run:** the cases of `bugs.txt` as a whole, and the older cases, many of which count positions in lines or read private headers. No test has lost power under the servers' direct writes on a real disk. The recorders need a copy that takes a position's unit from its column. No new feature was timed through C, Python or the command.
-9. **Small things.** The identifiers that end in `_lines` now count a column's units. A peek [may still miss a death](bugs/peek-during-a-repair-misses-the-death.md) behind a live caller, by reading. Rows that were once [not erased](bugs/dropped-rows-once-not-erased.md) are untraced, and [backups under load](bugs/backups-run-out-of-time-under-load.md) have no fix.
+1. **The mixed load.** It collapsed at 2 M/s. A catalogue's lock gives 3 to 10 creations a second, and the mix wants 20. The hottest column gives 4 to 8 loans a second on full hosts, and joint rows alone want more, so stewards must commit those. A row that another `Table`'s guard binds still locks. [The table](where-the-time-goes.md#stage-2) has the runs by ingredient.
+2. **The start, and second leads.** They set the p99 at 4 M/s. The first second is untraced on 12 stripes. A machine with two leads falls behind, so try more stripes than machines once a machine has one server. A host spends 4 µs on a row in the thread of its links, and has no single loop.
+3. **Faults miss their Musts** by three to twelve times. Any mirror that keeps stalling delays an election by a second. No reclaim was timed under the mixed load, and no run had a slow disk, a destroyed machine or 32 of 1,024 peers lost.
+4. **Tests that became laxer** are [listed](changed-tests-of-stage-2.md#laxer-and-left-so). 47 removals have no known catcher, and `fablock revoke` lost its test against a steward. The simulator never uses a trunk. Some simulated tests pass only by their seed.
+5. **Membership.** Beats are still durable and on stripe 0, whose outage still blocks reclaims. The crowd factor is only partly gone.
+6. **On memory,** 8 M/s, 16 M/s on `direct`, the large load at 4 M/s and `lock` under steal all miss their Musts. Idle `submit` missed its floor in two runs of twelve.
+7. **Creating and starting** take 16 and 12 to 15 s, for Musts of 8. Mirrors still need a port for each stripe.
+8. **CI** is still over 30 minutes, and nothing was done for that. Its tests take 35 minutes with every build cached, so quicker builds alone will not do.
+9. **Not run:** the cases as a whole, `costs`, Valkey's `APPEND` on the machines, and most new features through C and Python. The benchmark takes a documented `busy` for a violation in a slow mixed run.
+10. **From stage 1.** The identifiers that end in `_lines` count a column's units. A peek [may still miss a death](bugs/peek-during-a-repair-misses-the-death.md). Rows that were once [not erased](bugs/dropped-rows-once-not-erased.md) are untraced, and [backups under load](bugs/backups-run-out-of-time-under-load.md) have no fix.
 
 ## How the work went
 
 Eight lanes on 32 cores kept the load between 100 and 250, so no lane could time anything, and a whole CI beside them took 31 minutes for its release tests alone. That run still found 28 failures early enough, of which 21 were tests or checkers that short frames had broken.
 Lanes that rebased together compiled the same files at once, and missed the cache. A lock for each object cured that. The first run on the machines came at minute 55, while the lanes could still act on it, and changed the leaders' rule twice and the credit once. One run there was wasted on a kit whose build had not finished.
+
+Stage 1's last commit was refused for [one test](bugs/backup-test-met-a-life-that-a-shortage-had-ended.md) that failed by luck. In stage 2 a quarter of the cluster gave the lanes real profiles in their first quarter of an hour, and a verdict on their first changes half an hour later. It could not show the start or the mixed load, which only the 44 machines did, at minute 70, and that left too little time. Run the mix first.
