@@ -15,11 +15,11 @@ It ran only the tests that it mended, and listed the removals of both versions. 
 
 | Promise | Now | The changelog |
 |---|---|---|
-| **At most N grants pass an `append`** | They count only from when the steward is in the queue and has the row, and [three exceptions](../docs/stewards.md#loans) remain, one of 2N. The search checks this only from a loan until a repair | **Is silent,** and the known issues have no row |
-| Among 128 peers, the grace after a slow answer was 1 to 3 s | It is 3 s | Is silent |
-| A follower reports damage | That of an idle domain may go unreported until its next row | Is silent |
-| A peer that is taken for dead during an outage worked on until that ended | It loses stripe 0 at once | Is silent, and so is the manual |
-| `fablock check` names damage to the old mailboxes' tables | It no longer reads them | Is silent |
+| **At most N grants pass an `append`** | They count only from when the steward is in the queue and has the row, and [three exceptions](../docs/stewards.md#loans) remain, one of 2N. The search checks this only from a loan until a repair | Was silent. It now says so, and a known issue has the exceptions, with no test |
+| Among 128 peers, the grace after a slow answer was 1 to 3 s | It is 3 s | Was silent, and now says so |
+| A follower reports damage | That of an idle domain may go unreported until its next row | Was silent, and now says so |
+| A peer that is taken for dead during an outage worked on until that ended | It loses stripe 0 at once | Was silent, and now says so |
+| `fablock check` names damage to the old mailboxes' tables | It no longer reads them | Was silent, and now says so |
 | A silent peer is revoked after its lease | In a crowd, one that holds nothing has 10 s | Says so |
 | `submit` waits for no other peer | On memory it may queue for 0.3 ms | Says so |
 | A change that is bound to a guard needs only its own stripe | The first needs the guard's too | Says so |
@@ -33,6 +33,8 @@ It ran only the tests that it mended, and listed the removals of both versions. 
 | Dozens of grants pass a guarded append | Its test passes with the same limit. The first row of the table above is what remains |
 | An append that leaves the queue starts at the back | Its cause went with serving. The row also named servers, and its test runs only on memory |
 | A holder dies while a stripe is out | In part, and a narrower row says so. Its expected failure shows stripe 0's outage, but not a wide hold |
+
+One open bug has neither a row nor an expected failure. Two seeds beyond CI's find [a `lock` that times out too late](loans.md#what-is-left).
 
 ## Laxer, and left so
 
@@ -53,6 +55,7 @@ It ran only the tests that it mended, and listed the removals of both versions. 
 - `FailedSmallAllocation.AbortsNoBackup` accepts one `revoked` after a shortage, and then repeats the same allocation. It cannot loop, and the last backup must succeed. But [its cause](bugs/backup-test-met-a-life-that-a-shortage-had-ended.md) is known only by reading, and the manual does not say that a shortage of memory can end a life.
 - `tests/times.json` raised no time. It gained five models, and lost or renamed entries with their tests.
 - The checker lets a successor in once a life is revoked on the domain's stripe and on stripe 0. It holds the old owner to that too, and has a new bound for the office.
+- `AnothersDomain.IsNoLeftoverIfItsOwnerWasServing` was deleted once it failed. It tested a shortcut for a holder that serves, whose bit has another meaning now.
 - Apart from the above, the lanes' lists match the changes. They leave out only renamings, fixtures and added cases.
 
 ## New tests that could fail by luck
