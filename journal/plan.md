@@ -5,7 +5,7 @@ This round grows the system, in four stages. **Stages 1 and 2 have landed, and n
 | Stage | What | State |
 |---|---|---|
 | 1 | No fall-back, the light sender, dense rows, leaders that move, and locks beside busy programs | Landed. 44 machines carried 3 M rows a second, but the start's backlog lasted 18 s, where there should be none |
-| 2 | Loans, no mailboxes, hard traffic, followers, trunks, membership by stripe and failover | Landed. 44 machines carry 4 M rows a second, but with a p99 of 0.7 to 3.2 s, and the mixed load collapsed |
+| 2 | Loans, no mailboxes, hard traffic, followers, trunks, membership by stripe and failover | Landed. 44 machines carry 4 M rows a second, but with a p99 of 0.7 to 7.1 s, and the mixed load collapsed |
 | 3 | Growth, shared holds, and the operator's remaining tools | Next |
 | 4 | No new protocol or format. The long run, the misses, the last check and the manual | |
 
@@ -35,15 +35,15 @@ This round grows the system, in four stages. **Stages 1 and 2 have landed, and n
 
 ## Left by stage 2, in order
 
-1. **The mixed load.** It collapsed at 2 M/s. A catalogue's lock gives 3 to 10 creations a second, and the mix wants 20. The hottest column gives 4 to 8 loans a second on full hosts, and joint rows alone want more, so stewards must commit those. A row that another `Table`'s guard binds still locks. [The table](where-the-time-goes.md#stage-2) has the runs by ingredient.
-2. **The start, and second leads.** They set the p99 at 4 M/s. The first second is untraced on 12 stripes. A machine with two leads falls behind, so try more stripes than machines once a machine has one server. A host spends 4 µs on a row in the thread of its links, and has no single loop.
+1. **The mixed load.** It collapsed at 2 M/s. A catalogue's lock gives 3 to 10 creations a second, and the mix wants 20. The hottest column gives 4 to 8 loans a second on full hosts, and joint rows alone want more, so stewards must commit those. The hosts that also run a follower are full. A row that another `Table`'s guard binds still locks. [The table](where-the-time-goes.md#stage-2) has the runs by ingredient.
+2. **The start, and second leads.** They set the p99 at 4 M/s. The first second is untraced on 12 stripes. A machine with two leads falls behind, and the stage's last rule had the worst run. Compare it with fixed leaders, and try more stripes than machines once a machine has one server. A host spends 4 µs on a row in the thread of its links, and has no single loop.
 3. **Faults miss their Musts** by three to twelve times. Any mirror that keeps stalling delays an election by a second. No reclaim was timed under the mixed load, and no run had a slow disk, a destroyed machine or 32 of 1,024 peers lost.
-4. **Tests that became laxer** are [listed](changed-tests-of-stage-2.md#laxer-and-left-so). 47 removals have no known catcher, and `fablock revoke` lost its test against a steward. The simulator never uses a trunk. Some simulated tests pass only by their seed.
+4. **A `lock` times out too late** in two seeds of a [wider search](loans.md), during a loss of power. It has no expected failure yet. **Tests that became laxer** are [listed](changed-tests-of-stage-2.md#laxer-and-left-so). 47 removals have no known catcher, and `fablock revoke` lost its test against a steward. The simulator never uses a trunk. Some simulated tests pass only by their seed.
 5. **Membership.** Beats are still durable and on stripe 0, whose outage still blocks reclaims. The crowd factor is only partly gone.
 6. **On memory,** 8 M/s, 16 M/s on `direct`, the large load at 4 M/s and `lock` under steal all miss their Musts. Idle `submit` missed its floor in two runs of twelve.
 7. **Creating and starting** take 16 and 12 to 15 s, for Musts of 8. Mirrors still need a port for each stripe.
 8. **CI** is still over 30 minutes, and nothing was done for that. Its tests take 35 minutes with every build cached, so quicker builds alone will not do.
-9. **Not run:** the cases as a whole, `costs`, Valkey's `APPEND` on the machines, and most new features through C and Python. The benchmark takes a documented `busy` for a violation in a slow mixed run.
+9. **Not run:** the cases as a whole, `costs`, and most new features through C and Python. The benchmark takes a documented `busy` for a violation in a slow mixed run.
 10. **From stage 1.** The identifiers that end in `_lines` count a column's units. A peek [may still miss a death](bugs/peek-during-a-repair-misses-the-death.md). Rows that were once [not erased](bugs/dropped-rows-once-not-erased.md) are untraced, and [backups under load](bugs/backups-run-out-of-time-under-load.md) have no fix.
 
 ## How the work went

@@ -299,6 +299,17 @@ Starting 256 peers took 12 to 15 s.
 
 The limit is as before: 8 ms, 20 at the p99, and 12 M rows a second. So at 4 M/s the better run's median is **six times the limit,** and the highest rate is 40% of it.
 
+A second sitting, on other machines, had the stage's last code. It keeps bound rows at their steward, and gives a machine a second lead only if the first is 80% full. Three servers lost 0.7 to 1.1 cores.
+
+| Load | Committed a second | p50 | p99 | Remarks |
+|---|---|---|---|---|
+| Large, 4 M/s, 30 s | All but 9 rows, 4 s late | 117 | **7,080** | The three robbed machines gave their leads up. The three that got a second lead had 0.5 to 0.9 cores idle, and four stripes fell 9 s behind. The audit found no violation |
+| NATS, from 64 senders | 3.98 M | 41 | 260 | |
+| Valkey's `APPEND`, from 64 senders, 15 s | 1.5 M, counting the drain | 4,060 | 18,052 | 18 million rows timed out |
+| Only the mix's cold locks and truncations, 2 M/s | 1.1 M, counting the drain | 96 | 1,229 | Those are the median host's, which had 673 and 12,717. The eight hosts with followers were full, and their rows waited for seconds. Three lives were revoked. Our time limit ended those hosts' audits |
+
+So the three runs at 4 M/s had p99s of 0.7, 3.2 and 7.1 s, in the order of the code. The machines differed, and we have not shown that the later rules for leaders are no worse than the first.
+
 ### Faults at 2 M rows a second
 
 One run of 40 s had them all, with the later code. These are one host's longest waits in each second, which were about 200 ms between faults. **The audit verified all 80 million rows, with no violation.** Three lives were revoked.
