@@ -1,7 +1,7 @@
 # The check of stage 2
 
 A model that wrote none of the code listed what the manual promises about this stage's changes. It recorded what real clients sent and got back under load and faults, and checked each record against those promises.
-**No record showed a lost, doubled, changed, misplaced or reordered row, or any other wrong answer.** One promise was missed: in a crowd, the outage of a stripe revokes its healthy holders. It is the first of [the finds](#finds).
+**No record showed a lost, doubled, changed, misplaced or reordered row, or any other wrong answer.** One promise was missed: in a crowd, the outage of a stripe revokes its healthy holders. It is the first of [the finds](#finds), and has since been [fixed](bugs/outage-revokes-a-crowds-holders.md).
 
 The code was main at "Add to a machine's leads only from one that is full". Runs that are marked *later* had main at "Say what stage 2 left", where bound rows keep their place at the steward. Everything ran on 8 cores of a machine whose load was 55 to 160. So leases were mostly 1 to 2 s, the rates were low, and no time is judged.
 

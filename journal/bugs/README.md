@@ -1143,6 +1143,7 @@ The first is only partly fixed.
 - [pipeline-example-skips-rotated-log](pipeline-example-skips-rotated-log.md)
 - [polars-objects-are-stored-as-pointers](polars-objects-are-stored-as-pointers.md)
 - [backup-test-met-a-life-that-a-shortage-had-ended](backup-test-met-a-life-that-a-shortage-had-ended.md)
+- [outage-revokes-a-crowds-holders](outage-revokes-a-crowds-holders.md)
 - [peek-during-a-repair-misses-the-death](peek-during-a-repair-misses-the-death.md)
 - [polling-standby-delays-reclaim-by-seconds](polling-standby-delays-reclaim-by-seconds.md)
 - [pool-threads-flush-confirms-lost-row](pool-threads-flush-confirms-lost-row.md)

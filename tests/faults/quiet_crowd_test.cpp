@@ -102,6 +102,26 @@ TEST_F(QuietCrowd, ReclaimsInTimeWhatAnOperatorHasRevoked) {
   EXPECT_TRUE(world.run_until([&] { return is_reclaimed(); }, kReclaim));
 }
 
+// Its watchers last heard from that stripe seconds before.
+TEST_F(QuietCrowd, TheOutageOfItsStripeCostsAHolderNothing) {
+  const std::uint32_t stripe = world.layout().stripe_of(kDomainIndex);
+  ASSERT_NE(stripe, 0U);
+  held = holder().domain.lock().value();
+  world.run_for(9s);
+  world.servers().server(stripe).pause_for(6s);
+  world.run_for(7s);
+  EXPECT_THAT(revoked, testing::IsEmpty());
+  EXPECT_TRUE(held->unlock());
+}
+
+TEST_F(QuietCrowd, AHolderThatAloneHasLostItsStripeIsRevoked) {
+  held = holder().domain.lock().value();
+  const auto& server = world.servers().server(world.layout().stripe_of(kDomainIndex));
+  world.servers().wires().cut(holder().process->number(), server.machine(), 20s);
+  EXPECT_TRUE(world.run_until([&] { return is_reclaimed(); }, 8s));
+  EXPECT_THAT(revoked, testing::ElementsAre(kHolder));
+}
+
 class QuietCrowdWithLongLeases : public QuietCrowd {
  protected:
   QuietCrowdWithLongLeases() : QuietCrowd(4s) {}

@@ -123,6 +123,7 @@ class WordPool : public Pool {
   RegionId region_;
   std::atomic<bool> first_use_due_ = false;
   std::atomic<bool> quiet_ = false;
+  std::atomic<Time> streaks_wanted_until_ = Time::min();
   std::vector<std::atomic<Life>> revoked_;
   std::mutex mutex_;
   std::map<Seat, Revoking> revoking_;
