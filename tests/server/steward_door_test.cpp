@@ -51,7 +51,8 @@ class StewardDoor : public testing::Test, private server::Network::Handler {
  protected:
   static constexpr std::byte kEcho{1}, kEchoAndClose{2}, kEchoAndPause{3};
 
-  StewardDoor() {
+  // Not in the constructor, since the threads would call this object before its test's part is built.
+  void SetUp() override {
     sockets_.listen(*this);
     loop_.start();
   }
