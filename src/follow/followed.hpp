@@ -44,7 +44,15 @@ class Followed : public std::enable_shared_from_this<Followed> {
   // It reads a dataset's schema.
   Followed(const Onlooker& onlooker, const DomainEntry& entry, std::uint64_t from);
 
-  const DomainEntry& entry() const { return *domain_->entry(); }
+  // As the last ordinary read found it.
+  const DomainEntry& entry() const { return entry_; }
+  // A busy follower comes back to a domain long after the processor's cache has lost it. Asking for many
+  // ahead of their use lets those misses overlap.
+  void prefetch() const {
+    for (std::size_t at = 0; at < sizeof *this; at += kLineBytes)
+      __builtin_prefetch(reinterpret_cast<const char*>(this) + at);
+    asm volatile("");  // Otherwise GCC deletes the call as having no effect.
+  }
   Ring ring() const { return {*onlooker_.fabric, onlooker_.layout, entry(), onlooker_.pool.get()}; }
   // Where its unread frames start. In a dataset that is known only after an ordinary read.
   std::optional<Position> position() const { return dataset_ ? dataset_->position_of(next) : next; }
@@ -72,10 +80,10 @@ class Followed : public std::enable_shared_from_this<Followed> {
   // As the public calls read, in several round trips. It fails only if that may be tried again.
   std::optional<Update> read_slowly(std::size_t max_bytes, Time deadline);
   // If so, read_slowly() may give what it read before `last_line`.
-  bool has_news_in_hand() const { return in_hand_.has_value(); }
+  bool has_news_in_hand() const { return in_hand_ != nullptr; }
   // Only this moves the cursor, and only once the update is in `news`. An error that leaves the cursor where
   // it is ends the following.
-  void give(Update update, std::vector<Update>& news);
+  void give(Update&& update, std::vector<Update>& news);
   // The tail in `last_line`, or kMaxPosition if that cannot be read.
   Position recorded_tail();
 
@@ -110,10 +118,12 @@ class Followed : public std::enable_shared_from_this<Followed> {
   std::uint64_t where_to_go_on(Time deadline) const;
 
   const Onlooker& onlooker_;
+  DomainEntry entry_;  // A copy, so that a look touches only this object.
   const std::shared_ptr<SeatlessDomain> domain_;
   std::unique_ptr<DatasetNews> dataset_;
-  bool was_overtaken_ = false;     // The last update was an error.
-  std::optional<Update> in_hand_;  // It comes after the error that tells where it starts.
+  std::size_t bytes_of_a_frame_ = kLineBytes;  // The mean of the last fetch.
+  bool was_overtaken_ = false;                 // The last update was an error.
+  std::unique_ptr<Update> in_hand_;            // It comes after the error that tells where it starts.
 };
 
 }  // namespace fablock::detail

@@ -14,6 +14,20 @@ constexpr Duration kPatienceForOneLook = 250ms;
 // Only one answer can be waited for. The others, and other threads, are seen to this often.
 constexpr Duration kAmongSeveralLooks = 500us, kBesideOneLook = 16ms;
 
+// A packet and a wake-up cost more than the rows that they bring, at both ends. So a busy follower looks at
+// all its stripes together, on a beat that slows as their news grows, and takes their answers in bunches.
+constexpr Duration kSlowestBeat = 12ms, kQuickestBeat = kSlowestBeat / 16;
+constexpr double kBytesOfNewsForTheSlowestBeat = 360'000;  // In a second.
+constexpr int kBunchesInABeat = 3;
+
+// Each is half of the next, so that the looks stay together when the load changes.
+Duration beat_for(double bytes_of_news_in_a_second) {
+  const auto fitting = bytes_of_news_in_a_second / kBytesOfNewsForTheSlowestBeat * kSlowestBeat;
+  Duration beat = kSlowestBeat;
+  while (beat >= kQuickestBeat && beat > fitting) beat /= 2;
+  return beat >= kQuickestBeat ? beat : Duration{};
+}
+
 // A domain of plain bytes would pass for a column that has had no row.
 void require_no_plain_bytes(const Onlooker& onlooker, std::span<const std::shared_ptr<Followed>> domains) {
   const auto address_of = [&](std::size_t i) {
@@ -137,11 +151,21 @@ Following::Pause Following::step(Time asked_at) {
   std::exception_ptr failure;
   try {
     const NoCancel no_cancel;
+    double bytes_of_news = 0;
+    for (const auto& [number, stripe] : stripes_) bytes_of_news += stripe.bytes_of_news_in_a_second();
+    const Duration beat = beat_for(bytes_of_news), bunch = beat / kBunchesInABeat;
+    const bool takes_bunches = bunch > kAmongSeveralLooks && stripes_.size() > 1 && asked_at == Time::min();
+    const Time now = onlooker_.platform.now();
     for (auto& [number, stripe] : stripes_) {
-      stripe.advance(news, asked_at);
+      stripe.advance(news, asked_at, beat);
       pause.up_to_date &= stripe.is_up_to(asked_at);
-      if (stripe.look()) pause.looks.push_back(*stripe.look());
-      if (!stripe.look()) pause.until = std::min(pause.until, stripe.due_at());
+      if (!stripe.look()) {
+        pause.until = std::min(pause.until, stripe.due_at());
+      } else if (takes_bunches && !stripe.has_backlog()) {
+        pause.until = std::min(pause.until, now - now.time_since_epoch() % bunch + bunch);
+      } else {
+        pause.looks.push_back(*stripe.look());
+      }
     }
     require_not_replaced(*onlooker_.pool);
   } catch (const std::exception&) {  // A lack of memory too: the cursors have passed what is in `news`.

@@ -30,11 +30,15 @@ class StripeWatch {
   // It is forgotten once it has ended.
   void add(std::shared_ptr<Followed> domain);
   // Begins a look if one is due, or if it is not up to `asked_at`, and takes in one that has ended. Adds at
-  // most one update for a domain. Only a slow read waits for a server.
-  void advance(std::vector<Update>& news, Time asked_at);
+  // most one update for a domain. Only a slow read waits for a server. Unless there is a backlog, looks begin
+  // on the multiples of `beat`, if it is not zero.
+  void advance(std::vector<Update>& news, Time asked_at, Duration beat);
+  // How fast the stripe's list of changes has lately grown, whoever follows those columns.
+  double bytes_of_news_in_a_second() const { return news_ ? news_->bytes_in_a_second() : 0; }
 
   // Whether it has given all that was committed before then.
   bool is_up_to(Time time) const { return up_to_ >= time; }
+  bool has_backlog() const { return has_backlog_; }
   // What to wait for: the look that is on its way, or else that time.
   const std::optional<BatchTicket>& look() const { return look_; }
   Time due_at() const { return due_at_; }
@@ -68,7 +72,7 @@ class StripeWatch {
   void take_probe(Followed& domain, Bytes seen);
   bool note_caught_up(Time now);
   bool review_open(bool catalogue_answers, bool slow_work_is_answered);
-  Duration pause(Time now, bool has_more) const;
+  Time time_of_the_next_look(Time now, bool has_more) const;
 
   const Onlooker& onlooker_;
   const std::shared_ptr<BatchStream> stream_;
@@ -87,11 +91,13 @@ class StripeWatch {
   Time look_began_{};
   std::vector<Read> records_, fetches_, probes_;
   std::vector<Followed*> wanting_;
-  bool has_backlog_ = false;  // The last look had no room for all frames.
+  std::vector<std::pair<Followed*, std::uint64_t>> grown_;  // With the units that the news has told of.
+  bool has_backlog_ = false;                                // The last look had no room for all frames.
 
   CatalogueCheck catalogue_;
   SlowWork slow_work_;
   Time due_at_{}, changed_at_{};
+  Duration beat_{};
   Time told_at_ = Time::min();  // Each domain that had changed by then has been opened.
   Time up_to_ = Time::min(), asked_at_ = Time::min();
 };
