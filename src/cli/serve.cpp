@@ -130,9 +130,6 @@ int serve(ServeArguments& arguments) {
   if (detail::may_have_old_peers(options.region)) std::ignore = Table::open(options.region);
   if (arguments.mirror) {
     if (!arguments.listen_given) options.listen.clear();
-    if (arguments.stripe)
-      options.stripes_here =
-          word::count_stripes_beside(arguments.cluster, *arguments.stripe, *arguments.mirror);
     const mirror::Place place{arguments.cluster, *arguments.mirror, arguments.stripe};
     const auto stopped = [&stops] {
       constexpr timespec kPause{0, 100'000'000};

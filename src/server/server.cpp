@@ -7,15 +7,14 @@
 
 #include "fabric/file/boot_stamp.hpp"
 #include "platform/system.hpp"
-#include "server/core/checkpoint_pace.hpp"
 #include "server/core/front_end.hpp"
 #include "server/core/lone.hpp"
+#include "server/io/commons.hpp"
 #include "server/io/file_marks.hpp"
 #include "server/io/local_user.hpp"
 #include "server/io/sockets.hpp"
 #include "server/io/spare_heap.hpp"
 #include "server/io/stripe_file.hpp"
-#include "server/io/warm_memory.hpp"
 #include "server/times.hpp"
 #include "wire/url.hpp"
 
@@ -37,15 +36,6 @@ tcp::endpoint allowed_address(const ServerOptions& options, const Secret& secret
          " needs mirrors (fablock init --mirrors 3), or --unmirrored to take that risk");
   }
   return address;
-}
-
-// A stripe that is made for many busy columns fills its cache, and gathers changed pages until its first
-// checkpoint. Any other is given memory only as it grows.
-std::size_t expected_page_bytes(const PoolSpec& spec, std::size_t cache_bytes) {
-  const std::size_t log_bytes = server::longest_log_bytes(spec);
-  if (log_bytes <= server::kLogBytesInArea) return 0;
-  return cache_bytes +
-         static_cast<std::size_t>(server::CheckpointPace::kFirstLoad * static_cast<double>(log_bytes));
 }
 
 unsigned usual_socket_threads() {
@@ -73,6 +63,7 @@ class StripeServer::Parts {
   // The stripes of one process.
   struct Group {
     std::shared_ptr<server::Switchboard> switchboard = std::make_shared<server::Switchboard>();
+    std::shared_ptr<server::Commons> commons = std::make_shared<server::Commons>();
     std::vector<Parts*> members;
   };
 
@@ -100,14 +91,13 @@ class StripeServer::Parts {
 
   void start() {
     require_fit(options_);
-    file_.emplace(options_.region, options_.stripe, options_.moved, options_.log_bytes,
-                  options_.stripes_here);
+    file_.emplace(options_.region, options_.stripe, options_.moved, options_.log_bytes);
     if (options_.table_id_in) file_->note_table(options_.table_id_in);
     server::StoreOptions store = file_->store_options();
     store.memory = options_.memory;
     store.cache_bytes = options_.cache_bytes;
-    store.page_memory = &page_memory_;
-    page_memory_.expect(expected_page_bytes(file_->label().spec, options_.cache_bytes));
+    store.log_grows = options_.log_bytes == 0;
+    member_.provide_for(store);
     store.marks =
         &marks_.emplace(*file_, options_.stripe, options_.mirror, [this] { return table_floors(); });
     if (options_.restores_a_copy) marks_->stage();
@@ -127,7 +117,7 @@ class StripeServer::Parts {
         loop_, sockets_, *consensus_,
         server::FrontEndOptions{file_->label().spec, options_.stripe, options_.max_connections, note_keeper(),
                                 options_.has_steward, static_cast<std::uint32_t>(store.home) | 1,
-                                store.describe_access, &page_memory_});
+                                store.describe_access, store.page_memory});
     if (options_.steward_door) {
       door_.emplace(loop_, options_.steward_door(options_.stripe),
                     std::bind_front(&server::Sockets::adopt, &sockets_));
@@ -221,7 +211,7 @@ class StripeServer::Parts {
   server::ThreadedLoop loop_;
   server::Sockets sockets_;
   const std::string address_;
-  server::WarmMemory page_memory_;
+  server::Commons::Member member_{group_->commons};
   std::optional<server::StripeFile> file_;
   std::optional<server::FileMarks> marks_;
   std::unique_ptr<server::Consensus> consensus_;
@@ -258,16 +248,6 @@ Result<> StripeServer::stop() { return parts_->stop(); }
 
 std::uint32_t count_stripes(const std::string& region) {
   return read_ready_label(Medium(region)).spec.stripes;
-}
-
-std::uint32_t count_stripes_beside(const std::string& url, std::uint32_t stripe, std::uint32_t mirror) {
-  const auto stripes = attempt([&] { return parse_url(url); });
-  if (!stripes || stripe >= stripes->size() || mirror >= (*stripes)[stripe].size()) return 0;
-  const auto host_of = [](const std::string& address) { return address.substr(0, address.rfind(':')); };
-  const std::string host = host_of((*stripes)[stripe][mirror]);
-  return std::ranges::count_if(*stripes, [&](const std::vector<std::string>& mirrors) {
-    return std::ranges::count(mirrors, host, host_of) != 0;
-  });
 }
 
 LocalServers::LocalServers(ServerOptions options) : url_(kScheme) {

@@ -60,9 +60,8 @@ struct ServerOptions {
   bool has_steward = false;  // The caller runs one beside it. Senders then leave the office to that.
   // Gives the server's end of the door of that stripe's steward, as in io/steward_door.hpp. It may be empty.
   std::function<int(std::uint32_t stripe)> steward_door{};
-  std::size_t log_bytes = 0;  // From 4 to 256 MiB, when the file is first served. 0 picks a size.
-  // How many of the region's stripes are served on this machine, and may share its disk. 0 means all of them.
-  std::uint32_t stripes_here = 0;
+  // From 4 to 256 MiB, when the file is first served. With 0 the log starts short, and grows with the load.
+  std::size_t log_bytes = 0;
   std::size_t cache_bytes = std::size_t{256} << 20;
   // Hears what an operator should know. Any thread may call it.
   std::function<void(const std::string&)> report = [](const std::string&) {};
@@ -111,9 +110,6 @@ class StripeServer {
 
 // How many stripes the region in this file has.
 std::uint32_t count_stripes(const std::string& region);
-
-// How many stripes of the URL have a mirror on the same host as that one. 0 if the URL is bad or lacks it.
-std::uint32_t count_stripes_beside(const std::string& url, std::uint32_t stripe, std::uint32_t mirror);
 
 // A server in this process for each stripe of a region, on free ports or on consecutive ones.
 class LocalServers {

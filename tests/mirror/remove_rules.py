@@ -69,6 +69,7 @@ REMOVALS = {
     "rewriting what a redo has read": ("make_due(node)", "node.torn ? make_due(node) : make_dirty(node)"),
     "no way back to a carry that is being freed": ("next_ = next", ""),
     "freeing carries after a crash": ("ledger.free_other_carries(disk, area)", ""),
+    "growing a log at the end of its free blocks": ("ledger.log_first", "log->head()"),
     "dropping checksums that are behind": ("ledger.root = kUnsummed", ""),
 }
 

@@ -101,7 +101,9 @@ class Client {
 
 class Search {
  public:
-  Search(std::uint64_t seed, bool memory) : rig_(seed), chance_(seed) {
+  Search(std::uint64_t seed, bool memory, bool log_grows = false) : rig_(seed), chance_(seed) {
+    rig_.options.log_grows = log_grows;
+    if (log_grows) rig_.disk.set_capacity(80 << 20);  // The log can then double once.
     rig_.options.memory = memory;
     rig_.marked = seed % 2 == 0;
     // A small cache makes checkpoints and evictions common.
@@ -165,6 +167,13 @@ TEST_P(Crashes, LoseNoRunRepeatNoneAndChangeNoAnswer) {
   for (std::uint64_t seed = 1; seed <= (asked != nullptr ? std::stoul(asked) : 20) && !HasFailure(); ++seed) {
     SCOPED_TRACE(detail::text("seed ", seed));
     Search(seed, GetParam()).run();
+  }
+}
+
+TEST_P(Crashes, LoseNothingWhileTheLogGrows) {
+  for (std::uint64_t seed = 1; seed <= 6 && !HasFailure(); ++seed) {
+    SCOPED_TRACE(detail::text("seed ", seed));
+    Search(seed, GetParam(), /*log_grows=*/true).run();
   }
 }
 

@@ -2,7 +2,6 @@
 #include "server/core/log_format.hpp"
 #include "server/io/stripe_file.hpp"
 #include "server/io/warm_memory.hpp"
-#include "server/server.hpp"
 #include "tests/store/rig.hpp"
 
 namespace fablock::test {
@@ -19,29 +18,21 @@ detail::Label label_of(std::uint64_t stripe_gibibytes, std::uint64_t columns) {
           true};
 }
 
-TEST(LongLog, IsOnlyForALargeStripeOfManyColumnsOnADiskWithRoom) {
-  EXPECT_EQ(usual_log_bytes(label_of(512, 4096), 100 * kGibibyte), kGibibyte);
-  EXPECT_EQ(usual_log_bytes(label_of(512, 65536), 100 * kGibibyte), kMaxLogBytes);
-  EXPECT_EQ(usual_log_bytes(label_of(512, 65536), 8 * kGibibyte), kGibibyte / 2);
-  EXPECT_EQ(usual_log_bytes(label_of(512, 65536), 2 * kGibibyte), kLogBytesInArea);
+TEST(LongLog, IsOnlyForALargeStripeOfManyColumns) {
+  EXPECT_EQ(longest_log_bytes(label_of(512, 4096).spec), kGibibyte);
+  EXPECT_EQ(longest_log_bytes(label_of(512, 65536).spec), kMaxLogBytes);
   for (const detail::Label& label : {label_of(512, 1024), label_of(128, 65536)}) {
-    EXPECT_EQ(usual_log_bytes(label, 100 * kGibibyte), kLogBytesInArea);
+    EXPECT_EQ(longest_log_bytes(label.spec), kLogBytesInArea);
     EXPECT_EQ(Area(label, 1).rest_of_log().end, Area(label, 0).areas_end());
   }
 }
 
-TEST(LongLog, SharesItsDiskOnlyWithTheStripesOfItsOwnMachine) {
-  const std::string url = "tcp://a:1+b:1+c:1,b:2+c:2+d:2,c:3+d:3+a:3,c:4+c:5+c:6";
-  EXPECT_EQ(detail::word::count_stripes_beside(url, 0, 0), 2);
-  EXPECT_EQ(detail::word::count_stripes_beside(url, 0, 2), 4);
-  EXPECT_EQ(detail::word::count_stripes_beside(url, 4, 0), 0);
-  EXPECT_EQ(detail::word::count_stripes_beside("nonsense", 0, 0), 0);
-
+TEST(LongLog, StartsShortHoweverLargeItsRegionIs) {
   detail::Label label = label_of(512, 65536);
-  label.spec.stripes = 12;
-  EXPECT_EQ(usual_log_bytes(label, 24 * kGibibyte), kLogBytesInArea);
-  EXPECT_EQ(usual_log_bytes(label, 24 * kGibibyte, 3), kGibibyte);
-  EXPECT_LE(usual_log_bytes(label, 24 * kGibibyte, 1) * label.spec.stripes, 12 * kGibibyte);
+  EXPECT_EQ(usual_log_bytes(label, 100 * kGibibyte), 32 << 20);
+  EXPECT_EQ(usual_log_bytes(label, 64 << 20), 8 << 20);
+  label.spec.stripes = 24;
+  EXPECT_EQ(usual_log_bytes(label, 100 * kGibibyte), kMinLogBytes);
 }
 
 TEST(LongLog, HasItsMemoryMadeReadyOnlyOnceItsStripeHasShownThatItIsLarge) {

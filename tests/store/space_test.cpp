@@ -57,7 +57,7 @@ TEST(DiscardedBytes, BusyLogKeepsDeletedRows) {
     void on_flushed(std::optional<Position> /*last*/) override {}
     void on_flush_failed(const Error& error) override { ADD_FAILURE() << error.what(); }
   } listener;
-  Log log(loop, rig.disk, area, hard_state, {.blocks = kMinLogBytes / kBlockBytes}, listener, 0, 0, {});
+  Log log(loop, rig.disk, area, hard_state, {.shape = kMinLogBytes / kBlockBytes}, listener, 0, 0, {});
   Index last = 0;
   const auto append = [&](unsigned value) {
     log.append({{++last, 1}, Entry::kCommands, std::make_shared<Bytes>(filled(128, value))});
@@ -67,7 +67,7 @@ TEST(DiscardedBytes, BusyLogKeepsDeletedRows) {
   ASSERT_TRUE(holds(rig.disk, area, filled(16, 0x5E)));
 
   append(1);
-  log.trim(1);
+  log.trim(1, log.shape());
   log.erase_below(1);
   for (int flushes = 0; flushes < 10; ++flushes) {
     append(1);

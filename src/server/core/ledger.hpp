@@ -46,6 +46,14 @@ struct Ledger {
   CarryNote carried_directories{};  // As of `position`.
   CarryNote carried_pages{};        // As of `written`.
 
+  // Format 5 ended here.
+  LogShape::Growths log_growths{};
+
+  LogShape log_shape() const { return {log_blocks, log_growths}; }
+  void set_log_shape(const LogShape& shape) {
+    log_blocks = shape.blocks();
+    log_growths = shape.growths();
+  }
   void free_other_carries(Disk& disk, const Area& area) const {
     Carry::free_others(CarryOf::pages, disk, area, carried_pages);
     Carry::free_others(CarryOf::directories, disk, area, carried_directories);

@@ -30,7 +30,8 @@ Log::Log(EventLoop& loop, Disk& disk, const Area& area, TwinRecord& hard_state, 
       hard_state_(hard_state),
       options_(options),
       listener_(listener),
-      ring_(disk, area, options_.blocks),
+      shape_(options_.shape),
+      ring_(disk, area, shape_),
       first_(first),
       head_(flushes.empty() ? first : flushes.back().end()),
       durable_(base) {
@@ -73,7 +74,8 @@ BlockNumber Log::first_block_after(Index index) const {
   return needed == written_.end() ? head_ : needed->first;
 }
 
-void Log::trim(BlockNumber first) {
+void Log::trim(BlockNumber first, const LogShape& shape) {
+  shape_ = shape;
   first_ = first;
   while (!written_.empty() && written_.front().first < first) written_.pop_front();
   pump();
@@ -95,13 +97,19 @@ void Log::restart(BlockNumber first, Index base) {
   durable_ = base;
 }
 
+BlockNumber Log::erased() const {
+  BlockNumber block = std::max(erased_, head_);
+  while (shape_.next_fresh(block).begin == block) block = shape_.next_fresh(block).end;
+  return block;
+}
+
 void Log::pump() {
   if (busy_) return;
   erased_ = erased();
-  const BlockNumber erasable = std::min(erase_below_, first_);
-  const bool flushable = !queue_.empty() && head_ + blocks_of(queue_.front()) <= first_ + ring_.blocks();
-  if (!flushable && !next_hard_state_ && erased_ >= erasable) return;
+  const bool flushable = !queue_.empty() && head_ + blocks_of(queue_.front()) <= first_ + blocks();
+  if (!flushable && !next_hard_state_ && erased_ >= erasable()) return;
 
+  ring_.reshape(shape_);
   const auto job = std::make_shared<Job>();
   job->hard_state = std::exchange(next_hard_state_, std::nullopt);
   job->saved = std::exchange(hard_state_waiters_, {});
@@ -109,7 +117,8 @@ void Log::pump() {
   // A busy log is never idle, so each flush takes a slice along.
   if (flushable || !job->hard_state) {
     job->erase_first = erased();
-    job->erase_end = std::min(erasable, job->erase_first + kBlocksErasedAtOnce);
+    job->erase_end = std::min(
+        {erasable(), job->erase_first + kBlocksErasedAtOnce, shape_.next_fresh(job->erase_first).begin});
   }
   busy_ = true;
   launch(job);
@@ -118,7 +127,7 @@ void Log::pump() {
 void Log::take_entries(Job& job) {
   job.flush = {head_, options_.start};
   job.through = !options_.memory;
-  const std::uint64_t room = std::min(kMaxFlushBlocks, first_ + ring_.blocks() - head_);
+  const std::uint64_t room = std::min(kMaxFlushBlocks, first_ + blocks() - head_);
   std::size_t bytes = 0;
   for (; !queue_.empty() && Flush::blocks_for(bytes + Flush::bytes_of(queue_.front())) <= room;
        queue_.pop_front()) {

@@ -24,7 +24,7 @@ class Log {
   };
 
   struct Options {
-    std::uint64_t blocks = 0;
+    LogShape shape{};
     std::uint32_t start = 0;
     bool memory = false;
     StripeMarks* marks = nullptr;  // They hear of each flush before the listener does.
@@ -38,22 +38,23 @@ class Log {
   void save_hard_state(Bytes state, Step saved);
 
   Index durable() const { return durable_; }
-  bool idle() const { return !busy_ && erased() >= std::min(erase_below_, first_); }
+  bool idle() const { return !busy_ && erased() >= erasable(); }
   const std::optional<Error>& trouble() const { return trouble_; }
 
   BlockNumber head() const { return head_; }
-  std::uint64_t blocks() const { return ring_.blocks(); }
+  const LogShape& shape() const { return shape_; }
+  std::uint64_t blocks() const { return shape_.blocks(); }
   // Once all that is queued has been written. It may be more than there are.
   std::uint64_t used_blocks() const { return head_ - first_ + queued_blocks_; }
 
   // Where the log may start once the entries up to `index` are no longer needed.
   BlockNumber first_block_after(Index index) const;
-  // A checkpoint that says so is on disk.
-  void trim(BlockNumber first);
+  // A checkpoint that says both is on disk.
+  void trim(BlockNumber first, const LogShape& shape);
   // Zeroes the blocks below that one as they become free. Zeros that go with a flush are not synced: the
   // checkpoint that forgets them does that.
   void erase_below(BlockNumber block);
-  bool erasing() const { return erased() < erase_below_; }
+  bool erasing() const { return erase_below_ != 0 && erased() < erase_below_ + blocks(); }
 
   // Forgets what is queued.
   void drop_queue();
@@ -68,8 +69,10 @@ class Log {
   };
 
   void note_overwrite(Index index);
-  // The ring has overwritten whatever lies more than a lap back.
-  BlockNumber erased() const { return std::max(erased_, head_ - std::min(head_, ring_.blocks())); }
+  // Erasure goes by the numbers with which the free places will next be written, which a growth leaves alone.
+  // Those below the first of these two hold nothing old, and those below the second should not.
+  BlockNumber erased() const;
+  BlockNumber erasable() const { return erase_below_ == 0 ? 0 : std::min(erase_below_, first_) + blocks(); }
   void pump();
   void take_entries(Job& job);
   void launch(const std::shared_ptr<Job>& job);
@@ -80,7 +83,8 @@ class Log {
   TwinRecord& hard_state_;
   const Options options_;
   Listener& listener_;
-  Ring ring_;
+  LogShape shape_;
+  Ring ring_;  // A job may be using it, so it takes a new shape only between two.
 
   BlockNumber first_, head_;
   std::deque<Written> written_;  // The flush that is under way too.

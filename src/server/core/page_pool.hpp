@@ -1,4 +1,5 @@
-// Memory for pages, which is taken in chunks of a huge page's size and used again and again.
+// Memory for pages, which is taken in chunks and used again and again. All but a pool's first few chunks have
+// a huge page's size.
 #pragma once
 
 #include <memory_resource>
@@ -27,15 +28,27 @@ class PagePool {
   void give_back(Page* page) { free_.push_back(page); }
   // No page that it has given may be used again.
   void release() {
-    for (Page* const chunk : chunks_) memory_.deallocate(chunk, kChunkBytes, kChunkBytes);
+    for (std::size_t index = 0; index < chunks_.size(); ++index)
+      memory_.deallocate(chunks_[index], bytes_of_chunk(index), alignment_of_chunk(index));
     chunks_.clear();
     free_.clear();
   }
 
  private:
+  static constexpr std::size_t kSmallChunks = 8;
+
+  static std::size_t bytes_of_chunk(std::size_t index) {
+    return index < kSmallChunks ? kChunkBytes / kSmallChunks : kChunkBytes;
+  }
+  static std::size_t alignment_of_chunk(std::size_t index) {
+    return index < kSmallChunks ? kPageBytes : kChunkBytes;
+  }
+
   void grow() {
-    Page* const chunk = chunks_.emplace_back(static_cast<Page*>(memory_.allocate(kChunkBytes, kChunkBytes)));
-    for (Page& page : std::span(chunk, kChunkBytes / kPageBytes)) free_.push_back(&page);
+    const std::size_t bytes = bytes_of_chunk(chunks_.size());
+    auto* const chunk = static_cast<Page*>(memory_.allocate(bytes, alignment_of_chunk(chunks_.size())));
+    chunks_.push_back(chunk);
+    for (Page& page : std::span(chunk, bytes / kPageBytes)) free_.push_back(&page);
   }
 
   std::pmr::memory_resource& memory_;

@@ -132,7 +132,7 @@ Recovery recover(Disk& disk, const Area& area, TwinRecord& ledger, const StoreOp
   if (!state) note_damage(found, {Kind::damaged, "its list of revocations is lost"});
 
   read_carries(found, disk, area);
-  LogContents log = read_log(disk, area, found.ledger.log_first, found.ledger.log_blocks);
+  LogContents log = read_log(disk, area, found.ledger.log_first, found.ledger.log_shape());
   sort_entries(found, log);
   found.flushes = std::move(log.flushes);
   found.unused_block = log.unused;

@@ -14,6 +14,7 @@
 #include "fabric/file/label.hpp"
 #include "server/core/fault.hpp"
 #include "server/core/room.hpp"
+#include "server/core/shares.hpp"
 #include "server/core/stripe_view.hpp"
 
 namespace fablock::detail::server {
@@ -34,6 +35,11 @@ struct StoreOptions {
   // Checkpoints begin this much sooner, so that mirrors' disks are not all busy at once.
   unsigned haste_percent = 0;
   std::pmr::memory_resource* page_memory = std::pmr::new_delete_resource();
+  // With these, which must outlive it, it uses only as much of that memory as its load and its share allow.
+  const Shares* shares = nullptr;
+  // Hears how much memory its pages are likely to come to, if that is much.
+  std::function<void(std::size_t)> expect_pages = [](std::size_t) {};
+  bool log_grows = false;  // As in log_growth.hpp.
   // They must outlive the store. Without them, an old disk passes.
   StripeMarks* marks = nullptr;
   // Hears of each entry before it is applied. For checkers.
@@ -109,6 +115,7 @@ class Store {
   bool crowded() const;
   // It has as many changed pages as it should keep, and a checkpoint is writing some of them.
   bool memory_is_full() const;
+  const MemoryLimits& memory_limits() const;
   // Grows while checkpoints get anywhere.
   std::uint64_t checkpoint_pieces() const;
 

@@ -52,10 +52,16 @@ void Store::Parts::consider_checkpoint() {
   if (!log || under_way || stopping || (fault && !filling)) return;
   const double first_load = hastened(CheckpointPace::kFirstLoad);
   const bool log_is_long = log_load() > first_load && applied != ledger.position && !filling;
-  const double many_pages = carried_pages + first_load * (max_dirty_pages() - carried_pages);
-  if (!checkpoint_wanted && !log_is_long && pages->dirty_pages() < many_pages) return;
+  const std::size_t carried = std::min(carried_pages, max_dirty_pages() / 3);
+  const double many_pages = carried + first_load * (max_dirty_pages() - carried);
+  const bool is_loaded = log_is_long || pages->dirty_pages() >= many_pages;
+  if (!checkpoint_wanted && !is_loaded) return;
+  if (is_loaded && !filling) growth.note_checkpoint(pages->dirty_pages());
   begin_checkpoint({});
-  if (!filling) consider_carrying();
+  if (!filling) {
+    consider_carrying();
+    record_growth();
+  }
   // What is copied in has no log, and is worth nothing until it is whole.
   filling ? launch_checkpoint() : go_on();
 }
@@ -85,6 +91,15 @@ void Store::Parts::consider_carrying() {
   checkpoint.may_carry = {.pages = std::min(max_dirty_pages() / 3, room / 4),
                           .few_pages = options.cache_bytes >> 20};
   under_way->carry_pages = std::min(checkpoint.may_carry.pages, checkpoint.changes.items.size());
+}
+
+void Store::Parts::record_growth() {
+  const std::optional<std::uint64_t> blocks = growth.to_record();
+  if (!blocks) return;
+  LogShape shape = log->shape();
+  shape.grow(ledger.log_first, *blocks);  // rule: growing a log at the end of its free blocks
+  under_way->checkpoint.midway.set_log_shape(shape);
+  under_way->checkpoint.after.set_log_shape(shape);
 }
 
 void Store::Parts::launch_checkpoint() {
@@ -144,8 +159,11 @@ void Store::Parts::end_checkpoint() {
   gauge.expire();
   ledger = job->checkpoint.after;
   if (job->done) job->done();
-  log->trim(ledger.log_first);
+  log->trim(ledger.log_first, ledger.log_shape());
   if (!fault) log->erase_below(ledger.erase_below);
+  growth.look(log->shape());
+  if (!stopping && !filling) growth.count_columns();
+  follow_share();
   go_on();
   listener.on_checkpoint();
 }

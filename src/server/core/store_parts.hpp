@@ -6,6 +6,7 @@
 #include "server/core/checkpoint.hpp"
 #include "server/core/checkpoint_pace.hpp"
 #include "server/core/log.hpp"
+#include "server/core/log_growth.hpp"
 #include "server/core/recovery.hpp"
 
 namespace fablock::detail::server {
@@ -40,7 +41,6 @@ class Store::Parts : public Log::Listener {
   }
 
   void start();
-  void discard_log_beyond_ring();
   void make_mark();
   void keep_watching();
   // False, with a fault raised, if the disk may no longer be used.
@@ -58,6 +58,7 @@ class Store::Parts : public Log::Listener {
   // It carries nothing, unless it is allowed to.
   void begin_checkpoint(Step done);
   void consider_carrying();
+  void record_growth();
   void consider_erasing(Time discarded_at);
   void launch_checkpoint();
   void write_piece();
@@ -76,13 +77,12 @@ class Store::Parts : public Log::Listener {
   T hastened(T limit) const {
     return limit * (100 - options.haste_percent) / 100;
   }
-  // Each column keeps a few pages changed, even where a small disk has made the log short.
-  std::size_t max_dirty_pages() const {
-    return options.cache_bytes / kPageBytes * longest_log_bytes(options.label.spec) / kLogBytesInArea;
-  }
-  PageBudget page_budget() const { return {options.cache_bytes / kPageBytes, max_dirty_pages()}; }
+  MemoryLimits most_memory() const;
+  void follow_share();
+  std::size_t max_dirty_pages() const { return limits.changed / kPageBytes; }
+  PageBudget page_budget() const { return {limits.cached / kPageBytes, max_dirty_pages()}; }
   // A checkpoint of a copy should be short, since the entries that come meanwhile stay in memory.
-  std::size_t max_copied_bytes() const { return options.cache_bytes / 4; }
+  std::size_t max_copied_bytes() const { return std::min(options.cache_bytes, limits.changed) / 4; }
   // As in CheckpointPace.
   double log_load() const {
     const std::uint64_t usable = log->blocks() / 8 * 7 - kSpareLogBlocks;
@@ -104,6 +104,12 @@ class Store::Parts : public Log::Listener {
   const Area area{options.label, options.stripe};
   TwinRecord ledger_record{disk, area.ledger_at(), area.seed()};
   TwinRecord hard_state_record{disk, area.hard_state_at(), area.seed()};
+
+  MemoryLimits limits = most_memory();
+  LogGrowth growth{loop, disk, area, options, [this] {
+                     checkpoint_wanted |= !filling;
+                     consider_checkpoint();
+                   }};
 
   Recovery found;
   Ledger ledger = found.ledger;  // As on disk.

@@ -14,6 +14,8 @@ Position StripeView::applied() const { return store_.applied(); }
 
 DiskUse StripeView::disk_use() const { return store_.disk_use(); }
 
+const MemoryLimits& StripeView::memory_limits() const { return store_.memory_limits(); }
+
 bool StripeView::reads_were_sound() const {
   store_.tidy();
   return !store_.fault();

@@ -8,6 +8,7 @@ namespace fablock::detail::server {
 
 class Store;
 class Words;
+struct MemoryLimits;
 struct State;
 
 class StripeView {
@@ -19,6 +20,7 @@ class StripeView {
   const State& state() const { return state_; }
   Position applied() const;
   DiskUse disk_use() const;
+  const MemoryLimits& memory_limits() const;
 
   // Ask after reading words. If it is false, they may be damaged, and the stripe is about to be out of
   // service.

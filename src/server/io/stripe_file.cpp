@@ -34,17 +34,10 @@ std::optional<std::vector<word::Ended>> revocations_in(Disk& disk, const Label& 
 
 }  // namespace
 
-// A longer log makes checkpoints rarer, and each writes every page that was touched.
-std::size_t usual_log_bytes(const Label& label, std::uint64_t free_bytes, std::uint32_t stripes_here) {
-  const std::uint64_t stripe_bytes = label.spec.stripe_bytes;
-  const std::uint32_t stripes = label.spec.stripes;
-  const std::uint64_t share = free_bytes / stripes;
-  // Hosts of different names may share a disk after all. Then the logs of a file take half of it at most.
-  const std::uint32_t sharers = stripes_here == 0 ? stripes : std::max(stripes_here, (stripes + 3) / 4);
-  const std::uint64_t long_log = std::min(longest_log_bytes(label.spec), free_bytes / sharers / 8);
-  if (long_log > kLogBytesInArea) return long_log;
-  const std::uint64_t wanted = std::max(std::min(stripe_bytes / 8, 64UL << 20), stripe_bytes / 512);
-  return std::clamp(std::min(wanted, share / 4), kMinLogBytes, kLogBytesInArea);
+std::size_t usual_log_bytes(const Label& label, std::uint64_t free_bytes) {
+  constexpr std::uint64_t kBytesOfAllLogs = 64 << 20;
+  const std::uint64_t share = std::min(kBytesOfAllLogs, free_bytes / 4) / label.spec.stripes;
+  return std::max(std::min(share, label.spec.stripe_bytes / 8), kMinLogBytes);
 }
 
 std::optional<std::uint32_t> stripe_served_elsewhere(const std::string& path) {
@@ -75,14 +68,12 @@ std::optional<std::uint32_t> stripe_served_elsewhere(const std::string& path) {
   return used ? unserved : std::nullopt;
 }
 
-StripeFile::StripeFile(const std::string& path, std::uint32_t stripe, bool moved, std::size_t log_bytes,
-                       std::uint32_t stripes_here)
+StripeFile::StripeFile(const std::string& path, std::uint32_t stripe, bool moved, std::size_t log_bytes)
     : medium_(path),
       label_(read_ready_label(medium_)),
       stripe_(stripe),
       moved_(moved),
-      log_bytes_(log_bytes),
-      stripes_here_(stripes_here) {
+      log_bytes_(log_bytes) {
   if (label_.spec.backend != Backend::shim) {
     fail(Errc::bad_region, path, " was formatted for the direct back end, which a word server cannot serve");
   }
@@ -180,8 +171,7 @@ void StripeFile::create_areas(const std::function<Origin(std::uint32_t)>& origin
       const std::uint64_t home = origins.emplace_back(origin_of(stripe)).home;
       if (home != 0 && home != medium_.identity()) usual_home = home;
     }
-    const std::size_t log_bytes =
-        log_bytes_ != 0 ? log_bytes_ : usual_log_bytes(label_, disk_.free_bytes(), stripes_here_);
+    const std::size_t log_bytes = log_bytes_ != 0 ? log_bytes_ : usual_log_bytes(label_, disk_.free_bytes());
     for (std::uint32_t stripe = 0; stripe < label_.spec.stripes; ++stripe) {
       StoreOptions options = store_options(stripe);
       options.home = origins[stripe].home != 0 ? origins[stripe].home : usual_home;

@@ -12,8 +12,8 @@
 
 namespace fablock::detail::server {
 
-// `stripes_here` is as in ServerOptions.
-std::size_t usual_log_bytes(const Label& label, std::uint64_t free_bytes, std::uint32_t stripes_here = 0);
+// Of a log that has yet to grow.
+std::size_t usual_log_bytes(const Label& label, std::uint64_t free_bytes);
 
 // A stripe of this file that has missed what the others have been through, if there is one.
 std::optional<std::uint32_t> stripe_served_elsewhere(const std::string& path);
@@ -21,9 +21,8 @@ std::optional<std::uint32_t> stripe_served_elsewhere(const std::string& path);
 class StripeFile {
  public:
   // Fails if another server has the stripe, or if peers have the file mapped. `moved` vouches for a copy.
-  // The last two are as in ServerOptions, and count only at the first start.
-  StripeFile(const std::string& path, std::uint32_t stripe, bool moved, std::size_t log_bytes,
-             std::uint32_t stripes_here = 0);
+  // The last is as in ServerOptions, and counts only at the first start.
+  StripeFile(const std::string& path, std::uint32_t stripe, bool moved, std::size_t log_bytes);
 
   const Medium& medium() const { return medium_; }
   const Label& label() const { return label_; }
@@ -47,7 +46,6 @@ class StripeFile {
   const std::uint32_t stripe_;
   const bool moved_;
   const std::size_t log_bytes_;
-  const std::uint32_t stripes_here_;
   FileDisk disk_{medium_};
   std::optional<ClaimedByte> claim_;
 };

@@ -1,4 +1,4 @@
-// Memory for a stripe's pages, which a thread of its own has already touched.
+// Memory for the pages of a process's stripes, which a thread of its own has already touched.
 //
 // Accesses are scattered, so they gain from huge pages. But in a virtual machine the first touch of one can
 // take 6 ms, and a checkpoint makes the core want many at once.
@@ -19,9 +19,10 @@ class WarmMemory : public std::pmr::memory_resource {
   WarmMemory();
   ~WarmMemory() override;
 
-  // So much may come into use. Once a fair part has, it readies the rest at leisure, so that a load which
+  // So much more may come into use, in place of what that stripe said before.
+  // Once a fair part has, it readies the rest at leisure, so that a load which
   // arrives later need not pay for it.
-  void expect(std::size_t bytes);
+  void expect(std::size_t bytes, std::size_t before);
   // How many chunks it keeps ready, when it has given so many and expects so many in all.
   static std::size_t chunks_to_keep_ready(std::size_t given, std::size_t expected);
 

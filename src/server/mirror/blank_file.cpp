@@ -44,9 +44,8 @@ void create_blank_file(const word::ServerOptions& options, const Label& label, s
   disk.resize(Area(label, 0).file_bytes());
   write_label(blank, label);
   stamp_table_id(blank, table_id);
-  const std::size_t log_bytes = options.log_bytes != 0
-                                    ? options.log_bytes
-                                    : usual_log_bytes(label, disk.free_bytes(), options.stripes_here);
+  const std::size_t log_bytes =
+      options.log_bytes != 0 ? options.log_bytes : usual_log_bytes(label, disk.free_bytes());
   for (std::uint32_t stripe = 0; stripe < label.spec.stripes; ++stripe) {
     Store::create(disk, {.label = label, .stripe = stripe, .home = blank.identity()}, log_bytes,
                   blank_state(label), Fault::Kind::empty);
