@@ -13,7 +13,7 @@
 #include <thread>
 
 #include "platform/fail.hpp"
-#include "server/io/sockets.hpp"
+#include "server/io/reception.hpp"
 
 namespace fablock::cli {
 namespace {

@@ -181,7 +181,7 @@ Action declare_serve(CLI::App& command) {
   command.add_option("--metrics", arguments->metrics, "Answer Prometheus here, and log what is slow")
       ->type_name("HOST:PORT");
   command.add_flag("--no-steward", arguments->no_steward, "Start no steward beside the server");
-  command.add_option("--threads", options.threads, "A stripe's most threads for sockets (default: up to 8)")
+  command.add_option("--threads", options.threads, "The most threads for sockets (default: up to 16)")
       ->transform(whole_number())
       ->check(CLI::Range(1, 1024));
   command.add_option("--max-connections", options.max_connections, "A peer uses up to 6")

@@ -1,9 +1,6 @@
 #include "server/server.hpp"
 
-#include <sched.h>
-
 #include <future>
-#include <thread>
 
 #include "fabric/file/boot_stamp.hpp"
 #include "platform/system.hpp"
@@ -15,6 +12,7 @@
 #include "server/io/sockets.hpp"
 #include "server/io/spare_heap.hpp"
 #include "server/io/stripe_file.hpp"
+#include "server/process.hpp"
 #include "server/times.hpp"
 #include "wire/url.hpp"
 
@@ -22,28 +20,6 @@ namespace fablock::detail::word {
 namespace {
 
 using server::tcp;
-
-tcp::endpoint allowed_address(const ServerOptions& options, const Secret& secret) {
-  tcp::endpoint address = server::resolve(options.listen);
-  if (address.address().is_loopback()) return address;
-  if (!secret) {
-    fail(Errc::invalid_argument, "listening on ", options.listen,
-         " needs a secret, since it is not loopback: give --secret-file or set FABLOCK_SECRET_FILE");
-  }
-  if (!options.make_consensus && !options.unmirrored) {
-    fail(Errc::invalid_argument,
-         "a lone server cannot tell when its whole disk has gone back, so listening on ", options.listen,
-         " needs mirrors (fablock init --mirrors 3), or --unmirrored to take that risk");
-  }
-  return address;
-}
-
-unsigned usual_socket_threads() {
-  cpu_set_t usable;
-  const bool is_known = sched_getaffinity(getpid(), sizeof usable, &usable) == 0;
-  const unsigned cores = is_known ? CPU_COUNT(&usable) : std::thread::hardware_concurrency();
-  return std::clamp(cores / 2, 1U, 8U);
-}
 
 // Before the first start changes the file.
 void require_fit(const ServerOptions& options) {
@@ -60,33 +36,13 @@ void require_fit(const ServerOptions& options) {
 
 class StripeServer::Parts {
  public:
-  // The stripes of one process.
-  struct Group {
-    std::shared_ptr<server::Switchboard> switchboard = std::make_shared<server::Switchboard>();
-    std::shared_ptr<server::Commons> commons = std::make_shared<server::Commons>();
-    std::vector<Parts*> members;
-  };
-
-  explicit Parts(const ServerOptions& options, std::shared_ptr<Group> group = std::make_shared<Group>())
+  Parts(const ServerOptions& options, std::shared_ptr<ServerProcess> process)
       : options_(options),
-        group_(std::move(group)),
-        secret_(options.secret()),
-        loop_(options.threads != 0 ? options.threads : usual_socket_threads()),
-        sockets_(
-            loop_, allowed_address(options, secret_), secret_,
-            [this](tcp::socket& socket) {
-              return secret_ ? Intent::write : server::local_access(socket, file_->medium());
-            },
-            options.stripe, group_->switchboard),
-        address_(text(sockets_.address())) {
-    group_->members.push_back(this);
-  }
+        process_(std::move(process)),
+        sockets_(loop_, process_->reception(), options.stripe) {}
 
-  // Each stripe's threads reach the others through its trunks, so all of them stop before any goes.
   ~Parts() {
-    for (Parts* const member : std::exchange(group_->members, {})) {
-      if (const Result<> stopped = member->stop(); !stopped) member->options_.report(stopped.error().what());
-    }
+    if (const Result<> stopped = stop(); !stopped) options_.report(stopped.error().what());
   }
 
   void start() {
@@ -106,7 +62,8 @@ class StripeServer::Parts {
       marks_->look_at_file();
     };
     store.table_id = stamped_table_id(file_->medium());
-    if (!secret_) {
+    process_->guard_by_file();
+    if (!process_->secret()) {
       store.describe_access = [this] { return server::describe_access(file_->medium()); };
       store.take_access = [this](View described) { server::take_access(file_->medium(), described); };
     }
@@ -151,7 +108,7 @@ class StripeServer::Parts {
     return outcome;
   }
 
-  const std::string& address() const { return address_; }
+  void post(server::Step step) { loop_.post(std::move(step)); }
 
  private:
   void count_times(server::StripeTimes& times, server::StoreOptions& store) {
@@ -206,12 +163,10 @@ class StripeServer::Parts {
   }
 
   const ServerOptions options_;
-  const std::shared_ptr<Group> group_;
-  const Secret secret_;
+  const std::shared_ptr<ServerProcess> process_;
   server::ThreadedLoop loop_;
   server::Sockets sockets_;
-  const std::string address_;
-  server::Commons::Member member_{group_->commons};
+  server::Commons::Member member_{process_->commons()};
   std::optional<server::StripeFile> file_;
   std::optional<server::FileMarks> marks_;
   std::unique_ptr<server::Consensus> consensus_;
@@ -220,25 +175,32 @@ class StripeServer::Parts {
   bool running_ = false;
 };
 
-StripeServer::StripeServer(const ServerOptions& options) : StripeServer(std::make_unique<Parts>(options)) {}
+StripeServer::StripeServer(const ServerOptions& options) {
+  const auto process = std::make_shared<ServerProcess>(options, 1);
+  address_ = process->bind(options.listen, options.stripe);
+  parts_ = std::make_unique<Parts>(options, process);
+  parts_->start();
+  process->open();
+}
 
-StripeServer::StripeServer(std::unique_ptr<Parts> bound) : parts_(std::move(bound)) { parts_->start(); }
+StripeServer::StripeServer(const ServerOptions& options, std::shared_ptr<ServerProcess> process)
+    : address_(options.listen), parts_(std::make_unique<Parts>(options, std::move(process))) {
+  parts_->start();
+}
 
 StripeServer::~StripeServer() = default;
 
-std::vector<std::unique_ptr<StripeServer>> StripeServer::start_all(
-    const std::vector<ServerOptions>& options) {
-  std::vector<std::unique_ptr<Parts>> bound;
-  bound.reserve(options.size());
-  const auto group = std::make_shared<Parts::Group>();
-  for (const ServerOptions& its : options) bound.push_back(std::make_unique<Parts>(its, group));
+std::vector<std::unique_ptr<StripeServer>> StripeServer::start_all(std::vector<ServerOptions> options) {
+  const auto process = std::make_shared<ServerProcess>(options.front(), options.size());
+  for (ServerOptions& its : options) its.listen = process->bind(its.listen, its.stripe);
   std::vector<std::unique_ptr<StripeServer>> servers;
-  servers.reserve(bound.size());
-  for (std::unique_ptr<Parts>& parts : bound) servers.emplace_back(new StripeServer(std::move(parts)));
+  servers.reserve(options.size());
+  for (const ServerOptions& its : options) servers.push_back(std::make_unique<StripeServer>(its, process));
+  process->open();
   return servers;
 }
 
-const std::string& StripeServer::address() const { return parts_->address(); }
+void StripeServer::post(std::function<void()> step) { parts_->post(std::move(step)); }
 
 std::string StripeServer::url() const { return text(kScheme, address()); }
 

@@ -55,7 +55,7 @@ struct ServerOptions {
   // cannot happen. See journal/switches.md.
   bool unmirrored = false;
   std::uint32_t stripe = 0;
-  unsigned threads = 0;  // For sockets. 0 means one for every two cores that it may use, up to 8.
+  unsigned threads = 0;  // For the process's sockets. 0 means one for every two cores, up to 8 or 16.
   std::size_t max_connections = 8192;
   bool has_steward = false;  // The caller runs one beside it. Senders then leave the office to that.
   // Gives the server's end of the door of that stripe's steward, as in io/steward_door.hpp. It may be empty.
@@ -80,20 +80,26 @@ struct ServerOptions {
   Secret secret() const { return known_secret ? known_secret : read_secret(secret_file); }
 };
 
-// Serves one stripe from threads of its own.
+class ServerProcess;
+
+// Serves one stripe.
 class StripeServer {
  public:
   explicit StripeServer(const ServerOptions& options);
+  // One of several, at an address that the process has bound. It can be destroyed while the others go on.
+  StripeServer(const ServerOptions& options, std::shared_ptr<ServerProcess> process);
   ~StripeServer();
 
   // Binds every address first, so if any port is taken, no file is touched. A trunk to any of them reaches
-  // all, and all stop when one is destroyed.
-  static std::vector<std::unique_ptr<StripeServer>> start_all(const std::vector<ServerOptions>& options);
+  // all, and the ports stay taken until the last is destroyed.
+  static std::vector<std::unique_ptr<StripeServer>> start_all(std::vector<ServerOptions> options);
 
   // HOST:PORT, with the port that it got.
-  const std::string& address() const;
+  const std::string& address() const { return address_; }
   std::string url() const;
 
+  // Runs a step of its core, unless it has stopped.
+  void post(std::function<void()> step);
   // Before stop(), and only once. It is ready when other servers have taken over what they can.
   std::future<void> leave();
   // Leaves everything on disk, or says why not. The destructor can only report that.
@@ -102,9 +108,7 @@ class StripeServer {
  private:
   class Parts;
 
-  // It has its address, and has not touched the file.
-  explicit StripeServer(std::unique_ptr<Parts> bound);
-
+  std::string address_;
   std::unique_ptr<Parts> parts_;
 };
 

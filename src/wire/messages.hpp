@@ -54,7 +54,12 @@ enum class Verb : std::uint8_t {
   room,         // AddressRange -> pages, as std::uint32_t: an allowance, those on offer, and its new ones
   find_damage,  // The page to check first, as std::uint64_t -> the next or 0, and a text for each damage
   relaxed_run,  // Accesses, with the operations of a relaxed run -> the bytes of the reads, end to end
+  // It needs no attach, and is for a whole machine. server/machine/calls.hpp has the rest.
+  machine,
 };
+
+// Where the message after Verb::mirror has the number of its stripe.
+inline constexpr std::size_t kStripeInReport = 9;
 
 // A reply's first byte. The stripe's position follows (8 bytes), and then the rest. A refusal or a redirect
 // has the format number of the server's region in that place, if the client has come to the right stripe, or

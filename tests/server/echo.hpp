@@ -17,27 +17,55 @@ namespace word = detail::word;
 
 inline word::Secret echos_secret() { return word::Tls::derive_key("the secret of an echo"); }
 
+// What the stripes of one process share.
+class EchoProcess {
+ public:
+  explicit EchoProcess(const word::Secret& secret = echos_secret())
+      : reception(secret, std::bind_front(&EchoProcess::screen, this), 2) {}
+
+  void open() {
+    if (!std::exchange(is_open_, true)) reception.open();
+  }
+  // The TCP connections that it has ever let in at that address.
+  std::size_t connections(const server::tcp::endpoint& address) {
+    const std::lock_guard lock(mutex_);
+    return callers_[address].size();
+  }
+
+ private:
+  detail::Intent screen(const server::tcp::socket& socket) {
+    std::error_code gone;
+    const std::lock_guard lock(mutex_);
+    callers_[socket.local_endpoint(gone)].insert(socket.remote_endpoint(gone));
+    return detail::Intent::write;
+  }
+
+  std::mutex mutex_;
+  std::map<server::tcp::endpoint, std::set<server::tcp::endpoint>> callers_;
+  bool is_open_ = false;
+
+ public:
+  server::Reception reception;
+};
+
 // One stripe. Its replies have that for their position. It ends a connection that sends a single byte.
 class Echo : public server::Network::Handler {
  public:
-  explicit Echo(const word::Secret& secret = echos_secret(), std::uint32_t stripe = 0,
-                std::shared_ptr<server::Switchboard> ports = std::make_shared<server::Switchboard>(),
-                const std::string& address = "127.0.0.1:0")
-      : stripe_(stripe),
-        sockets_(loop_, server::resolve(address), secret, std::bind_front(&Echo::screen, this), stripe,
-                 std::move(ports)) {}
+  explicit Echo(const word::Secret& secret = echos_secret(), const std::string& address = "127.0.0.1:0")
+      : Echo(std::make_shared<EchoProcess>(secret), 0, address) {}
+  Echo(std::shared_ptr<EchoProcess> process, std::uint32_t stripe, const std::string& address = "127.0.0.1:0")
+      : process_(std::move(process)),
+        stripe_(stripe),
+        address_(process_->reception.bind(server::resolve(address), stripe)),
+        sockets_(loop_, process_->reception, stripe) {}
   ~Echo() override { stop(); }
 
-  void start() { sockets_.listen(*this), loop_.start(); }
+  void start() { sockets_.listen(*this), loop_.start(), process_->open(); }
   void stop() { loop_.stop(); }
 
-  std::string address() const { return detail::text(sockets_.address()); }
+  std::string address() const { return detail::text(address_); }
   std::string url() const { return "tcp://" + address(); }
-  // The TCP connections that it has ever let in.
-  std::size_t connections() {
-    const std::lock_guard lock(mutex_);
-    return callers_.size();
-  }
+  std::size_t connections() { return process_->connections(address_); }
 
   std::atomic<std::size_t> clients = 0;  // They have been heard, and have not gone.
   std::atomic<bool> pauses_newcomers = false;
@@ -55,18 +83,12 @@ class Echo : public server::Network::Handler {
     heard_.erase(connection);
     clients = heard_.size();
   }
-  detail::Intent screen(const server::tcp::socket& socket) {
-    std::error_code gone;
-    const std::lock_guard lock(mutex_);
-    callers_.insert(socket.remote_endpoint(gone));
-    return detail::Intent::write;
-  }
 
+  const std::shared_ptr<EchoProcess> process_;
   const std::uint32_t stripe_;
+  const server::tcp::endpoint address_;
   std::set<server::ConnectionId> heard_;
-  std::mutex mutex_;
-  std::set<server::tcp::endpoint> callers_;
-  server::ThreadedLoop loop_{2};
+  server::ThreadedLoop loop_;
   server::Sockets sockets_;
 };
 

@@ -106,14 +106,14 @@ TEST(Flood, OfConnectionsCostsOnlyStrangersTheirPlace) {
   const Table table = Table::open(server.url()).value();
   Guard guard = table.domain("held")->lock().value();
   std::list<RawChannel> flood;
-  for (std::size_t made = 0; made < server::Sockets::kMaxStrangers + 300; ++made)
+  for (std::size_t made = 0; made < server::Reception::kMaxStrangers + 300; ++made)
     flood.emplace_back(server.address());
   expect_service(server.url());
   EXPECT_TRUE(guard.unlock());
   const std::filesystem::path descriptors = text("/proc/", server.child().pid(), "/fd");
   EXPECT_TRUE(eventually([&] {
     return std::distance(std::filesystem::directory_iterator(descriptors), {}) <
-           std::ptrdiff_t{server::Sockets::kMaxStrangers + 50};
+           std::ptrdiff_t{server::Reception::kMaxStrangers + 50};
   }));
 }
 

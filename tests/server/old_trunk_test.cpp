@@ -25,6 +25,7 @@ class Trunks : public testing::Test, public server::Network::Handler {
   Trunks() {
     sockets_.listen(*this);
     loop_.start();
+    reception_.open();
   }
   void TearDown() override { loop_.stop(); }  // Its threads call this object until then.
 
@@ -35,10 +36,10 @@ class Trunks : public testing::Test, public server::Network::Handler {
     return {framing.output().begin(), framing.output().end()};
   }
 
-  std::string address() const { return detail::text(sockets_.address()); }
+  std::string address() const { return detail::text(address_); }
   tcp::socket call() {
     tcp::socket socket(RawChannel::context);
-    socket.connect(sockets_.address());
+    socket.connect(address_);
     return socket;
   }
   tcp::socket begin_trunk() {
@@ -118,9 +119,10 @@ class Trunks : public testing::Test, public server::Network::Handler {
   }
 
   std::set<server::ConnectionId> heard_;
-  server::ThreadedLoop loop_{2};
-  server::Sockets sockets_{loop_, server::resolve("127.0.0.1:0"), std::nullopt,
-                           [](const tcp::socket&) { return detail::Intent::write; }};
+  server::Reception reception_{std::nullopt, [](const tcp::socket&) { return detail::Intent::write; }, 2};
+  const tcp::endpoint address_ = reception_.bind(server::resolve("127.0.0.1:0"));
+  server::ThreadedLoop loop_;
+  server::Sockets sockets_{loop_, reception_};
 };
 
 TEST_F(Trunks, StrangerFillsServersMemory) {
@@ -170,9 +172,9 @@ TEST_F(Trunks, SilentCallersStrandRelayedRows) {
   send(trunk, piece(0, OldTrunkHead::kData, opening(kWantsNothing)));
   ASSERT_TRUE(eventually([&] { return clients_ == 1; }));
   // These are as silent as connections would be, and take no descriptors.
-  for (std::uint32_t lane = 1; lane <= server::Sockets::kMaxStrangers + 1; ++lane)
+  for (std::uint32_t lane = 1; lane <= server::Reception::kMaxStrangers + 1; ++lane)
     send(trunk, piece(lane, OldTrunkHead::kOpen));
-  EXPECT_EQ(hear(trunk, server::Sockets::kMaxStrangers + 1), OldTrunkHead::kData);
+  EXPECT_EQ(hear(trunk, server::Reception::kMaxStrangers + 1), OldTrunkHead::kData);
 }
 
 TEST_F(Trunks, ReaderFillsServersMemory) {

@@ -19,18 +19,19 @@ constexpr int kAsAMirror = 9, kAsASteward = 8;
 
 class Echo : public server::Network::Handler {
  public:
-  explicit Echo(unsigned threads = 1) : loop(threads) {
+  explicit Echo(unsigned threads = 1)
+      : reception(
+            secret, [](const server::tcp::socket&) { return Intent::write; }, threads) {
     sockets_.listen(*this);
     loop.start();
+    reception.open();
   }
   ~Echo() override { loop.stop(); }
 
-  std::string address() const { return text(sockets_.address()); }
-  void spread_over(unsigned threads) {
-    loop.post([this, threads] { sockets_.spread_over(threads); });
-  }
+  std::string address() const { return text(address_); }
 
   const word::Secret secret = word::Tls::derive_key("correct horse battery staple");
+  server::Reception reception;
   server::ThreadedLoop loop;
 
  private:
@@ -41,8 +42,8 @@ class Echo : public server::Network::Handler {
   }
   void on_closed(server::ConnectionId /*connection*/, const Error& /*why*/) override {}
 
-  server::Sockets sockets_{loop, server::resolve("127.0.0.1:0"), secret,
-                           [](const server::tcp::socket&) { return Intent::write; }};
+  const server::tcp::endpoint address_ = reception.bind(server::resolve("127.0.0.1:0"));
+  server::Sockets sockets_{loop, reception};
 };
 
 auto await_reply(word::SocketConnection& connection, Signal& ready) {
@@ -68,7 +69,7 @@ TEST(Handshakes, ThatPileUpHoldUpNoConnectionThatIsOpen) {
     await_echo(open, ready);
 
     std::promise<void> storm;
-    asio::post(echo.loop.handshake_context(), [over = storm.get_future()] { over.wait(); });
+    asio::post(echo.reception.threads().for_handshake(), [over = storm.get_future()] { over.wait(); });
     for (int caller = 0; caller < 5; ++caller) {
       EXPECT_FALSE(attempt([&] { word::ask(echo.address(), word::message(1), echo.secret, 10ms); }));
       await_echo(open, ready);
@@ -89,7 +90,7 @@ void expect_to_pass_busy_threads(int first_word) {
 
     std::promise<void> began, storm;
     std::promise<std::future_status> outlasted;
-    asio::post(echo.loop.socket_context(0), [&, over = storm.get_future()] {
+    asio::post(echo.reception.threads().for_clients(0), [&, over = storm.get_future()] {
       began.set_value();
       outlasted.set_value(over.wait_for(60s));
     });
@@ -114,7 +115,7 @@ TEST(Connections, KeepTheirMessagesInOrderAsTheyMoveBetweenThreads) {
     while (connections.size() < 6)
       connections.emplace_back(system_network(), echo.address(), 0, echo.secret, ready);
     for (int round = 0; round < 100; ++round) {
-      echo.spread_over(1 + round % 4);
+      echo.reception.spread_over(1 + round % 4);
       for (word::SocketConnection& connection : connections) {
         for (int count = 0; count < 3; ++count) connection.send(word::message(0, round, count));
         connection.flush();

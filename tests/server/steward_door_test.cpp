@@ -86,9 +86,10 @@ class StewardDoor : public testing::Test, private server::Network::Handler {
   void on_closed(ConnectionId /*connection*/, const Error& why) override { closed.set_value(why.code()); }
 
   const cli::SocketPair ends_;
-  server::ThreadedLoop loop_{1};
-  server::Sockets sockets_{loop_, server::resolve("127.0.0.1:0"), word::Tls::derive_key("a secret"),
-                           [](const server::tcp::socket&) { return Intent::write; }};
+  server::Reception reception_{word::Tls::derive_key("a secret"),
+                               [](const server::tcp::socket&) { return Intent::write; }, 1};
+  server::ThreadedLoop loop_;
+  server::Sockets sockets_{loop_, reception_};
   server::StewardDoor door_{loop_, ends_.near.get(), std::bind_front(&server::Sockets::adopt, &sockets_)};
   ConnectionId last_ = 0;
   int taken_ = 0;

@@ -11,7 +11,7 @@ TEST(ThreadedLoop, RunsAChainOfItsOwnStepsAheadOfACrowdOfClients) {
   constexpr int kClients = 1000;
   int served = 0, served_before_commit = 0;
   std::promise<void> all_served;
-  ThreadedLoop loop(1);
+  ThreadedLoop loop;
   loop.post([&] { loop.post([&] { loop.post([&] { served_before_commit = served; }); }); });
   for (int client = 0; client < kClients; ++client) loop.dispatch([&] { ++served; }, Precedence::main);
   loop.dispatch([&] { all_served.set_value(); }, Precedence::main);
@@ -27,7 +27,7 @@ TEST(ThreadedLoop, RunsALocksStepAheadOfABacklogOfParcels) {
   constexpr int kParcels = 1000;
   int taken = 0, taken_before_lock = 0;
   std::promise<void> all_taken;
-  ThreadedLoop loop(1);
+  ThreadedLoop loop;
   for (int parcel = 0; parcel < kParcels; ++parcel) loop.post([&] { ++taken; }, Precedence::parcels);
   loop.post([&] { all_taken.set_value(); }, Precedence::parcels);
   loop.post([&] { taken_before_lock = taken; }, Precedence::main);

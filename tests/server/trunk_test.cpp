@@ -17,8 +17,8 @@ class Trunk : public testing::Test {
   Trunk() { first_.start(), second_.start(); }
   void TearDown() override { first_.stop(), second_.stop(); }
 
-  const std::shared_ptr<server::Switchboard> ports_ = std::make_shared<server::Switchboard>();
-  Echo first_{echos_secret(), 0, ports_}, second_{echos_secret(), 1, ports_};
+  const std::shared_ptr<EchoProcess> process_ = std::make_shared<EchoProcess>();
+  Echo first_{process_, 0}, second_{process_, 1};
   Host host_{first_.address()};
 };
 
@@ -107,13 +107,12 @@ TEST_F(Trunk, ThatFallsSilentIsReplaced) {
 
 TEST_F(Trunk, IsMadeAheadToAFollowerAndAgainWhenThatReturns) {
   // Nobody else takes a port of that address while it is away.
-  std::optional<Echo> follower(std::in_place, echos_secret(), 0, std::make_shared<server::Switchboard>(),
-                               "127.0.77.1:0");
+  std::optional<Echo> follower(std::in_place, echos_secret(), "127.0.77.1:0");
   follower->start();
   const std::string address = follower->address();
   in_task([&] { host_.dialler.prepare_for_failover(0, {address}, Route::direct); });
   ASSERT_TRUE(eventually([&] { return follower->connections() == 1; }));
-  follower.emplace(echos_secret(), 0, std::make_shared<server::Switchboard>(), address).start();
+  follower.emplace(echos_secret(), address).start();
   EXPECT_TRUE(eventually([&] { return follower->connections() == 1; }));
 }
 

@@ -45,7 +45,8 @@ bool Channel::move_if_asked() {
   return true;
 }
 
-void Channel::accept(Screen screen, asio::io_context& for_trunk) {
+void Channel::accept(Screen screen, asio::io_context& for_trunk, OldTrunk::OnLane lane_opened) {
+  lane_opened_ = std::move(lane_opened);
   screen_ = std::move(screen);
   if (!lane_) for_trunk_ = &for_trunk;
   on_own_thread(&Channel::begin);
@@ -87,7 +88,7 @@ void Channel::become_first_lane(View first_bytes) {
   if (closed_) return;
   {
     const std::lock_guard lock(wire_mutex_);
-    lane_ = std::make_shared<OldTrunk>(std::move(socket_), events_.lane_opened)->accept(first_bytes);
+    lane_ = std::make_shared<OldTrunk>(std::move(socket_), lane_opened_)->accept(first_bytes);
   }
   read();
 }
@@ -182,7 +183,7 @@ void Channel::parse() {
     }
     if (!keeps_buffers()) framing_.shrink();
   });
-  if (arrived) events_.arrived(*arrived);
+  if (arrived) events_.load()->arrived(*arrived);
   if (!parsed) return end(parsed.error());
   if (!stalled) read();
 }
@@ -203,9 +204,11 @@ void Channel::let_in(std::size_t max_message_bytes) {
   if (std::exchange(stalled_, false)) on_own_thread(&Channel::parse);
 }
 
-std::optional<word::Key> Channel::key() {
-  const std::lock_guard lock(wire_mutex_);
-  return framing_.key();
+bool Channel::has_lost_its_key(const word::Secret& secret) {
+  std::unique_lock lock(wire_mutex_);
+  const std::optional<word::Key> key = framing_.key();
+  lock.unlock();
+  return key && secret.find(key->name()) != key;
 }
 
 void Channel::divert(std::weak_ptr<Taker> taker, std::size_t max_message_bytes) {
@@ -275,7 +278,7 @@ Result<bool> Channel::write_some() {
     backlogged_ = framed_bytes_ > 0;
     return size == output.size();
   });
-  if (drained) events_.drained();
+  if (drained) events_.load()->drained();
   return done;
 }
 
@@ -283,7 +286,20 @@ Result<bool> Channel::write_some() {
 void Channel::end(const Error& error) {
   if (error.code() == Errc::refused) send(word::refusal(error), {});
   close_here();
-  events_.broke(error);
+  std::unique_lock lock(mutex_);
+  broken_by_ = error;
+  const Events* const events = events_;
+  lock.unlock();
+  events->broke(error);
+}
+
+void Channel::redirect(Events events) {
+  later_events_ = std::move(events);
+  std::unique_lock lock(mutex_);
+  events_ = &later_events_;
+  const std::optional<Error> earlier = broken_by_;
+  lock.unlock();
+  if (earlier) later_events_.broke(*earlier);
 }
 
 void Channel::close() { on_own_thread(&Channel::close_here); }

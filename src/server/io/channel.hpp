@@ -26,7 +26,6 @@ class Channel final : public Pipe, public std::enable_shared_from_this<Channel> 
     std::function<void(Precedence)> arrived;  // There are messages to take.
     Step drained;                             // A backlog has gone.
     std::function<void(const Error&)> broke;
-    OldTrunk::OnLane lane_opened;  // The caller is a relay, and has another client.
   };
 
   // Takes a channel's messages on its thread, in place of take_message().
@@ -43,7 +42,7 @@ class Channel final : public Pipe, public std::enable_shared_from_this<Channel> 
   // With a lane, the socket is a closed one of the same thread.
   Channel(tcp::socket socket, std::shared_ptr<OldLane> lane, asio::io_context& handshakes, word::Side side,
           const word::Secret& secret, Events events)
-      : events_(std::move(events)),
+      : first_events_(std::move(events)),
         handshakes_(handshakes),
         socket_(std::move(socket)),
         lane_(std::move(lane)),
@@ -51,10 +50,15 @@ class Channel final : public Pipe, public std::enable_shared_from_this<Channel> 
 
   // One of these comes first. The second takes HOST:PORT, and sends no message until the screen has allowed
   // the other end to write.
-  // If the caller is a relay, all of its lanes go to that context, and stay there.
-  void accept(Screen screen, asio::io_context& for_trunk);
+  // If the caller is a relay, all of its lanes go to that context, and stay there. Each but the first
+  // is given to `lane_opened`.
+  void accept(Screen screen, asio::io_context& for_trunk, OldTrunk::OnLane lane_opened);
   // The context is that of its socket.
   void connect(asio::io_context& context, const std::string& address, Screen screen);
+
+  // For its next owner, once. That hears of a break even if it came earlier.
+  void redirect(Events events);
+  tcp::socket::executor_type own_thread() const;
 
   std::optional<View> take_message() override;
   void let_in(std::size_t max_message_bytes) override;
@@ -63,20 +67,20 @@ class Channel final : public Pipe, public std::enable_shared_from_this<Channel> 
   // It moves when it next begins a read.
   void move_to(asio::io_context& context) override { destination_ = &context; }
   void serve_first() override { served_first_ = true; }
-  std::optional<word::Key> key() override;
+  bool has_lost_its_key(const word::Secret& secret) override;
 
   void send(View head, View body) override;
   std::size_t unsent_bytes() const override;
   void flush_here() override;
   void flush() override;
   void close() override;
-  void close_here() override;
+  // The same, on its own thread or once that has stopped.
+  void close_here();
 
  private:
   // Mirrors and stewards are few, and heartbeats are small. Senders may be hundreds.
   bool keeps_buffers() const { return served_first_; }
   void on_own_thread(void (Channel::*step)());
-  tcp::socket::executor_type own_thread() const;
   bool move_if_asked();
   void begin();
   void read();
@@ -96,7 +100,9 @@ class Channel final : public Pipe, public std::enable_shared_from_this<Channel> 
   Result<bool> write_some();
   void end(const Error& error);
 
-  const Events events_;
+  const Events first_events_;
+  Events later_events_;
+  std::atomic<const Events*> events_{&first_events_};
   asio::io_context& handshakes_;
   word::MessageQueue taking_;  // Only for take_message().
   std::atomic<bool> served_first_{false};
@@ -108,6 +114,7 @@ class Channel final : public Pipe, public std::enable_shared_from_this<Channel> 
   Bytes input_;
   bool awaiting_room_ = false, closed_ = false;
   asio::io_context* for_trunk_ = nullptr;  // Until its first bytes have come.
+  OldTrunk::OnLane lane_opened_;
 
   std::mutex wire_mutex_;  // For these, and held across system calls.
   tcp::socket socket_;
@@ -125,6 +132,7 @@ class Channel final : public Pipe, public std::enable_shared_from_this<Channel> 
   std::size_t framed_bytes_ = 0;
   std::size_t max_message_bytes_ = 0;  // 0 until it is let in.
   std::weak_ptr<Taker> taker_;
+  std::optional<Error> broken_by_;
   bool stalled_ = false, backlogged_ = false;
 };
 

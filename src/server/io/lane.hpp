@@ -1,5 +1,5 @@
 // One client's connection, where a trunk carries it. The trunk's thread fills it, and the core of its stripe
-// empties it, which may be another stripe than the one that has the trunk.
+// empties it.
 #pragma once
 
 #include <atomic>
@@ -38,7 +38,6 @@ class Lane final : public Pipe {
   void flush_here() override;
   void flush() override;
   void close() override;
-  void close_here() override {}
 
  private:
   void send_piece(word::Piece::Kind kind, View body = {});

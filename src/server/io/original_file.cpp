@@ -76,7 +76,7 @@ void read_if_original(const std::string& path, const std::function<void(Fabric&,
   FileMarks marks(file, 0, std::nullopt, [] { return RestoredTo{}; });
   StoreOptions options = file.store_options();
   options.marks = &marks;
-  ThreadedLoop loop(0);
+  ThreadedLoop loop;
   Deaf listener;
   Store store(loop, file.disk(), options, listener);
   if (!store.hard_state().empty() || file.label().mirrored) return;

@@ -5,7 +5,7 @@
 #include <optional>
 
 #include "server/core/environment.hpp"
-#include "wire/key.hpp"
+#include "wire/secret.hpp"
 
 namespace fablock::detail::server {
 
@@ -20,8 +20,8 @@ class Pipe {
   // Makes that context's thread its own, if it has a socket to itself.
   virtual void move_to(asio::io_context& /*context*/) {}
   virtual void serve_first() = 0;
-  // The one under which it was made, if it has TLS of its own.
-  virtual std::optional<word::Key> key() { return std::nullopt; }
+  // Whether it has TLS of its own, under a key that has since been removed or been given other rights.
+  virtual bool has_lost_its_key(const word::Secret& /*secret*/) { return false; }
 
   virtual void send(View head, View body) = 0;
   virtual std::size_t unsent_bytes() const = 0;
@@ -31,8 +31,6 @@ class Pipe {
 
   // What is queued still goes, if the socket takes it at once.
   virtual void close() = 0;
-  // The same, once the server's threads have stopped.
-  virtual void close_here() = 0;
 };
 
 }  // namespace fablock::detail::server

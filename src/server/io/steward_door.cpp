@@ -14,8 +14,8 @@ constexpr std::size_t kBacklogBytes = 64 << 10;
 
 }  // namespace
 
-LocalPipe::LocalPipe(ThreadedLoop& loop, const Descriptor& socket, Events events)
-    : loop_(loop), events_(std::move(events)), socket_(loop.dialling_context()), input_(kFirstReadBytes) {
+LocalPipe::LocalPipe(ThreadedLoop& loop, asio::io_context& context, const Descriptor& socket, Events events)
+    : loop_(loop), events_(std::move(events)), socket_(context), input_(kFirstReadBytes) {
   assign_copy(socket_, socket.get());
 }
 
@@ -62,20 +62,23 @@ void LocalPipe::write() {
 
 void LocalPipe::await(Wait what, bool LocalPipe::*flag, Step then) {
   this->*flag = true;
-  socket_.async_wait(what, [self = shared_from_this(), flag, then = std::move(then)](const std::error_code&) {
-    self->loop_.dispatch([self, flag, then] {
-      *self.*flag = false;
-      then();
+  socket_.async_wait(what, [self = shared_from_this(), gate = loop_.gate(), flag,
+                            then = std::move(then)](const std::error_code&) {
+    gate->pass([&] {
+      self->loop_.dispatch([self, flag, then] {
+        *self.*flag = false;
+        then();
+      });
     });
   });
 }
 
 void LocalPipe::end(const Error& error) {
-  close_here();
+  close();
   loop_.post([broke = events_.broke, error] { broke(error); });
 }
 
-void LocalPipe::close_here() {
+void LocalPipe::close() {
   if (socket_.is_open()) std::ignore = attempt([this] { write(); });
   std::error_code ignored;
   socket_.close(ignored);

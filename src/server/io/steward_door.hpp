@@ -23,8 +23,8 @@ class LocalPipe final : public Pipe, public std::enable_shared_from_this<LocalPi
     std::function<void(const Error&)> broke;
   };
 
-  // It throws std::system_error if the loop cannot take another socket.
-  LocalPipe(ThreadedLoop& loop, const Descriptor& socket, Events events);
+  // It throws std::system_error if the context cannot take another socket.
+  LocalPipe(ThreadedLoop& loop, asio::io_context& context, const Descriptor& socket, Events events);
 
   std::optional<View> take_message() override;
   void serve_first() override {}
@@ -32,8 +32,7 @@ class LocalPipe final : public Pipe, public std::enable_shared_from_this<LocalPi
   std::size_t unsent_bytes() const override { return framing_.unsent_bytes(); }
   void flush_here() override { flush(); }
   void flush() override;
-  void close() override { close_here(); }
-  void close_here() override;
+  void close() override;
 
  private:
   using Wait = asio::posix::stream_descriptor::wait_type;

@@ -1,0 +1,55 @@
+#include "server/process.hpp"
+
+#include <sched.h>
+
+#include <thread>
+
+namespace fablock::detail::word {
+namespace {
+
+unsigned threads_for_clients(const ServerOptions& options, std::uint32_t stripes) {
+  if (options.threads != 0) return options.threads;
+  cpu_set_t usable;
+  const bool is_known = sched_getaffinity(getpid(), sizeof usable, &usable) == 0;
+  const unsigned cores = is_known ? CPU_COUNT(&usable) : std::thread::hardware_concurrency();
+  return std::clamp(cores / 2, 1U, stripes == 1 ? 8U : 16U);
+}
+
+}  // namespace
+
+ServerProcess::ServerProcess(const ServerOptions& options, std::uint32_t most_stripes)
+    : options_(options),
+      secret_(options.secret()),
+      reception_(
+          secret_,
+          [this](server::tcp::socket& socket) {
+            return secret_ ? Intent::write : server::local_access(socket, *file_);
+          },
+          threads_for_clients(options, most_stripes),
+          std::min(most_stripes, 2 * threads_for_clients(options, most_stripes))) {}
+
+std::string ServerProcess::bind(const std::string& address, std::optional<std::uint32_t> stripe) {
+  const server::tcp::endpoint found = server::resolve(address);
+  const bool is_exposed = !found.address().is_loopback();
+  if (is_exposed && !secret_) {
+    fail(Errc::invalid_argument, "listening on ", address,
+         " needs a secret, since it is not loopback: give --secret-file or set FABLOCK_SECRET_FILE");
+  }
+  if (is_exposed && !options_.mirror && !options_.unmirrored) {
+    fail(Errc::invalid_argument,
+         "a lone server cannot tell when its whole disk has gone back, so listening on ", address,
+         " needs mirrors (fablock init --mirrors 3), or --unmirrored to take that risk");
+  }
+  return text(reception_.bind(found, stripe));
+}
+
+void ServerProcess::guard_by_file() {
+  if (!secret_ && !file_) file_.emplace(options_.region, Intent::read);
+}
+
+void ServerProcess::open() {
+  guard_by_file();
+  reception_.open();
+}
+
+}  // namespace fablock::detail::word
