@@ -426,3 +426,16 @@ This is the bold run, as in stage 1.
 
 A row costs the servers 7.9 µs, of which the tunnel is 3.5. NATS's servers were as busy as ours, at 1.45 cores of computing and 1.11 of sending against 1.52 and 1.18. So the gap in the wait is no longer processor time.
 It is the five hops of a row, on machines where four threads wait for a core: each phase takes 6 to 17 ms, where a round trip is 3.
+
+## Stage 3
+
+### The questions
+
+The quarter of stage 2 hid the start and the mixed load, so all of these need the 44 machines.
+
+The first sitting has the code of stage 2, with a steward that prints its progress five times a second.
+
+1. What holds rows up in the first second at 4 M/s?
+2. Are leaders that move better than fixed ones?
+3. What do 24 stripes cost the hosts and the servers, before they share anything?
+4. Which functions have a host's time?
