@@ -116,7 +116,7 @@ void Server::start() {
         .self = static_cast<server::mirror::Number>(mirror_), .addresses = {}, .seed = core.chance.next()};
     for (std::uint32_t other = 0; other < options.addresses.size(); ++other)
       options.addresses.at(other) = address_of(stripe_, other);
-    options.machine_times = [this] {
+    options.machine_times = [this](const server::mirror::MirrorWork&) {
       const Duration all = servers_.core_.scheduler.now().time_since_epoch();
       return server::mirror::MachineTimes{.stalled = stalled_, .stolen = stolen_, .idle = all - stolen_};
     };

@@ -27,12 +27,37 @@ TEST(MachineLoad, FollowsAllThatFormat5ReadsOfAnAck) {
 }
 
 TEST(MachineGauge, CountsTheCoresTimesAndItsProcessesOwn) {
-  MachineGauge gauge(1);
-  const MachineTimes first = gauge.read();
+  MachineGauge gauge;
+  const MachineTimes first = gauge.read(0, {});
   EXPECT_TRUE(test::eventually([&] {
-    const MachineTimes now = gauge.read();
-    return now.own > first.own && now.busy > first.busy;
+    const MachineTimes now = gauge.read(0, {});
+    return now.share.own > first.share.own && now.busy > first.busy;
   }));
+}
+
+TEST(WorkShares, GoByWhatEachMirrorLogsAndForgetOneThatHasLeft) {
+  WorkShares shares;
+  // In each second the process uses 900 ms, and stripe N logs N + 1 times 100 MB. All but the last lead.
+  const auto share_after = [&](int second, std::uint32_t stripe) {
+    const MirrorWork work{std::uint64_t{100'000'000} * second * (stripe + 1), stripe != 2};
+    return shares.update(stripe, work, Time(second * 1s), second * 900ms);
+  };
+  std::array<MirrorShare, 3> before{}, after{};
+  for (int second = 0; second < 3; ++second) {
+    before = after;
+    for (const std::uint32_t stripe : {0, 1, 2}) after.at(stripe) = share_after(second, stripe);
+  }
+  const auto gain_in_ms = [&](std::uint32_t stripe, Duration MirrorShare::*total) {
+    return static_cast<double>((after.at(stripe).*total - before.at(stripe).*total) / 1.0ms);
+  };
+  EXPECT_NEAR(gain_in_ms(0, &MirrorShare::own), 200, 1);
+  EXPECT_NEAR(gain_in_ms(1, &MirrorShare::own), 400, 1);
+  EXPECT_NEAR(gain_in_ms(2, &MirrorShare::own), 300, 1);
+  EXPECT_EQ(gain_in_ms(0, &MirrorShare::lighter_leads), 0);
+  EXPECT_NEAR(gain_in_ms(1, &MirrorShare::lighter_leads), 200, 1);
+  EXPECT_NEAR(gain_in_ms(2, &MirrorShare::lighter_leads), 600, 1);
+  EXPECT_EQ(after[2].leads_beside, 2);
+  EXPECT_EQ(share_after(10, 2).leads_beside, 0);
 }
 
 TEST(MachineLeads, AreCountedAmongTheServersOfOneCluster) {
@@ -54,10 +79,10 @@ TEST(MachineLeads, AreCountedAmongTheServersOfOneCluster) {
 // A busy machine can only lengthen the stall.
 TEST(MachineGauge, CountsAPauseOfItsProcessAsAStall) {
   test::Child child([] {
-    MachineGauge gauge(1);
-    const Duration before = gauge.read().stalled;
+    MachineGauge gauge;
+    const Duration before = gauge.read(0, {}).stalled;
     raise(SIGSTOP);
-    return gauge.read().stalled - before >= 100ms ? 0 : 1;
+    return gauge.read(0, {}).stalled - before >= 100ms ? 0 : 1;
   });
   siginfo_t stopped{};
   ASSERT_EQ(waitid(P_PID, child.pid(), &stopped, WSTOPPED | WEXITED | WNOWAIT), 0);

@@ -40,8 +40,7 @@ std::optional<MachineTimes> times_of_cores() {
 
 }  // namespace
 
-MachineGauge::MachineGauge(std::size_t mirrors)
-    : mirrors_(mirrors), thread_(start_system_thread("fablock-gauge", [this] { nap(); })) {}
+MachineGauge::MachineGauge() : thread_(start_system_thread("fablock-gauge", [this] { nap(); })) {}
 
 MachineGauge::~MachineGauge() {
   {
@@ -52,7 +51,7 @@ MachineGauge::~MachineGauge() {
   thread_.join();
 }
 
-MachineTimes MachineGauge::read() {
+MachineTimes MachineGauge::read(std::uint32_t stripe, const MirrorWork& work) {
   const std::optional<MachineTimes> cores = times_of_cores();
   const std::lock_guard lock(mutex_);
   count_stall();
@@ -61,7 +60,8 @@ MachineTimes MachineGauge::read() {
     times_.busy = cores->busy;
     times_.idle = cores->idle;
   }
-  times_.own = Duration(1s) / CLOCKS_PER_SEC * std::clock() / mirrors_;
+  const Duration process = Duration(1s) / CLOCKS_PER_SEC * std::clock();
+  times_.share = shares_.update(stripe, work, std::chrono::steady_clock::now(), process);
   return times_;
 }
 

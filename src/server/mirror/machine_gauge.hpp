@@ -6,30 +6,29 @@
 #include <mutex>
 #include <thread>
 
-#include "server/mirror/slowness.hpp"
+#include "server/mirror/work_shares.hpp"
 
 namespace fablock::detail::server::mirror {
 
 class MachineGauge {
  public:
-  // The process's work is put down to its mirrors in equal parts.
-  explicit MachineGauge(std::size_t mirrors);
+  MachineGauge();
   MachineGauge(const MachineGauge&) = delete;
   ~MachineGauge();
 
-  MachineTimes read();
+  MachineTimes read(std::uint32_t stripe, const MirrorWork& work);
 
  private:
   void nap();
   // The caller holds the mutex.
   void count_stall();
 
-  const std::size_t mirrors_;
   std::mutex mutex_;
   std::condition_variable stop_;
   bool stopping_ = false;
   Time due_ = std::chrono::steady_clock::now();  // The thread should be awake by then.
   MachineTimes times_;
+  WorkShares shares_;
   std::thread thread_;
 };
 

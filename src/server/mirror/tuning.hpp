@@ -51,7 +51,7 @@ struct Tuning {
   Duration sample = std::chrono::milliseconds(400);
   std::size_t samples = 5;
   // Beyond one and a half times the other's slowness. The second counts only the time that a machine loses.
-  unsigned clearly_slower = 15, far_slower = 27;
+  unsigned clearly_slower = 15, clearly_slower_if_squeezed = 10, far_slower = 27;
   unsigned about_as_fast = 5;
   unsigned piling = 10;  // What an idle machine is charged for leading one stripe more than another.
   // Before a leader hands over. One that is not far slower waits for its turn too. A pile of leads needs only
@@ -63,7 +63,7 @@ struct Tuning {
   Duration rest = std::chrono::seconds(30);
   Duration settling = std::chrono::seconds(4);
   // These four take the place of their namesakes while the leader uses so many hundredths of a core.
-  unsigned loaded = 30;
+  unsigned loaded = 20;
   unsigned far_slower_under_load = 20, piling_under_load = 25;
   Duration far_slower_under_load_for = std::chrono::milliseconds(800);
   Duration rest_under_load = std::chrono::seconds(6);
