@@ -90,6 +90,9 @@ void declare_load(CLI::App& app, Settings& settings) {
   app.add_flag("--mix", settings.mix,
                "Add locks, truncations, other kinds of row, new columns, limits and eight followers")
       ->excludes("--sources", "--followers");
+  app.add_option("--double", settings.doubled, "Double the rate between these seconds of the load")
+      ->type_name("FROM,TO")
+      ->delimiter(',');
   add("--trace", settings.trace, "Replay this CSV file instead of generating a load");
   add("--dead-after-ms", settings.dead_after_ms, "Silence that revokes a peer")->check(between(1, 3'600'000));
   add("--timeout-ms", settings.timeout_ms, "Deadline of each call")->check(between(1, 3'600'000));

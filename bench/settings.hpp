@@ -64,6 +64,8 @@ struct Settings {
   std::vector<Fault> faults{};
   double fault_rate = 6;
   std::uint32_t pause_ms = 80;
+  // The rate is twice as high from the first of these seconds of the load until the second.
+  std::pair<std::uint32_t, std::uint32_t> doubled{};
   double kill_half_at = 0;  // Seconds into the load, or 0 for never.
 
   std::string trace{};

@@ -32,6 +32,16 @@ class Histogram {
     for (const auto& [value, times] : other.counts()) add(value, times);
   }
 
+  // The values that have been added since it was as `earlier`, each as the top of its bucket.
+  Histogram since(const Histogram& earlier) const {
+    Histogram added;
+    for (std::size_t bucket = 0; bucket < buckets_.size(); ++bucket) {
+      const std::uint64_t before = bucket < earlier.buckets_.size() ? earlier.buckets_[bucket] : 0;
+      if (buckets_[bucket] > before) added.add(top_of(bucket), buckets_[bucket] - before);
+    }
+    return added;
+  }
+
   // The top of each bucket that is in use, and its count.
   std::vector<std::pair<std::uint64_t, std::uint64_t>> counts() const {
     std::vector<std::pair<std::uint64_t, std::uint64_t>> counts;

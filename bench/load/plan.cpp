@@ -44,6 +44,10 @@ Plan::Plan(Settings settings) : settings_(std::move(settings)) {
 void Plan::generate() {
   const double seconds = settings_.warm_up + settings_.seconds;
   trace_.length = from_seconds(seconds);
+  const auto [doubled_from, doubled_to] = settings_.doubled;
+  if (doubled_from > doubled_to || doubled_to > seconds)
+    detail::fail(Errc::invalid_argument, "--double needs two seconds in order, within the load's ", seconds);
+  const double seconds_of_rows = seconds + doubled_to - doubled_from;
   for (std::uint32_t peer = 1; settings_.kill_half_at != 0 && peer < settings_.peers; peer += 2)
     trace_.faults.push_back(
         {.at = from_seconds(settings_.kill_half_at), .peer = peer, .fault = Fault::restart});
@@ -72,11 +76,11 @@ void Plan::generate() {
   const std::size_t stamp_bytes = settings_.sources ? sizeof(detail::SourceStamp) : 0;
   const auto row = static_cast<double>(Column::footprint(settings_.bytes + stamp_bytes));
   // A backlog that ends in a burst would overflow a short column, so these are recycled only in a long run.
-  const bool all_fit = !settings_.consume && settings_.rate * seconds * row <= settings_.room_bytes;
+  const bool all_fit = !settings_.consume && settings_.rate * seconds_of_rows * row <= settings_.room_bytes;
   for (std::uint32_t domain = 0; domain < settings_.domains; ++domain) {
     const double rate =
         settings_.rate * weights[domain] / popularity_.back() + mixed[domain].bytes / row / seconds;
-    const double all = rate * seconds;
+    const double all = rate * seconds_of_rows;
     const double enough = all + kDeviations * std::sqrt(all) + kFewestRows;
     const double for_submits =
         all_fit ? enough : std::min(enough, rate * settings_.kept_seconds + kSpareRowsForSubmits);
@@ -227,9 +231,10 @@ std::optional<Request> Arrivals::next() {
 // Several at a time, since the processor can then work on the next while it waits for one's logarithm.
 void Arrivals::draw() {
   const Settings& settings = plan_.settings_;
-  const double rate = settings.rate / settings.peers / settings.workers;
+  const double usual_rate = settings.rate / settings.peers / settings.workers;
   for (taken_ = drawn_ = 0; drawn_ < block_.size();) {
-    within_second_ -= std::log1p(-random_.fraction()) / rate;
+    const bool is_doubled = second_ >= settings.doubled.first && second_ < settings.doubled.second;
+    within_second_ -= std::log1p(-random_.fraction()) / (is_doubled ? 2 * usual_rate : usual_rate);
     const double at = static_cast<double>(second_) + std::min(within_second_, 1.0);
     if (at >= settings.warm_up + settings.seconds) break;
     if (within_second_ >= 1) {

@@ -189,16 +189,22 @@ void Collector::show_progress() {
     return;
   seconds_shown_ = seconds;
   Totals totals = board_.totals();
-  std::uint64_t appends = figures_.warm_up_appends + figures_.appends;
+  std::uint64_t appends = figures_.warm_up_appends + figures_.appends, failed = 0;
+  Histogram waits;
   for (Tally& tally : board_.tallies()) {
+    if (tally.committed() + tally.failed() == 0) continue;  // Most are other parts'.
     appends += tally.committed();
+    failed += tally.failed();
+    waits.add(tally.timed_waits());
     longest_wait_ = std::max(longest_wait_, tally.take_longest_lately());
   }
   fmt::print(stderr,
              "{:5} s {:12} appends {:5} killed {:5} paused {:5} restarted {:6} dirty {:3} violations "
-             "{:6} ms longest wait\n",
+             "{:6} ms longest wait {:8.1f} ms p99 {} failed\n",
              seconds, appends, totals["fault.kill"], totals["fault.pause"], totals["fault.restart"],
-             dirty_grants_, violations_, std::exchange(longest_wait_, {}) / milliseconds(1));
+             dirty_grants_, violations_, std::exchange(longest_wait_, {}) / milliseconds(1),
+             static_cast<double>(waits.since(waits_shown_).quantile(0.99)) / 1e6, failed);
+  waits_shown_ = std::move(waits);
 }
 
 }  // namespace fablock::bench

@@ -61,6 +61,7 @@ class Collector {
   std::uint64_t dirty_grants_ = 0;  // These two are as of the batch before.
   std::uint64_t violations_ = 0;
   std::int64_t seconds_shown_ = 0;
+  Histogram waits_shown_;
   Duration longest_wait_{};  // Since the last line of progress.
   std::future<void> judge_;
 };

@@ -35,6 +35,8 @@ class alignas(64) Tally {
   }
 
   std::uint64_t committed() const { return in_warm_up_.committed + in_timed_part_.committed; }
+  std::uint64_t failed() const { return in_warm_up_.failed + in_timed_part_.failed; }
+  Histogram timed_waits() const { return timed_.histogram(); }
   Duration take_longest_lately() { return longest_lately_.exchange({}); }
 
   void add_to(Figures& figures, Duration timed_from) const {

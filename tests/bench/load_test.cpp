@@ -133,6 +133,16 @@ TEST(Arrivals, HaveTheHeadlineRateAndSkew) {
   EXPECT_NEAR(hottest / all, 0.108, 0.002);
 }
 
+TEST(Arrivals, ComeTwiceAsFastInTheDoubledSecondsAlone) {
+  const Plan plan(Settings{.peers = 2, .rate = 40'000, .seconds = 4, .doubled = {1, 3}});
+  std::array<double, 4> in_second{};
+  Arrivals arrivals(plan, 0, 0);
+  while (const std::optional<Request> request = arrivals.next()) ++in_second.at(request->at / 1s);
+  for (const int second : {0, 3}) EXPECT_NEAR(in_second.at(second), 20'000, 1000);
+  for (const int second : {1, 2}) EXPECT_NEAR(in_second.at(second), 40'000, 1000);
+  EXPECT_THROW(Plan(Settings{.seconds = 4, .doubled = {3, 5}}), Error);
+}
+
 TEST(Arrivals, OfARestartedPeerAreThoseThatItWouldHaveHad) {
   const Plan plan(Settings{.rate = 6400, .seconds = 4});
   Arrivals whole(plan, 5, 0);
