@@ -1,8 +1,8 @@
 find_package(CLI11 REQUIRED)
 find_package(nlohmann_json REQUIRED)
 
-add_library(mirror_search STATIC search/client.cpp search/judge.cpp search/losses.cpp search/search.cpp
-                                 search/stripe.cpp search/world.cpp)
+add_library(mirror_search STATIC search/client.cpp search/judge.cpp search/losses.cpp search/mover.cpp
+                                 search/search.cpp search/stripe.cpp search/world.cpp)
 target_link_libraries(mirror_search PUBLIC fablock_sim)
 add_executable(fablock-mirror-search search/main.cpp)
 target_link_libraries(fablock-mirror-search PRIVATE mirror_search CLI11::CLI11)

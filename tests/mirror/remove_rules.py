@@ -16,7 +16,7 @@ from pathlib import Path
 
 SOURCE = Path(__file__).resolve().parents[2] / "src/server"
 MARKER = re.compile(r"// rule: (.+)$", re.MULTILINE)
-SCRIPTED = "Rules.*:Pledge*:Scenario.*:Losses.*:Strain.Refill*:Carry.*"
+SCRIPTED = "Rules.*:Pledge*:Scenario.*:Moves.*:Losses.*:Strain.Refill*:Carry.*"
 TESTS = ("store_tests", "mirror_tests")
 TARGETS = (*TESTS, "fablock-mirror-search")
 
@@ -30,7 +30,7 @@ REMOVALS = {
     "the floor for votes": ("startup_.below_floor(request.last)", "false"),
     "the floor for campaigns": ("!startup_.below_floor(replica_.tail().last())", "true"),
     "becoming whole": ("target_ && !behind(stored, *target_)", "true"),
-    "going back": ("std::clamp(ack.taken, tail.base().index, tail.last().index)", "tail.last().index"),
+    "going back": ("std::clamp(ack.taken, tail.base().index, last_to_send())", "last_to_send()"),
     "ignoring older terms": ("term == raft_->term()", "true"),
     "acknowledging only what is stored": ("std::min(matched_, replica_.stored().index)", "matched_"),
     "confirming reads": (" && reads_.front().round <= answered_", ""),
@@ -61,6 +61,11 @@ REMOVALS = {
     "calling the holder": ("needs_proof", "false"),
     "no pledge for a lost disk": ("has_taken_part_", "true"),
     "the floor of a pledge": ("if (stands_in)", "if (false)"),
+    "committed for listeners": ("listener_ != 0", "false"),
+    "one move at a time": ("!leader_->established()", "false"),
+    "moving only beside whole mirrors": ("!std::ranges::all_of(others(mirror), can_carry_on)", "false"),
+    "a listener's disk is old": ("recovery_.note_old_disk()", ""),
+    "giving way to an heir": ("incarnations_.replaced_by(heir)", "true"),
     "blank lines in each term": ("volatile_lines_.clear()", ""),
     "a carry's name": (" == note", ".has_value()"),
     "a carry's other place": (" ^ 1", ""),
@@ -114,7 +119,7 @@ def catch(name: str, file: Path, build: Path, seeds: int, scripted: bool) -> str
                                        capture_output=True, text=True)
             if scenarios.returncode != 0:
                 return str(re.findall(r"RUN +\] (.*)", scenarios.stdout.partition("FAILED")[0])[-1])
-        for kind in ["--losses"], [], ["--absences"]:
+        for kind in ["--losses"], [], ["--absences"], ["--moves"]:
             search = subprocess.run([scratch / "fablock-mirror-search", *kind, "--seeds", str(seeds)],
                                     capture_output=True, text=True)
             if search.returncode != 0:

@@ -42,6 +42,15 @@ TEST_P(MirrorSearch, FindsNoViolationWhileOneMirrorIsAway) {
   EXPECT_GT(tally["restarted beside one"], 0);
 }
 
+TEST_P(MirrorSearch, FindsNoViolationWhileMirrorsMove) {
+  Tally tally;
+  for (std::uint64_t seed = 1; seed <= kSeedsInEach; seed += 2) {
+    EXPECT_EQ(search_moves(GetParam() * kSeedsInEach + seed, tally), "")
+        << "fablock-mirror-search --moves --trace --seeds 1 --first " << GetParam() * kSeedsInEach + seed;
+  }
+  EXPECT_GE(tally["moves"], kSeedsInEach);
+}
+
 TEST(MirrorSearchSeed, TwoCandidatesDoNotFallIntoStep) {
   Tally tally;
   EXPECT_EQ(search_absences(1087, tally), "");

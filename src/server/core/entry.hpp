@@ -25,6 +25,7 @@ inline constexpr std::size_t kMaxPayloadBytes = 512 << 10;
 struct Entry {
   static constexpr std::uint8_t kCommands = 0;
   static constexpr std::uint8_t kOpening = 1;  // A term's first. Its payload is the term's name: see Lineage.
+  static constexpr std::uint8_t kMove = 2;     // It moves a mirror, and means nothing to the state machine.
 
   Position position;
   std::uint8_t kind = kCommands;

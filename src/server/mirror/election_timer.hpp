@@ -14,6 +14,8 @@ class ElectionTimer {
     lose_leader();
   }
 
+  void set_rank(unsigned rank) { first_stagger_ = stagger_ = rank * tuning_.stagger; }
+
   // A leader does not stand against itself, so the mirrors behind it move up for their first try.
   void note_leader(unsigned rank) {
     first_stagger_ = stagger_ > rank * tuning_.stagger ? stagger_ - tuning_.stagger : stagger_;
@@ -58,7 +60,7 @@ class ElectionTimer {
   }
 
   const Tuning& tuning_;
-  const Ticks stagger_;
+  Ticks stagger_;
   Ticks first_stagger_ = stagger_;
   Ticks now_ = 0, due_ = 0, silent_at_ = 0, leeway_ = 0;
   unsigned elections_ = 0;

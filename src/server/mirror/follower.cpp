@@ -7,16 +7,20 @@ namespace fablock::detail::server::mirror {
 bool Follower::can_take_entries() const {
   const bool shares_history = era_of(replica_.tail().last().term) == era_of(term_) &&
                               replica_.saved().log_status != LogStatus::salvaged;
-  return replica_.has_log() && (copied_ || shares_history);
+  return replica_.has_log() && !parted_ && (copied_ || shares_history);
 }
 
-void Follower::hear(Raft& raft, const Append& append, View payload) {
+// It is true if the message is of further use.
+bool Follower::note(const Append& append, View payload) {
   vet(append, payload, replica_.store().options());
   round_ = std::max(round_, append.round);
   attempt_ = std::max(attempt_, append.attempt);
   shared_ = append.shared;
-  if (!can_take_entries()) return;
+  return can_take_entries();
+}
 
+void Follower::hear(Raft& raft, const Append& append, View payload) {
+  if (!note(append, payload)) return;
   const Tail& tail = replica_.tail();
   const Index last = append.previous.index + (append.has_entry() ? 1 : 0);
   const bool committed = last <= std::max(raft.committed(), replica_.applied());
@@ -24,11 +28,26 @@ void Follower::hear(Raft& raft, const Append& append, View payload) {
   if (committed && last >= tail.base().index && !tail.has(end)) {
     word::Reader::malformed("a leader contradicts a committed entry");
   }
-  const Raft::Match match = raft.append(leader_, append);
+  settle(append, payload, raft.append(leader_, append));
+}
+
+void Follower::hear_committed(const Append& append, View payload) {
+  if (!note(append, payload)) return;
+  const Tail& tail = replica_.tail();
+  const Position previous = append.previous;
+  if (previous.index > tail.last().index) return settle(append, payload, Raft::Match::none);
+  parted_ = previous.index >= tail.base().index && !tail.has(previous);
+  const bool is_new = append.has_entry() && previous.index == tail.last().index;
+  if (!parted_) settle(append, payload, is_new ? Raft::Match::taken : Raft::Match::held);
+}
+
+void Follower::settle(const Append& append, View payload, Raft::Match match) {
+  const Tail& tail = replica_.tail();
+  const Index last = append.previous.index + (append.has_entry() ? 1 : 0);
   if (match == Raft::Match::none) {
     const Index hint = append.previous.index > tail.last().index ? tail.last().index : replica_.applied();
-    return links_.send(leader_,
-                       Ack{term_, 0, append.previous.index, hint, append.attempt, Ack::Verdict::mismatch});
+    return links_.send_on(route(),
+                          Ack{term_, 0, append.previous.index, hint, append.attempt, Ack::Verdict::mismatch});
   }
   if (match == Raft::Match::taken) {
     replica_.append({{last, append.entry_term},
@@ -54,6 +73,7 @@ bool Follower::hear(const CopyPart& part, View body) {
   replica_.put(part, body);
   if (part.content != CopyPart::Content::end) return false;
   copy_attempt_.reset();
+  parted_ = false;
   return copied_ = true;
 }
 
@@ -86,7 +106,8 @@ void Follower::answer(const MachineLoad& load) {
                     replica_.store().checkpoint_is_going_on() ? 1U : 0U};
   const bool plenty = space.room.pages == Room::kPlenty && space.stuck_at == 0;
   const AckBody body{plenty ? Space{} : space, load};
-  links_.send(leader_, news, plenty && load == MachineLoad{} ? View() : std::as_bytes(std::span(&body, 1)));
+  links_.send_on(route(), news,
+                 plenty && load == MachineLoad{} ? View() : std::as_bytes(std::span(&body, 1)));
 }
 
 }  // namespace fablock::detail::server::mirror

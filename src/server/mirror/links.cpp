@@ -78,6 +78,13 @@ void Links::on_closed(ConnectionId connection, const Error& why) {
   choose_routes();
 }
 
+void Links::readdress(Number mirror, const std::string& address) {
+  if (std::exchange(addresses_[mirror], address) == address) return;
+  if (others_[mirror].dialled != 0) close(others_[mirror].dialled, Error(Errc::unavailable, ""));
+  others_[mirror].until_dial = 0;
+  others_[mirror].refused = false;
+}
+
 void Links::identify(ConnectionId connection, Number mirror, std::uint64_t nonce) {
   if (links_.at(connection).mirror != mirror) others_[mirror].trouble.clear();
   links_.at(connection) = {mirror, nonce};
@@ -124,6 +131,12 @@ void Links::send_pledge(Number to, const Pledge& pledge) {
 void Links::on_message(ConnectionId connection, View message) {
   Link& link = links_.at(connection);
   link.silent = 0;
+  const auto has_dialled = [connection](const Other& other) { return other.dialled == connection; };
+  if (link.mirror == kNobody && !message.empty() && message[0] == static_cast<std::byte>(Kind::listen) &&
+      std::ranges::none_of(others_, has_dialled)) {
+    links_.erase(connection);
+    return listener_.on_listener(connection, message);
+  }
   const Result<> understood = attempt([&] {
     // A server that is no mirror refuses the first message as it would a client's.
     if (link.nonce == 0 && !message.empty() && message[0] != static_cast<std::byte>(Kind::report)) {

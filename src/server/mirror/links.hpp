@@ -26,6 +26,8 @@ class Links : private Network::Handler {
     // What was sent to that mirror may have been lost, and it may be out of reach.
     virtual void on_route(Number mirror) = 0;
     virtual void on_drained() = 0;
+    // The caller is a listener, and the message is its first. The connection is no link any more.
+    virtual void on_listener(ConnectionId connection, View message) = 0;
   };
 
   Links(Network& network, Number self, Addresses addresses, const Tuning& tuning, Listener& listener);
@@ -39,6 +41,10 @@ class Links : private Network::Handler {
   // A leader talks on connections that it has dialled, and the others answer on the same. So TCP's
   // acknowledgements travel with the messages, and the leader's clients do not share those sockets' thread.
   void set_leading(bool leading);
+
+  // That mirror is called at this address from now on.
+  void readdress(Number mirror, const std::string& address);
+  const std::string& address(Number mirror) const { return addresses_[mirror]; }
 
   void identify(ConnectionId connection, Number mirror, std::uint64_t nonce);
   // Only this start of that mirror is heard from now on.
@@ -62,7 +68,9 @@ class Links : private Network::Handler {
   ConnectionId route(Number mirror) const { return others_[mirror].route; }
   // Why the last attempt to connect came to nothing, unless that mirror has connected since.
   const std::string& trouble(Number mirror) const { return others_[mirror].trouble; }
-  bool has_room(Number mirror) { return network_.unsent_bytes(route(mirror)) < tuning_.unsent_bytes; }
+  bool has_room_on(ConnectionId connection) {
+    return network_.unsent_bytes(connection) < tuning_.unsent_bytes;
+  }
 
   template <class Message>
   void send(Number to, const Message& message, View body = {}) {

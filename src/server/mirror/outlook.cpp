@@ -20,6 +20,7 @@ Report Mirror::report() const {
   const bool saved = report.starts[self_] == incarnations_.own();  // rule: telling only of a saved start
   report.starts[self_] = incarnations_.started() && saved ? incarnations_.own() : Start{};
   report.standing = !stopped_.empty()                            ? Standing::stopped
+                    : listening_                                 ? Standing::listening
                     : !raft_                                     ? Standing::starting
                     : leader_                                    ? Standing::leader
                     : replica_.state() != Replica::State::intact ? Standing::copying
@@ -29,8 +30,8 @@ Report Mirror::report() const {
   pledges_.describe(report);
   founding_.describe(report);
   recovery_.describe(report);
-  report.fit = report.standing == Standing::follower && startup_.whole() && ticks_ >= calm_at_ &&
-               !replica_.short_of_space();
+  report.fit =
+      report.standing == Standing::follower && whole() && ticks_ >= calm_at_ && !replica_.short_of_space();
   report.has_room = replica_.has_log() && !replica_.short_of_space();
   report.bids = rank_ == 0 && ticks_ >= bid_at_ && load_.usual().rests == 0 &&
                 (shunned_at_ == 0 || seekers_.last() > shunned_at_ + options_.tuning.bid);
@@ -85,6 +86,7 @@ std::string Mirror::why_no_founding(Number one, Number other) const {
 // Empty if this mirror leads, or follows with a log.
 std::string Mirror::waiting_for() const {
   if (!stopped_.empty()) return text(name(self_), " has stopped: ", stopped_);
+  if (listening_) return text("the listener for mirror ", self_, " ", listening_->describe());
   if (serving_) return {};
   const bool has_leader = follower_ && !timer_.leader_silent();
   if (has_leader && replica_.state() == Replica::State::intact) return {};

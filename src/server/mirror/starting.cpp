@@ -21,6 +21,9 @@ void Mirror::stand_aside() {
   follower_.reset();
   raft_.reset();
   links_.close_all();
+  listeners_.close_all();
+  if (listening_) listening_->hang_up();
+  listening_.reset();
   probe_.stop();
 }
 
@@ -30,12 +33,29 @@ void Mirror::retire(std::string why) {
   options_.report(waiting_for());
 }
 
+void Mirror::retire_as_replaced() {
+  is_superfluous_ = true;
+  retire(
+      "a server at another address has replaced it. To take the number back, remove its file, and start it "
+      "with --moved");
+}
+
+// Whether that is news, which the caller saves.
+bool Mirror::note_start(Number other, const Start& start) {
+  const bool moved = start.place != incarnations_.starts()[other].place;
+  if (!incarnations_.hear(other, start)) return false;
+  startup_.forget(other);
+  pledges_.note_start(other, moved);
+  links_.admit(other, start.nonce);
+  return true;
+}
+
 void Mirror::on_fault(const Fault& fault) {
   if (!stopped_.empty()) return;
   if (fault.kind == Fault::Kind::disk_failed) return retire(fault.cause());
   options_.report(text(name(self_), " needs a copy from the others: ", fault.cause()));
   recovery_.note_fault();
-  ask();
+  listening_ ? listening_->hang_up() : ask();
 }
 
 // Its disk is from before a restore, so the starts that it recalls may be another history's.
@@ -47,12 +67,10 @@ bool Mirror::of_an_earlier_era(const Report& report) const {
 bool Mirror::outranked(const Report& by) {
   const Start& known = by.starts[self_];
   if (!of_an_earlier_era(by) && (raft_ || !founding_.repeats_left_over(by))) {
-    const bool took_part = raft_ || replica_.remains().term >= kFirstMirroredTerm;
+    const bool took_part = raft_ || options_.listens || replica_.remains().term >= kFirstMirroredTerm;
     if (incarnations_.replaced_by(known) &&
         (took_part || incarnations_.began_here())) {  // rule: giving way unfilled
-      retire(
-          "a server at another address has replaced it. To take the number back, remove its file, and start "
-          "it with --moved");
+      retire_as_replaced();
       return false;
     }
     // Both others have heard this start, so a later one is another process's. To ask again would oust that.
@@ -103,12 +121,7 @@ void Mirror::on_report(ConnectionId connection, const Report& report, View body)
   bool news = false;
   for (const Number other : others(self_)) {
     if (other != report.mirror && of_an_earlier_era(report)) continue;
-    const bool moved = report.starts[other].place != incarnations_.starts()[other].place;
-    if (!incarnations_.hear(other, report.starts[other])) continue;
-    news = true;
-    startup_.forget(other);
-    pledges_.note_start(other, moved);
-    links_.admit(other, report.starts[other].nonce);
+    news |= note_start(other, report.starts[other]);
   }
   if (news) save([this] { send_report(); });
   if (incarnations_.disputes(self_, report.starts[self_]) && !outranked(report)) return;
@@ -147,6 +160,7 @@ void Mirror::on_report(ConnectionId connection, const Report& report, View body)
   }
   founding_.hear(report.mirror, last_write);
   heard_at_[report.mirror] = ticks_;
+  if (report.fit != 0) listeners_.forget(sender.place);
   if (raft_) in_term(report.term);
   work_soon();
 }

@@ -31,7 +31,8 @@ Status Status::ask(const std::string& address, const word::Secret& secret, Durat
 }
 
 std::string_view name_of(Standing standing) {
-  constexpr std::array kNames{"starting", "copying", "follower", "candidate", "leader", "stopped"};
+  constexpr std::array kNames{"starting", "copying", "follower", "candidate",
+                              "leader",   "stopped", "listening"};
   const auto number = static_cast<std::size_t>(standing);
   return number < kNames.size() ? kNames[number] : "unknown";
 }

@@ -102,6 +102,14 @@ struct Tuning {
   std::size_t tail_bytes = 256 << 20;   // Kept for a follower that lags. Beyond that it needs a copy.
   std::size_t copy_part_bytes = 256 << 10;
   std::size_t copy_window_bytes = 4 << 20;
+
+  // A listener's copy has this many bytes of pages in a tick, which is 100 MiB a second.
+  std::size_t listener_bytes_in_a_tick = 1 << 20;
+  // A mirror is replaced only while its listener and the third mirror lack no more of the log than this.
+  std::size_t close_behind_bytes = 8 << 20;
+  // A listener asks for the place for so long after it was told to, and a leader tries so long to pass the
+  // lead.
+  Ticks promotion = 300;
 };
 
 }  // namespace fablock::detail::server::mirror

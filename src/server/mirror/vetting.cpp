@@ -25,6 +25,8 @@ void vet_run(const RunCommand& run, const StoreOptions& store) {
 
 void vet_payload(std::uint32_t kind, View payload, const StoreOptions& store) {
   if (kind == Entry::kOpening) return require(payload.size() == sizeof(std::uint64_t), "a term has no name");
+  if (kind == Entry::kMove)
+    return require(word::Reader(payload).take<Move>().mirror < kMirrors, "an entry moves no mirror");
   require(kind == Entry::kCommands && payload.size() <= kMaxPayloadBytes,
           "an entry is of no known kind or size");
   for (CommandReader commands(payload); !commands.done();) {

@@ -1,6 +1,6 @@
 #include "tests/mirror/search/search.hpp"
 
-#include "tests/mirror/search/stripe.hpp"
+#include "tests/mirror/search/mover.hpp"
 
 namespace fablock::detail::server::search {
 namespace {
@@ -21,6 +21,7 @@ Setup draw_setup(World& world, bool trace) {
   setup.tuning.copy_part_bytes = world.one_of<std::size_t>({4 << 10, 64 << 10});
   setup.tuning.copy_window_bytes = world.one_of<std::size_t>({8 << 10, 1 << 20});
   setup.tuning.bid = world.one_of<mirror::Ticks>({20, 200});
+  setup.tuning.listener_bytes_in_a_tick = setup.tuning.copy_window_bytes;
   return setup;
 }
 
@@ -69,7 +70,43 @@ class Search {
     tally_["writes"] += stripe_.judge().writes();
   }
 
+  void run_with_moves() {
+    stripe_.start_all();
+    calm("at first");
+    mover_.emplace(world_, stripe_, tally_);
+    for (int round = 0; round < 3; ++round) {
+      storm(1s + world_.up_to(5s), true);
+      stripe_.start_all();
+      calm("with all three");
+      mover_->finish();
+      stripe_.start_all();
+      calm("after the moves");
+      copies_ = {};
+      compare();
+    }
+    tally_["writes"] += stripe_.judge().writes();
+    tally_["moves"] += stripe_.moves();
+  }
+
  private:
+  // Damage may be hidden, and the leader may not have heard yet of the start with which a loss shows.
+  bool may_promote() {
+    if (damaged_) return false;
+    if (!spoilt_) return true;
+    const auto knows = [this](Number number) {
+      return stripe_.host(number).up() && stripe_.host(*spoilt_).up() &&
+             stripe_.host(*spoilt_).report().starts[*spoilt_].count != 0 &&
+             stripe_.host(number).report().starts[*spoilt_] ==
+                 stripe_.host(*spoilt_).report().starts[*spoilt_];
+    };
+    return std::ranges::all_of(mirror::others(*spoilt_), knows);
+  }
+
+  void move_mirrors() {
+    mover_->act(length_, may_promote());
+    if (!stripe_.has_two_that_are_not_lost()) throw Violation("a move has made a second disk old");
+  }
+
   void stop_or_kill(Number number) { world_.percent(50) ? stripe_.stop(number) : stripe_.kill(number); }
 
   // False if that mirror has lost its disk, and so needs the absent one.
@@ -121,7 +158,7 @@ class Search {
   // Whether that mirror's disk may be the one that is not what it should be.
   bool may_spoil(Number number) {
     if (spoilt_ && !damaged_ && stripe_.host(*spoilt_).whole()) spoilt_.reset();
-    return !founding_ && spoilt_.value_or(number) == number;
+    return !founding_ && !(mover_ && mover_->has_promoted()) && spoilt_.value_or(number) == number;
   }
 
   void storm(Duration duration, bool restarts) {
@@ -135,6 +172,7 @@ class Search {
     for (const Time end = world_.now() + duration; world_.now() < end;) {
       world_.run_for(world_.up_to(gap));
       check_refusals();
+      if (mover_) move_mirrors();
       const std::uint64_t kind = world_.below(kDisturbances + (restarts ? kCrashes : 0));
       if (kinds >> kind & 1) kind < kDisturbances ? disturb(kind) : crash(kind - kDisturbances);
       for (Number number = 0; restarts && number < kMirrors; ++number) {
@@ -190,7 +228,8 @@ class Search {
     if (kind == 0 && world_.percent(40)) {
       count("all three down");
       for (Number each = 0; each < kMirrors; ++each) take_down(each);
-    } else if (kind == 1 && stripe_.host(number).whole() && may_spoil(number) && world_.percent(40)) {
+    } else if (kind == 1 && !mover_ && stripe_.host(number).whole() && may_spoil(number) &&
+               world_.percent(40)) {
       count("replaced while running");
       spoilt_ = number;
       copies_[number].clear();
@@ -281,6 +320,7 @@ class Search {
   Setup setup_;
   Stripe stripe_;
   Tally& tally_;
+  std::optional<Mover> mover_;
   Duration length_{};
   std::uint64_t spoil_percent_ = 0;
   std::optional<Number> spoilt_, held_down_;
@@ -300,6 +340,10 @@ std::string violation_in(const std::function<void()>& run) try {
 
 std::string search_seed(std::uint64_t seed, Tally& tally, bool trace) {
   return violation_in([&] { Search(seed, tally, trace).run(); });
+}
+
+std::string search_moves(std::uint64_t seed, Tally& tally, bool trace) {
+  return violation_in([&] { Search(seed, tally, trace).run_with_moves(); });
 }
 
 std::string search_absences(std::uint64_t seed, Tally& tally, bool trace) {

@@ -24,4 +24,7 @@ std::string search_losses(std::uint64_t seed, Tally& tally, bool trace = false);
 // As search_seed(), but the others restart while one mirror is away, and must go on without it.
 std::string search_absences(std::uint64_t seed, Tally& tally, bool trace = false);
 
+// As search_seed(), while tools move the mirrors to other machines. A move counts as the one old disk.
+std::string search_moves(std::uint64_t seed, Tally& tally, bool trace = false);
+
 }  // namespace fablock::detail::server::search

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <iostream>
 
+#include "platform/hash.hpp"
 #include "server/core/area.hpp"
 #include "server/core/copy.hpp"
 #include "server/core/lone.hpp"
@@ -33,7 +34,7 @@ std::optional<std::map<Address, Bytes>> pages_of(Store& store) {
 
 Stripe::Stripe(World& world, const Setup& setup) : world_(world), setup_(setup) {
   for (Number number = 0; number < kMirrors; ++number)
-    hosts_[number] = new_host(setup.one_file && number > 0);
+    hosts_[number] = new_host(number, setup.one_file && number > 0);
   for (Seat seat = 0; seat < kWriters; ++seat) {
     writers_.emplace_back(world, judge_, clients_.emplace_back(next_machine_++), servers_, seat);
   }
@@ -48,8 +49,9 @@ StoreOptions Stripe::store_options(const Host& host) const {
   return {.label = label, .memory = setup_.memory, .boot = host.boot, .cache_bytes = setup_.cache_bytes};
 }
 
-std::unique_ptr<Host> Stripe::new_host(bool blank) {
+std::unique_ptr<Host> Stripe::new_host(Number number, bool blank) {
   auto host = std::make_unique<Host>();
+  host->number = number;
   host->machine = servers_.emplace_back(next_machine_++);
   format(*host, blank);
   return host;
@@ -97,16 +99,17 @@ void Stripe::note(const std::string& news) const {
   if (setup_.trace) std::cout << (world_.now().time_since_epoch() - 1h) / 1ms << " ms: " << news << std::endl;
 }
 
-void Stripe::start(Number number) {
-  Host& it = host(number);
-  note(text("mirror ", number, " starts"));
-  mirror::MirrorOptions options{.self = number,
+void Stripe::start(Host& it) {
+  note(text("mirror ", it.number, " starts on machine ", it.machine));
+  it.erased = false;
+  mirror::MirrorOptions options{.self = it.number,
                                 .addresses = {},
+                                .listens = it.listens,
                                 .seed = world_.below(~0ULL),
                                 .tuning = setup_.tuning,
                                 .report = [this](const std::string& news) { note(news); }};
   for (Number other = 0; other < kMirrors; ++other)
-    options.addresses[other] = World::address_of(host(other).machine);
+    options.addresses[other] = World::address_of((other == it.number ? it : host(other)).machine);
   it.process = world_.spawn(it.machine);
   it.mirror.emplace(*it.process, *it.process, it.disk, store_options(it), std::move(options));
   it.front_end.emplace(*it.process, *it.process, *it.mirror, FrontEndOptions{kLabel.spec});
@@ -118,9 +121,8 @@ void Stripe::start_all() {
   }
 }
 
-void Stripe::kill(Number number) {
-  Host& it = host(number);
-  note(text("mirror ", number, " is killed"));
+void Stripe::kill(Host& it) {
+  note(text("mirror ", it.number, " is killed on machine ", it.machine));
   it.process->end(true);
   it.front_end.reset();
   it.mirror.reset();
@@ -137,9 +139,8 @@ void Stripe::stop(Number number) {
   kill(number);
 }
 
-void Stripe::cut_power(Number number) {
-  Host& it = host(number);
-  note(text("mirror ", number, " loses power"));
+void Stripe::cut_power(Host& it) {
+  note(text("mirror ", it.number, " loses power on machine ", it.machine));
   it.disk.fail_after(world_.below(4));
   it.process->run_current_jobs();
   it.process->end(false);
@@ -202,7 +203,7 @@ void Stripe::damage_disk(Number number) {
 
 void Stripe::replace(Number number) {
   note(text("mirror ", number, " is replaced"));
-  replaced_.push_back(std::exchange(hosts_[number], new_host(true)));
+  replaced_.push_back(std::exchange(hosts_[number], new_host(number, true)));
   start(number);
 }
 
@@ -210,6 +211,56 @@ void Stripe::start_with_old_url(Number number, Number moved) {
   std::swap(hosts_[moved], replaced_.back());
   start(number);
   std::swap(hosts_[moved], replaced_.back());
+}
+
+Host& Stripe::add_listener(Number number) {
+  Host& it = *spares_.emplace_back(new_host(number, true));
+  it.listens = true;
+  start(it);
+  return it;
+}
+
+void Stripe::promote(Host& listener) {
+  if (listener.up()) listener.mirror->promote();
+}
+
+bool Stripe::drop(Host& spare) {
+  mirror::Start heir;
+  for (const auto& host : hosts_) {
+    const mirror::Start known = host->up() ? host->report().starts[spare.number] : mirror::Start{};
+    if (known.rank() > heir.rank()) heir = known;
+  }
+  if (!spare.up() || !spare.mirror->give_way(heir)) return false;
+  kill(spare);
+  format(spare, true);
+  spare.listens = spare.erased = true;
+  return true;
+}
+
+void Stripe::follow_moves() {
+  for (std::unique_ptr<Host>& spare : spares_) {
+    const std::string address = World::address_of(spare->machine);
+    for (const auto& witness : hosts_) {
+      const mirror::Start known = witness->up() ? witness->report().starts[spare->number] : mirror::Start{};
+      if (known.place != hash(std::as_bytes(std::span(address))) || known.moves <= host(spare->number).moves)
+        continue;
+      spare->moves = known.moves;
+      ++moves_;
+      std::swap(spare, hosts_[spare->number]);
+      // Machines tell each other.
+      for (const auto& other : spares_) {
+        if (other->listening()) other->mirror->readdress(spare->number, address);
+      }
+      break;
+    }
+  }
+}
+
+bool Stripe::has_two_that_are_not_lost() const {
+  const auto is_lost = [](const auto& host) {
+    return host->erased || (host->up() && (host->listening() || host->report().lost != 0));
+  };
+  return std::ranges::count_if(hosts_, is_lost) < 2;
 }
 
 void Stripe::await_progress(const std::string& phase) {
@@ -222,6 +273,7 @@ void Stripe::await_progress(const std::string& phase) {
     return !host->up() || (host->whole() && host->mirror->status().numbers.applied > goal);
   };
   for (const Time deadline = world_.now() + kLongestRecovery; world_.now() < deadline; world_.run_for(10ms)) {
+    follow_moves();
     if (judge_.writes() > writes && std::ranges::all_of(hosts_, moved_on) &&
         std::ranges::equal(writers_, answers, std::greater(), &Writer::answers)) {
       return;

@@ -24,6 +24,10 @@ struct Setup {
 // One mirror's machine.
 struct Host {
   Machine machine = 0;
+  Number number = 0;
+  bool listens = false;     // It is started as a listener.
+  bool erased = false;      // It is down, and has given its data up.
+  std::uint32_t moves = 0;  // As Start::moves, when a move last gave it the mirror's place.
   MemoryDisk disk;
   std::uint64_t boot = 1;
   std::shared_ptr<Process> process;
@@ -32,6 +36,7 @@ struct Host {
 
   bool up() const { return mirror.has_value(); }
   bool whole() const { return up() && mirror->status().numbers.whole != 0; }
+  bool listening() const { return up() && report().standing == mirror::Standing::listening; }
   mirror::Report report() const { return mirror->status().numbers.report; }
 };
 
@@ -48,12 +53,15 @@ class Stripe {
   // The first refusal that any client got.
   std::string refusal() const;
 
-  void start(Number number);
+  void start(Number number) { start(host(number)); }
+  void start(Host& it);
   void start_all();
-  void kill(Number number);
+  void kill(Number number) { kill(host(number)); }
+  void kill(Host& it);
   // As at SIGTERM. It runs until the mirror has gone.
   void stop(Number number);
-  void cut_power(Number number);
+  void cut_power(Number number) { cut_power(host(number)); }
+  void cut_power(Host& it);
   // These are for a mirror that is down.
   void empty_disk(Number number);
   // A backup that has been restored by its path, under that restore number.
@@ -71,6 +79,19 @@ class Stripe {
   // Starts a mirror with the addresses from before the last replacement, which was that of `moved`.
   void start_with_old_url(Number number, Number moved);
 
+  // Starts a listener for that mirror on a new machine.
+  Host& add_listener(Number number);
+  // The listeners, and the mirrors that those have replaced.
+  const std::vector<std::unique_ptr<Host>>& spares() const { return spares_; }
+  void promote(Host& listener);
+  // Erases a spare, if it gives way. It is a listener if it starts again.
+  bool drop(Host& spare);
+  // Makes host() give those that the moves have chosen.
+  void follow_moves();
+  std::uint64_t moves() const { return moves_; }
+  // It stays true for as long as one disk at a time is old.
+  bool has_two_that_are_not_lost() const;
+
   // Runs until every mirror that is up is whole and has applied a new write, and every client has an answer.
   void await_progress(const std::string& phase);
   // Compares the pages of all three. False if that found damage, or they were at different entries.
@@ -80,7 +101,7 @@ class Stripe {
 
  private:
   StoreOptions store_options(const Host& host) const;
-  std::unique_ptr<Host> new_host(bool blank);
+  std::unique_ptr<Host> new_host(Number number, bool blank);
   void format(Host& host, bool blank);
   void format_with_pages(Host& host, const State& state, Index entries);
 
@@ -88,7 +109,8 @@ class Stripe {
   Setup setup_;
   Machine next_machine_ = 0;
   std::array<std::unique_ptr<Host>, kMirrors> hosts_;
-  std::vector<std::unique_ptr<Host>> replaced_;
+  std::vector<std::unique_ptr<Host>> replaced_, spares_;
+  std::uint64_t moves_ = 0;
   std::vector<Machine> servers_, clients_;
   Judge judge_;
   std::deque<Writer> writers_;
