@@ -57,7 +57,8 @@ def test_the_public_headers_include_only_each_other():
 
 def test_the_servers_front_end_cannot_reach_its_store():
     core = includes("src/server/core")
-    reached = {f"{name}.cpp" for name in ("front_end", "proposer", "answer")}
+    reached = {f"{name}.cpp" for name in ("proposer", "answer")}
+    reached |= {file.name for file, _ in core if file.name.startswith("front_end")}
     while more := {Path(header).name for file, header in core if file.name in reached} - reached:
         reached |= more
     assert {"stripe_view.hpp", "pipeline.hpp"} <= reached and "store.hpp" not in reached
