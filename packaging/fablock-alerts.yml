@@ -64,6 +64,15 @@ groups:
         expr: fablock_fullest_column_ratio > 0.9
         labels: {severity: warning}
         annotations: {summary: "A column will soon refuse rows"}
+      - alert: FablockConsumerWillLoseRows
+        expr: fablock_consumer_retention_used_ratio >= 0.75
+        labels: {severity: warning}
+        annotations: {summary: "Retention will soon drop rows that {{ $labels.consumer }} has not read"}
+      - alert: FablockConsumerIsOvertaken
+        expr: fablock_consumer_domains_overtaken > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations: {summary: "Rows have been dropped that {{ $labels.consumer }} had not read"}
       - alert: FablockPeersAreRevoked
         expr: rate(fablock_revocations_total{cause="silent"}[5m]) > 0
         for: 10m

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "fablock/column.hpp"
+#include "fablock/consumer.hpp"
 #include "fablock/dataset.hpp"
 #include "fablock/error.hpp"
 #include "fablock/follow.hpp"

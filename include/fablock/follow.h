@@ -46,6 +46,27 @@ void fablock_updates_free(fablock_updates* list);
 // For an event loop: it is readable while there is something to read. Do not read or close it.
 int fablock_follower_descriptor(const fablock_follower* follower, int* descriptor);
 
+// ---- Consumers. fablock/consumer.hpp has their rules. ----
+
+typedef struct fablock_consumer fablock_consumer;
+
+int fablock_consumer_open(const fablock_table* table, const char* name, const char* const* columns,
+                          size_t count, int64_t timeout, fablock_consumer** consumer);
+// It commits nothing.
+void fablock_consumer_close(fablock_consumer* consumer);
+
+int fablock_consumer_read(const fablock_consumer* consumer, int64_t timeout, fablock_updates** list);
+int fablock_consumer_descriptor(const fablock_consumer* consumer, int* descriptor);
+int fablock_consumer_seek(const fablock_consumer* consumer, const fablock_cursor* cursors, size_t count,
+                          int64_t timeout);
+// Commits all that has been read. After a read has given ENOMEM, so does this, until a read succeeds.
+int fablock_consumer_commit(const fablock_consumer* consumer, int64_t timeout);
+int fablock_consumer_commit_cursors(const fablock_consumer* consumer, const fablock_cursor* cursors,
+                                    size_t count, int64_t timeout);
+// Fills in `next` for each of its columns, in the order in which they were first named. `count` is their
+// number.
+int fablock_consumer_committed(const fablock_consumer* consumer, uint64_t* next, size_t count);
+
 #ifdef __cplusplus
 }
 #endif

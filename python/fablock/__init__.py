@@ -14,7 +14,7 @@ from fablock._native import (
     bounds_all, format, read_all, submit_all, truncate_all, version,
 )
 from fablock._native import Dataset, DatasetReader, DomainReader, Follower, Moment, Snapshot, Transaction
-from fablock._native import DatasetSource, Source
+from fablock._native import Consumer, DatasetSource, Source
 from fablock.errors import Busy, Cancelled, Error, Pending, Revoked, Timeout, Truncated, UnknownOutcome
 from fablock.errors import SourceClosed
 from fablock.following import follow
@@ -32,5 +32,5 @@ __all__ = [
     "append_all", "bounds_all", "errors", "format", "read_all", "submit_all", "truncate_all",
     "Dataset", "DatasetReader", "Snapshot",
     "DatasetSource", "Source", "SourceClosed",
-    "Follower", "Truncated", "follow",
+    "Consumer", "Follower", "Truncated", "follow",
 ]

@@ -666,6 +666,37 @@ class Follower:
         """Becomes readable when there is news. Then read until the result is {}."""
 
 
+class Consumer:
+    """A follower whose cursors are kept in the region."""
+
+    @property
+    def name(self) -> str: ...
+    @property
+    def domain(self) -> Domain:
+        """Where the cursors are kept."""
+
+    def read(self, timeout: float | None = None) -> dict[str, Rows | Snapshot]:
+        """As Follower.read(). Once a commit has raised SourceClosed, so does this."""
+
+    def commit(self, cursors: dict[str, int] | None = None, timeout: float | None = None) -> None:
+        """Stores where read() has come to, or only those cursors, all or none.
+
+        It raises SourceClosed if the name has been opened again. After any other error it may be repeated.
+        """
+
+    def committed(self) -> dict[str, int]:
+        """Where each column would go on after a crash."""
+
+    def seek(self, cursors: dict[str, int], timeout: float | None = None) -> None:
+        """Has some of its columns go on from other places. It commits nothing."""
+
+    def fileno(self) -> int:
+        """As Follower.fileno()."""
+
+
+def open_consumer(peer: Peer, name: str, columns: Sequence[str], timeout: float | None) -> Consumer: ...
+def opening_consumer(caller: Caller, peer: Peer, name: str, columns: Sequence[str], /) -> Errand: ...
+def committing(caller: Caller, consumer: Consumer, cursors: dict[str, int] | None, /) -> Errand: ...
 def follow_table(peer: Peer, starts: dict[str, int], timeout: float | None) -> Follower: ...
 
 

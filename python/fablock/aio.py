@@ -17,12 +17,12 @@ from typing import Any, TypeVar, Union, overload
 from fablock import _native
 from fablock._listener import Listener, listening
 from fablock._native import (
-    Bell, Block, Caller, Column, Dataset, DatasetReader, DatasetSource, Domain, Errand, FlushMark, Follower,
-    Guard, Receipt, Receipts, Rows, Snapshot, Source, Submission,
+    Bell, Block, Caller, Column, Consumer, Dataset, DatasetReader, DatasetSource, Domain, Errand, FlushMark,
+    Follower, Guard, Receipt, Receipts, Rows, Snapshot, Source, Submission,
 )
 from fablock._tasks import ExitStackInUse, inside, require_free_to_wait, waiting
 from fablock.errors import Error, InvalidArgument, Pending, Timeout
-from fablock.table import Table
+from fablock.table import Table, _listed
 
 R = TypeVar("R")
 T = TypeVar("T")
@@ -293,7 +293,7 @@ async def wait(dataset: Dataset | DatasetReader, row: int) -> None:
     await _result_of(_native.waiting(Caller(), dataset, row))
 
 
-async def _with_lock_of(column: Column | Dataset, errand: Errand) -> None:
+async def _with_lock_of(column: Column | Dataset | Consumer, errand: Errand) -> None:
     """Runs an errand that takes that column's lock."""
     await _result_of(errand, check=_require_not_held([column.domain]))
 
@@ -362,8 +362,18 @@ def snapshot(
     return _value_of(_native.taking_snapshot(Caller(), dataset, columns, start, stop, hold), locks)
 
 
-async def read(follower: Follower) -> dict[str, Rows | Snapshot]:
-    """Follower.read(), for one task at a time. A cancellation loses no row."""
+def consumer(table: Table, name: str, columns: Iterable[str]) -> Coroutine[Any, Any, Consumer]:
+    """Table.consumer(). If it is cancelled, earlier openings may have been shut out."""
+    return _value_of(_native.opening_consumer(Caller(), table._peer, name, _listed(columns)))
+
+
+def commit(consumer: Consumer, cursors: dict[str, int] | None = None) -> Coroutine[Any, Any, None]:
+    """Consumer.commit() of what has been read before this call. If it is cancelled, it may have landed."""
+    return _with_lock_of(consumer, _native.committing(Caller(), consumer, cursors))
+
+
+async def read(follower: Follower | Consumer) -> dict[str, Rows | Snapshot]:
+    """Follower.read() or Consumer.read(), for one task at a time. A cancellation loses no row."""
     loop, descriptor, ready = asyncio.get_running_loop(), follower.fileno(), asyncio.Event()
     if descriptor in _being_read:
         raise InvalidArgument("another task is reading this follower")

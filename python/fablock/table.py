@@ -10,7 +10,7 @@ from collections.abc import Callable, Iterable, Mapping
 from typing import TYPE_CHECKING, NamedTuple, TypeVar
 
 from fablock import _native
-from fablock._native import Column, Dataset, Domain, FlushMark, Follower, Guard, Receipts
+from fablock._native import Column, Consumer, Dataset, Domain, FlushMark, Follower, Guard, Receipts
 from fablock.errors import Deleted, Error, Forked, InvalidArgument
 
 T = TypeVar("T")
@@ -135,6 +135,10 @@ class Table:
     def follow(self, starts: Mapping[str, int], timeout: float | None = None) -> Follower:
         """Follows each column from that position, and each dataset from that row. 0 is the very first."""
         return _native.follow_table(self._peer, dict(starts), timeout)
+
+    def consumer(self, name: str, columns: Iterable[str], timeout: float | None = None) -> Consumer:
+        """Follows columns and datasets from that name's last commit, and shuts out its earlier openings."""
+        return _native.open_consumer(self._peer, name, _listed(columns), timeout)
 
     def find(self, name: str, timeout: float | None = None) -> Domain:
         """Opens the domain, or raises NotFound."""

@@ -7,8 +7,8 @@
 #include <memory>
 #include <mutex>
 
+#include "fablock/consumer.hpp"
 #include "fablock/dataset.hpp"
-#include "fablock/follow.hpp"
 #include "fablock/raw.hpp"
 #include "fablock/source.hpp"
 #include "fablock/submit.hpp"
@@ -170,6 +170,10 @@ struct SharedFollower {
   Follower follower;
 };
 
+using Starts = std::map<std::string, std::uint64_t>;
+// The commit of those cursors, or else of what has been read by now, whenever it is made.
+std::function<Result<>(Deadline)> commit_of(const Consumer& consumer, const std::optional<Starts>& cursors);
+
 py::dict offsets_by_name(const std::vector<SourceInfo>& sources);
 
 class Bell;
@@ -184,7 +188,7 @@ template <class T>
 concept bound = one_of<T, Table, Domain, SharedGuard, Column, ColumnReader, Receipt, Rows, SharedSubmission,
                        SharedReceipts, DomainReader, SharedMoment, SharedTransaction, Errand, LossWatch,
                        std::stop_source, Dataset, DatasetReader, Snapshot, PeerName, FlushMark, SharedCaller,
-                       Block, Bell, SharedFollower, Column::Source, Dataset::Source>;
+                       Block, Bell, SharedFollower, Consumer, Column::Source, Dataset::Source>;
 
 void bind_callers(py::module_& module);
 void bind_blocks(py::module_& module);

@@ -223,6 +223,17 @@ void define_sources(py::module_& module) {
   });
 }
 
+Owned opening_consumer(const SharedCaller& caller, const Table& table, const std::string& name,
+                       const std::vector<std::string>& columns) {
+  return with_value(
+      caller, [=](Deadline deadline) { return Consumer::open(table, name, columns, deadline); },
+      [](const Consumer& consumer) { return py::cast(consumer); });
+}
+
+Owned committing(const SharedCaller& caller, const Consumer& consumer, const std::optional<Starts>& cursors) {
+  return with_no_result(caller, commit_of(consumer, cursors));
+}
+
 template <class Handle>
 Owned keeping(const SharedCaller& caller, const Handle& handle, std::optional<std::uint64_t> bytes,
               std::optional<double> seconds) {
@@ -274,6 +285,8 @@ void bind_errand(py::module_& module) {
   module.def("dropping", dropping);
   define_sources<Column>(module);
   define_sources<Dataset>(module);
+  module.def("opening_consumer", opening_consumer);
+  module.def("committing", committing);
   module.def("keeping", keeping<Column>);
   module.def("keeping", keeping<Dataset>);
   module.def("taking_snapshot", taking_snapshot<DatasetReader>);

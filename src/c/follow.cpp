@@ -4,16 +4,15 @@
 
 #include "c/boundary.hpp"
 #include "c/owned_rows.hpp"
-#include "fablock/follow.hpp"
+#include "fablock/consumer.hpp"
 
 using namespace fablock;
 using namespace fablock::c;
 
 struct fablock_follower : Follower {
-  void forget_untold(const char* name) const {
-    untold.forget([&](const Update& update) { return update.name == name; });
-  }
-
+  mutable Untold<Update> untold{};
+};
+struct fablock_consumer : Consumer {
   mutable Untold<Update> untold{};
 };
 
@@ -61,6 +60,27 @@ std::vector<Cursor> cursors_at(const fablock_cursor* cursors, size_t count) {
   return all;
 }
 
+void forget_untold(const auto* handle, const char* name) {
+  handle->untold.forget([&](const Update& update) { return update.name == name; });
+}
+
+int read_updates(const auto* handle, const char* argument, int64_t timeout, fablock_updates** list) {
+  return boundary([&] {
+    *required(list, "list") = nullptr;
+    *list = required(handle, argument)->untold.template give<OwnedUpdates>([&] {
+      return handle->read(after(timeout)).value();
+    });
+    return 0;
+  });
+}
+
+int give_descriptor(const auto* handle, const char* argument, int* descriptor) {
+  return boundary([&] {
+    *required(descriptor, "descriptor") = required(handle, argument)->descriptor().value();
+    return 0;
+  });
+}
+
 }  // namespace
 
 int fablock_follow(const fablock_table* table, const fablock_cursor* cursors, size_t count, int64_t timeout,
@@ -85,33 +105,77 @@ int fablock_follower_add(const fablock_follower* follower, const fablock_cursor*
                          int64_t timeout) {
   return boundary([&] {
     required(follower, "follower")->add(cursors_at(cursors, count), after(timeout)).value();
-    for (const fablock_cursor& cursor : std::span(cursors, count)) follower->forget_untold(cursor.name);
+    for (const fablock_cursor& cursor : std::span(cursors, count)) forget_untold(follower, cursor.name);
     return 0;
   });
 }
 
 int fablock_follower_remove(const fablock_follower* follower, const char* name) {
   return boundary([&] {
-    required(follower, "follower")->forget_untold(required(name, "name"));
+    forget_untold(required(follower, "follower"), required(name, "name"));
     return status(follower->remove(name));
   });
 }
 
 int fablock_follower_read(const fablock_follower* follower, int64_t timeout, fablock_updates** list) {
-  return boundary([&] {
-    *required(list, "list") = nullptr;
-    *list = required(follower, "follower")->untold.give<OwnedUpdates>([&] {
-      return follower->read(after(timeout)).value();
-    });
-    return 0;
-  });
+  return read_updates(follower, "follower", timeout, list);
 }
 
 void fablock_updates_free(fablock_updates* list) { delete static_cast<OwnedUpdates*>(list); }
 
 int fablock_follower_descriptor(const fablock_follower* follower, int* descriptor) {
+  return give_descriptor(follower, "follower", descriptor);
+}
+
+int fablock_consumer_open(const fablock_table* table, const char* name, const char* const* columns,
+                          size_t count, int64_t timeout, fablock_consumer** consumer) {
+  return create(consumer, "consumer", [&] {
+    std::vector<std::string> names;
+    for (const char* column : array(columns, count, "columns"))
+      names.emplace_back(required(column, "columns"));
+    return Consumer::open(*required(table, "table"), required(name, "name"), names, after(timeout));
+  });
+}
+
+void fablock_consumer_close(fablock_consumer* consumer) { delete consumer; }
+
+int fablock_consumer_read(const fablock_consumer* consumer, int64_t timeout, fablock_updates** list) {
+  return read_updates(consumer, "consumer", timeout, list);
+}
+
+int fablock_consumer_descriptor(const fablock_consumer* consumer, int* descriptor) {
+  return give_descriptor(consumer, "consumer", descriptor);
+}
+
+int fablock_consumer_seek(const fablock_consumer* consumer, const fablock_cursor* cursors, size_t count,
+                          int64_t timeout) {
   return boundary([&] {
-    *required(descriptor, "descriptor") = required(follower, "follower")->descriptor().value();
+    required(consumer, "consumer")->seek(cursors_at(cursors, count), after(timeout)).value();
+    for (const fablock_cursor& cursor : std::span(cursors, count)) forget_untold(consumer, cursor.name);
+    return 0;
+  });
+}
+
+int fablock_consumer_commit(const fablock_consumer* consumer, int64_t timeout) {
+  return boundary([&] {
+    if (!required(consumer, "consumer")->untold.empty())
+      return report(ENOMEM, "a read had no memory to give its rows: read them before committing");
+    return status(consumer->commit(after(timeout)));
+  });
+}
+
+int fablock_consumer_commit_cursors(const fablock_consumer* consumer, const fablock_cursor* cursors,
+                                    size_t count, int64_t timeout) {
+  return boundary([&] {
+    return status(required(consumer, "consumer")->commit(cursors_at(cursors, count), after(timeout)));
+  });
+}
+
+int fablock_consumer_committed(const fablock_consumer* consumer, uint64_t* next, size_t count) {
+  return boundary([&] {
+    const std::vector<Cursor> cursors = required(consumer, "consumer")->committed();
+    if (cursors.size() != count) return report(EINVAL, "count is not the number of the consumer's columns");
+    std::ranges::transform(cursors, array(next, count, "next").begin(), &Cursor::next);
     return 0;
   });
 }

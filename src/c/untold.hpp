@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <list>
 #include <mutex>
 #include <vector>
@@ -26,6 +27,11 @@ class Untold {
     auto* const owned = new Owned(lists_.front());
     lists_.pop_front();
     return owned;
+  }
+
+  bool empty() {
+    const std::scoped_lock lock(mutex_);
+    return std::ranges::all_of(lists_, &std::vector<Item>::empty);
   }
 
   template <class Chosen>

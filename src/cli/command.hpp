@@ -30,6 +30,7 @@ Action declare_cat(CLI::App& command);
 Action declare_truncate(CLI::App& command);
 Action declare_ls(CLI::App& command);
 Action declare_describe(CLI::App& command);
+Action declare_consumers(CLI::App& command);
 Action declare_keep(CLI::App& command);
 Action declare_grow(CLI::App& command);
 Action declare_rm(CLI::App& command);

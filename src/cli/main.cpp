@@ -24,6 +24,7 @@ constexpr std::array kSubcommands{
     Subcommand{"truncate", "Drop a column's rows", declare_truncate},
     Subcommand{"ls", "List the domains and their sizes", declare_ls},
     Subcommand{"describe", "Show a domain's schema, limits, sources and holds", declare_describe},
+    Subcommand{"consumers", "Show how far each consumer is behind", declare_consumers},
     Subcommand{"keep", "Limit the age and the size of a column's rows", declare_keep},
     Subcommand{"grow", "Make a domain larger", declare_grow},
     Subcommand{"rm", "Delete a domain", declare_rm},

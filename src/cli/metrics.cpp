@@ -195,6 +195,22 @@ void add_contents(Metrics& metrics, const Sight& sight) {
   }
 }
 
+void add_consumers(Metrics& metrics, std::span<const ConsumerLag> consumers) {
+  Family& bytes = metrics.gauge("consumer_lag_bytes", "What the rows past its cursors take in its columns.");
+  Family& rows = metrics.gauge("consumer_lag_rows", "The rows past its cursors in its datasets.");
+  Family& used = metrics.gauge("consumer_retention_used_ratio",
+                               "The most of a limit of size or age that its unread rows use. At 1 they go.");
+  Family& overtaken = metrics.gauge("consumer_domains_overtaken", "Those that have dropped its unread rows.");
+  for (const ConsumerLag& consumer : consumers) {
+    if (!consumer.fault.empty()) continue;
+    const Labels labels{{"consumer", consumer.name}};
+    bytes.add(labels, consumer.lag_bytes);
+    rows.add(labels, consumer.lag_rows);
+    used.add(labels, consumer.retention_used);
+    overtaken.add(labels, consumer.count(CursorLag::State::overtaken));
+  }
+}
+
 bool takes_part(const MirrorReport& mirror) {
   return mirror.reachable() && mirror.role != "starting" && mirror.role != "stopped";
 }
@@ -237,8 +253,8 @@ std::string label_for(const MetricsArguments& arguments) {
 }
 
 int print_metrics(const MetricsArguments& arguments) {
-  const Sight sight =
-      look_once(arguments.region, kUsualWindow, {.contents = !arguments.no_domains, .fullest_fill = true});
+  const Sight sight = look_once(arguments.region, kUsualWindow,
+                                {.contents = !arguments.no_domains, .fullest_fill = true, .consumers = true});
   Metrics metrics(printable(label_for(arguments)));
   if (sight.table) {
     add_totals(metrics, *sight.table, sight.fullest_fill);
@@ -248,6 +264,7 @@ int print_metrics(const MetricsArguments& arguments) {
     add_offices(metrics, *sight.table);
     if (!arguments.no_domains) add_domains(metrics, *sight.table);
     add_contents(metrics, sight);
+    add_consumers(metrics, sight.consumers);
   }
   if (!sight.mirrors.empty()) add_mirrors(metrics, sight.mirrors);
   if (arguments.json) {

@@ -141,11 +141,12 @@ Sight Viewer::look() {
 Sight Viewer::last_look(Extras extras) {
   Sight sight{name_};
   if (watch_) watch([&] { sight.table = watch_->report(); });
-  if (watch_ && extras.contents) {
-    std::vector<detail::DomainEntry> entries;
+  std::vector<detail::DomainEntry> entries;
+  if (watch_ && (extras.contents || extras.consumers)) {
     for (const inspect::DomainReport& domain : sight.table->domains) entries.push_back(domain.entry);
-    watch([&] { sight.contents = read_contents(*region_, entries); });
   }
+  if (watch_ && extras.contents) watch([&] { sight.contents = read_contents(*region_, entries); });
+  if (watch_ && extras.consumers) watch([&] { sight.consumers = read_consumers(*region_, entries); });
   if (watch_ && extras.fullest_fill)
     watch([&] { sight.fullest_fill = fullest_fill(*region_, *sight.table); });
   find_mirrors();

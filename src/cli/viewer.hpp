@@ -3,7 +3,7 @@
 
 #include "cli/mirrors.hpp"
 #include "cli/screen.hpp"
-#include "inspect/contents.hpp"
+#include "inspect/consumers.hpp"
 #include "inspect/watch.hpp"
 
 namespace fablock::cli {
@@ -12,6 +12,7 @@ namespace fablock::cli {
 struct Extras {
   bool contents = false;
   bool fullest_fill = false;
+  bool consumers = false;
 };
 
 struct Sight {
@@ -21,6 +22,7 @@ struct Sight {
   MirrorReports mirrors{};
   inspect::Contents contents{};  // Of each of the table's domains.
   double fullest_fill = 0;       // Of the columns that can fill up.
+  std::vector<inspect::ConsumerLag> consumers{};
 
   // Something has answered.
   bool reached() const;

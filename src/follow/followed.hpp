@@ -7,6 +7,10 @@
 
 namespace fablock::detail {
 
+struct ReaderOf : DatasetReader {
+  explicit ReaderOf(std::shared_ptr<DatasetSource> source) : DatasetReader(std::move(source)) {}
+};
+
 // What all of a follower's domains are read through.
 struct Onlooker {
   Onlooker(Platform& platform, std::shared_ptr<Pool> its_pool);
@@ -84,6 +88,8 @@ class Followed : public std::enable_shared_from_this<Followed> {
   // Only this moves the cursor, and only once the update is in `news`. An error that leaves the cursor where
   // it is ends the following.
   void give(Update&& update, std::vector<Update>& news);
+  // Only for a dataset.
+  RowNumber first_row_kept(Time deadline) const;
   // The tail in `last_line`, or kMaxPosition if that cannot be read.
   Position recorded_tail();
 

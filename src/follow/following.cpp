@@ -40,6 +40,19 @@ void require_no_plain_bytes(const Onlooker& onlooker, std::span<const std::share
   });
 }
 
+// If a head cannot be read, the first read of that column says why.
+void start_columns_at_heads(const Onlooker& onlooker, std::span<Following::Start> starts) {
+  std::vector<Following::Start*> open;
+  for (Following::Start& start : starts) {
+    if (!start.next && !start.entry.dataset) open.push_back(&start);
+  }
+  const auto address_of = [&](std::size_t i) { return head_line(onlooker.layout, open[i]->entry.index); };
+  onlooker.read_lines(open.size(), address_of, [&](std::size_t i, const Line& line) {
+    const auto head = attempt([&] { return decode_head(onlooker.layout, open[i]->entry, line); });
+    open[i]->next = head ? *head : open[i]->entry.origin;
+  });
+}
+
 std::shared_ptr<Pool> open_pool_by(Platform& platform, Time deadline, const std::string& region,
                                    const OpenOptions& options) {
   Interruption* const outer = Interruption::current();
@@ -81,19 +94,37 @@ Following::~Following() {
 }
 
 void Following::add(std::span<const Cursor> cursors, Deadline deadline) {
-  const ScopedDeadline bounded(*onlooker_.fabric, deadline.from(onlooker_.platform.now()));
+  const Time until = deadline.from(onlooker_.platform.now());
   std::vector<std::string_view> names;
   for (const Cursor& cursor : cursors) check_name(names.emplace_back(cursor.name));
-  const std::vector<std::optional<DomainEntry>> entries = onlooker_.find_all(names);
-  std::vector<std::shared_ptr<Followed>> added(cursors.size());
+  const std::vector<std::optional<DomainEntry>> entries = find_all(names, until);
+  std::vector<Start> starts;
+  for (std::size_t i = 0; i < cursors.size(); ++i)
+    starts.push_back({found(entries[i], names[i]), cursors[i].next});
+  add(starts, until);
+}
+
+std::vector<std::optional<DomainEntry>> Following::find_all(std::span<const std::string_view> names,
+                                                            Time until) const {
+  const ScopedDeadline bounded(*onlooker_.fabric, until);
+  return onlooker_.find_all(names);
+}
+
+const DomainEntry& Following::found(const std::optional<DomainEntry>& entry, std::string_view name) {
+  if (!entry) fail(Errc::not_found, "there is no domain named '", name, "'");
+  return *entry;
+}
+
+void Following::add(std::vector<Start>& starts, Time until) {
+  const ScopedDeadline bounded(*onlooker_.fabric, until);
+  start_columns_at_heads(onlooker_, starts);
+  std::vector<std::shared_ptr<Followed>> added(starts.size());
   const auto make = [&](std::size_t i) {
-    added[i] = std::make_shared<Followed>(onlooker_, *entries[i], cursors[i].next);
+    added[i] = std::make_shared<Followed>(onlooker_, starts[i].entry, starts[i].next.value_or(0));
+    if (!starts[i].next) starts[i].next = added[i]->next = added[i]->first_row_kept(until);
   };
   std::vector<std::size_t> datasets;  // Their schemas have to be read.
-  for (std::size_t i = 0; i < cursors.size(); ++i) {
-    if (!entries[i]) fail(Errc::not_found, "there is no domain named '", names[i], "'");
-    entries[i]->dataset ? datasets.push_back(i) : make(i);
-  }
+  for (std::size_t i = 0; i < starts.size(); ++i) starts[i].entry.dataset ? datasets.push_back(i) : make(i);
   onlooker_.for_each(datasets.size(), [&](std::size_t i) { make(datasets[i]); });
   require_no_plain_bytes(onlooker_, added);
 

@@ -20,6 +20,14 @@ class Following {
   ~Following();
 
   void add(std::span<const Cursor> cursors, Deadline deadline);
+  // The two halves of that. A start with no `next` gets that of the first row that is kept.
+  struct Start {
+    DomainEntry entry;
+    std::optional<std::uint64_t> next;
+  };
+  std::vector<std::optional<DomainEntry>> find_all(std::span<const std::string_view> names, Time until) const;
+  static const DomainEntry& found(const std::optional<DomainEntry>& entry, std::string_view name);
+  void add(std::vector<Start>& starts, Time until);
   void remove(std::string_view name);
   // A binding that raises errors asks for them `alone`. Each then comes by itself, ahead of the other names'
   // rows.

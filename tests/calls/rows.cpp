@@ -29,6 +29,10 @@ void open_set_source(Handles& my) {
   my.set_source = my.set.source("old").value();
 }
 void follow(Handles& my) { my.follower = Follower::open(my.table, std::array{Cursor{"events"}}).value(); }
+void consume(Handles& my) {
+  my.consumer = Consumer::open(my.table, "old", Texts{"events"}).value();
+  my.updates = my.consumer->read(60s).value();
+}
 
 // A wait for rows that have been submitted. If it gives up, they stay on their way.
 template <class Wait>
@@ -245,6 +249,16 @@ Calls calls_of_columns() {
       {"Follower::remove", kReads, CALL(my.follower->remove("events")), follow},
       {"Follower::read", kReads, CALL(my.follower->read(by)), follow},
       {"Follower::descriptor", kByPath, CALL(my.follower->descriptor()), follow},
+      {"Consumer::open", kChanges | kGivesUp,
+       CALL(Consumer::open(my.table, "new", Texts{"events", "set"}, by))},
+      {"Consumer::open (again)", kChanges | kGivesUp, CALL(Consumer::open(my.table, "old", Texts{"set"}, by)),
+       consume},
+      {"Consumer::read", kReads, CALL(my.consumer->read(std::chrono::seconds(0))), consume},
+      {"Consumer::descriptor", kByPath, CALL(my.consumer->descriptor()), consume},
+      {"Consumer::seek", kGivesUp, CALL(my.consumer->seek(std::array{Cursor{"events"}}, by)), consume},
+      {"Consumer::commit", kChanges, CALL(my.consumer->commit(by)), consume},
+      {"Consumer::commit (cursors)", kChanges,
+       CALL(my.consumer->commit(std::array<Cursor, 1>{my.updates.at(0)}, by)), consume},
   };
 }
 

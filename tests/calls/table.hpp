@@ -52,6 +52,8 @@ struct Handles {
   std::optional<Dataset::Source> set_source;
   std::optional<Snapshot> snapshot;
   std::optional<Follower> follower;
+  std::optional<Consumer> consumer;
+  std::vector<Update> updates;
   std::optional<Batch> batch;
   std::optional<TemporaryFolder> folder;
   std::optional<Result<Table>> second;

@@ -86,6 +86,16 @@ def reading(large):
     assert large.report("describe", LAST_DATASET)["next"] == DATASETS
 
 
+def consuming(large):
+    large.order(["consume all"])
+    large.run("append", LAST, stdin=b"unread\n")
+    large.rows[LAST].append("unread")
+    [found] = large.report("consumers", "all")["consumers"]
+    assert found["domains"] == COLUMNS and f"all {COLUMNS}" in " ".join(large.run("consumers").split())
+    assert [each["name"] for each in found["cursors"] if each["lag_bytes"]] == [LAST]
+    large.run("rm", ".consumer/all")
+
+
 def appending(large):
     """The rows are more than `cat` reads, or a backup copies, at once."""
     large.run("grow", LAST, "8M", "--wait", 60)
@@ -197,8 +207,8 @@ def formatting(large):
     assert large.report("append", LAST, on=copy, stdin=b"row")["epoch"] > 2**45
 
 
-STEPS = [listing, status, metrics, reading, helpers, appending, dropping, revoking, listing, status, metrics,
-         backing_up, salvaging, clustering, formatting]
+STEPS = [listing, status, metrics, reading, consuming, helpers, appending, dropping, revoking, listing,
+         status, metrics, backing_up, salvaging, clustering, formatting]
 
 
 def options_in_help(*command):

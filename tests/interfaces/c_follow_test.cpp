@@ -50,5 +50,45 @@ TEST(CFollower, GivesRowsBatchesAndErrors) {
   fablock_follower_close(follower);
 }
 
+TEST(CConsumer, CommitsResumesAndIsShutOut) {
+  constexpr std::int64_t kPatience = 60'000'000'000;
+  const TemporaryFolder folder;
+  const std::string path = folder.file("region");
+  Table::format(path, {.peers = 2, .domains = 8, .size = 1 << 24, .dead_after = std::chrono::minutes(10)})
+      .value();
+  fablock_table* table = nullptr;
+  ASSERT_EQ(fablock_open(path.c_str(), nullptr, &table), 0);
+  const Column column(Table::open(path)->domain("rows").value());
+  column.append(std::as_bytes(std::span("row"))).value();
+
+  const char* const name = "rows";
+  fablock_consumer *first = nullptr, *second = nullptr;
+  fablock_updates* list = nullptr;
+  ASSERT_EQ(fablock_consumer_open(table, "it", &name, 1, kPatience, &first), 0);
+  pollfd ready{.fd = -1, .events = POLLIN, .revents = 0};
+  ASSERT_EQ(fablock_consumer_descriptor(first, &ready.fd), 0);
+  ASSERT_EQ(poll(&ready, 1, -1), 1);
+  ASSERT_EQ(fablock_consumer_read(first, 0, &list), 0);
+  EXPECT_STREQ(static_cast<const char*>(list->updates->rows->rows->data), "row");
+  fablock_updates_free(list);
+  ASSERT_EQ(fablock_consumer_commit(first, kPatience), 0);
+
+  ASSERT_EQ(fablock_consumer_open(table, "it", &name, 1, kPatience, &second), 0);
+  std::uint64_t next = 0;
+  ASSERT_EQ(fablock_consumer_committed(second, &next, 1), 0);
+  EXPECT_EQ(next, column.bounds()->tail);
+  EXPECT_EQ(fablock_consumer_committed(second, &next, 2), EINVAL);
+  const fablock_cursor start{name, 0};
+  EXPECT_NE(fablock_consumer_commit_cursors(first, &start, 1, kPatience), 0);
+  EXPECT_THAT(fablock_error_message(), testing::HasSubstr("opened again"));
+  ASSERT_EQ(fablock_consumer_seek(second, &start, 1, kPatience), 0);
+  ASSERT_EQ(fablock_consumer_read(second, kPatience, &list), 0);
+  EXPECT_EQ(list->count, 1U);
+  fablock_updates_free(list);
+  fablock_consumer_close(first);
+  fablock_consumer_close(second);
+  fablock_close(table);
+}
+
 }  // namespace
 }  // namespace fablock::test

@@ -22,7 +22,8 @@ BELOW = {layer: LIBRARY[:height] for height, layer in enumerate(LIBRARY)} | {
 PUBLIC = {"error.hpp": "platform", "options.hpp": "fabric", "table.hpp": "table", "mutex.hpp": "table",
           "stop.hpp": "platform", "raw.hpp": "raw", "source.hpp": "source",
           "column.hpp": "column", "submit.hpp": "submit", "schema.hpp": "packed",
-          "dataset.hpp": "dataset", "follow.hpp": "follow", "fablock.hpp": "follow", "fablock.h": "follow"}
+          "dataset.hpp": "dataset", "follow.hpp": "follow", "consumer.hpp": "follow",
+          "fablock.hpp": "follow", "fablock.h": "follow"}
 
 
 def includes(folder):

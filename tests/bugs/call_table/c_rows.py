@@ -12,6 +12,9 @@ FOLLOWER = "follower = c.follow(table, words('events', 0), 1, FOREVER)"
 # If the call is meant to wait, the follower has had its only row. Otherwise a failure must not lose that.
 FOLLOWING = dict(given=f"{FOLLOWER}; news = WAITS and c.follower_read(follower, FOREVER)",
                  then="WAITS or news or c.follower_read(follower, FOREVER)")
+CONSUMER = ("consumer = c.consumer_open(table, 'old', words('events'), 1, FOREVER); "
+            "c.consumer_seek(consumer, words('events', 0), 1, FOREVER)")
+MOVED = f"{CONSUMER}; news = ctypes.cast(c.consumer_read(consumer, FOREVER), ctypes.POINTER(ctypes.c_void_p))"
 OTHER_TABLE = "other = c.open(REGION, None)"
 # The last handle of a table leaves its seat.
 LAST_DOMAIN = f"{OTHER_TABLE}; last = c.domain_find(other, 'events', FOREVER); c.close(other)"
@@ -121,6 +124,15 @@ C = {
     "follower_add": Row("c.follower_add(follower, words('orders', 0), 1, T)", **FOLLOWING),
     "follower_read": Row("news = c.follower_read(follower, T)", **FOLLOWING),
     "follower_remove": Row("c.follower_remove(follower, 'events')", given=FOLLOWER),
+    "consumer_open": Row("c.consumer_open(table, 'new', words('events', 'orders'), 2, T)", "consumer"),
+    "consumer_read": Row("news = c.consumer_read(consumer, T)",
+                         given=f"{CONSUMER}; news = WAITS and c.consumer_read(consumer, FOREVER)",
+                         then="WAITS or news or c.consumer_read(consumer, FOREVER)"),
+    "consumer_seek": Row("c.consumer_seek(consumer, words('events', 0), 1, T)", given=CONSUMER),
+    "consumer_commit": Row("c.consumer_commit(consumer, T)", "cursors", given=MOVED),
+    "consumer_commit_cursors": Row("c.consumer_commit_cursors(consumer, news[0], 1, T)", "cursors",
+                                   given=MOVED),
+    "consumer_close": Row("c.consumer_close(consumer)", given=CONSUMER),
     "follower_close": Row("c.follower_close(follower)", given=FOLLOWER),
 }
 for kind, handle in ("column", "events"), ("dataset", "orders"):
@@ -146,6 +158,7 @@ for form, rows, given in FORMS:
 
 # These use only what the process has already.
 C_NEVER_WAITS = """
+    consumer_descriptor consumer_committed
     error_message error_transient identity domain_size write_limit consistent inconsistent pin epoch dirty
     stop_open stop_close stop_use stop_request column_open column_independent dataset_independent rows_free
     submission_close forget_losses flush_mark_open flush_mark_close receipts_open receipts_close

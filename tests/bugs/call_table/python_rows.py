@@ -9,6 +9,8 @@ OTHER_TABLE = "other = fablock.Table(REGION)"
 # If the call is meant to wait, the follower has had its only row. Otherwise a failure must not lose that.
 FOLLOWING = dict(given="follower = table.follow({'events': 0}); news = WAITS and follower.read()",
                  then="WAITS or news or follower.read()")
+CONSUMER = "consumer = table.consumer('old', ['events']); consumer.seek({'events': 0})"
+MOVED = f"{CONSUMER}; consumer.read()"
 STEPS = "lambda moment: moment.read([(0, len(ROW))])"
 
 PYTHON = {
@@ -109,6 +111,11 @@ PYTHON = {
     "Follower.read": Row("news = follower.read(T)", **FOLLOWING),
     "Follower.add": Row("follower.add({'orders': 0}, T)", **FOLLOWING),
     "Follower.remove": Row("follower.remove('events')", given=FOLLOWING["given"]),
+    "Table.consumer": Row("consumer = table.consumer('new', ['events', 'orders'], T)", "consumer"),
+    "Consumer.read": Row("news = consumer.read(T)", given=f"{CONSUMER}; news = WAITS and consumer.read()",
+                         then="WAITS or news or consumer.read()"),
+    "Consumer.seek": Row("consumer.seek({'events': 0}, T)", given=CONSUMER),
+    "Consumer.commit": Row("consumer.commit(timeout=T)", "cursors", given=MOVED),
 }
 for kind, handle in ("Column", "events"), ("Dataset", "orders"):
     PYTHON |= {
@@ -132,6 +139,7 @@ for kind, opening in ("Dataset", "reader = orders"), ("DatasetReader", DATASET_R
 PYTHON_NEVER_WAITS = {
     "AppendCounts": "rows offered served grants",
     "Column": "__init__ domain independent",
+    "Consumer": "name domain committed fileno",
     "Dataset": "domain independent",
     "DatasetSource": "name domain offset",
     "Domain": "name size write_limit",
@@ -172,5 +180,7 @@ ASYNCIO = {
     "keep": Row("await aio.keep(events, bytes=SIZE // 2)", "limits"),
     "snapshot": Row("assert len(await aio.snapshot(reader)) == 1", given=DATASET_READER),
     "snapshot with a hold": Row("held = await aio.snapshot(orders, hold=3600)"),
+    "consumer": Row("await aio.consumer(table, 'new', ['events'])", "consumer"),
+    "commit": Row("await aio.commit(consumer)", "cursors", given=MOVED),
     "read": Row("news = await aio.read(follower)", **FOLLOWING),
 }

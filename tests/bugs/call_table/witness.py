@@ -31,8 +31,15 @@ class Witness:
             "schema": self.table.dataset("orders").schema,
             "sources": [each.sources() for each in (self.events, self.orders)],
             "limits": [each.retention() for each in (self.events, self.orders)],
+            "consumer": ".consumer/new" in sizes,
+            "cursors": ".consumer/old" in sizes and self.has_moves(self.table.column(".consumer/old")),
         }
         return facts | {name: getattr(self, name).bounds() for name in ("events", "values", "orders")}
+
+    @staticmethod
+    def has_moves(log):
+        """Only an opening's row has the column's name."""
+        return any(b"events" not in bytes(row) for row in log.read())
 
     @staticmethod
     def opens(region):

@@ -5,9 +5,11 @@
 //   peer HOST           Joins as one more peer.
 //   hold NAME           Has the newest peer make a plain domain, and keep its lock.
 //   submit WORD         Has the newest peer submit that line to every column.
+//   consume NAME        Has the newest peer open that consumer of every column, and commit all their rows.
 //   say WORD            Prints that word.
 #include <fablock/fablock.hpp>
 #include <iostream>
+#include <set>
 
 using namespace fablock;
 
@@ -43,6 +45,16 @@ void submit_everywhere(const Table& table, const std::vector<std::string>& names
   flush(table).value();
 }
 
+void consume(const Table& table, const std::string& name, const std::vector<std::string>& columns) {
+  const Consumer consumer = Consumer::open(table, name, columns).value();
+  std::set<std::string> unread(columns.begin(), columns.end());
+  while (!unread.empty()) {
+    for (const std::vector<Update> all = consumer.read().value(); const Update& news : all)
+      unread.erase(news.name);
+  }
+  consumer.commit().value();
+}
+
 }  // namespace
 
 int main(int /*count*/, char** arguments) {
@@ -56,6 +68,7 @@ int main(int /*count*/, char** arguments) {
     if (order == "dataset") fill_dataset(peers.back(), name, read_number());
     if (order == "hold") guards.push_back(peers.back().domain(name, kSmall)->lock().value());
     if (order == "submit") submit_everywhere(peers.back(), columns, name + "\n");
+    if (order == "consume") consume(peers.back(), name, columns);
     if (order == "say") std::cout << name << std::endl;
   }
 }
