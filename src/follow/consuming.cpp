@@ -89,10 +89,7 @@ Consumer Consuming::open(const Table& table, std::string_view name, std::span<co
   CallDoubt doubt;
   std::shared_ptr<Consuming> consuming;
   const auto take_over = [&] {
-    if (!domain) {
-      domain = table.domain(domain_name, kLeastDomainBytes, until).value();
-      doubt.begin();
-    }
+    if (!domain) domain = table.domain(domain_name, kLeastDomainBytes, until).value();
     consuming = following.maker.own(
         new Consuming(name, follower, Column(*domain, OnDirty::mark_clean), std::move(log)));
     consuming->begin(cursors, gone, bounded, doubt);

@@ -24,10 +24,10 @@ std::shared_ptr<SeatlessDomain> open_seatless(const Region& region, const Domain
   return std::make_shared<SeatlessDomain>(system_platform(), region.pool, borrowed, region.layout, entry);
 }
 
-// Empty if it has been removed meanwhile.
+// Empty if it has been removed meanwhile, or its first opening did not get that far.
 std::optional<ConsumerLag> read_cursors(const Region& region, const DomainEntry& entry) {
   const Result<CursorLog> log = open_seatless(region, entry)->call(read_cursor_log);
-  if (log.is(Errc::deleted)) return {};
+  if (log.is(Errc::deleted) || (log && log->opening == 0)) return {};
   ConsumerLag consumer{entry.name.substr(kConsumerPrefix.size())};
   if (log.is(Errc::corrupt) || log.is(Errc::invalid_argument)) {
     consumer.fault = log.error().what();

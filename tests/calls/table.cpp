@@ -26,6 +26,9 @@ std::string contents(const Table& table) {
   };
   for (const std::vector<DomainInfo> all = table.list().value(); const auto& [name, size] : all) {
     if (name.starts_with("near")) continue;
+    // A consumer exists from its first row on.
+    if (name.starts_with(kConsumerPrefix) && rows_unlocked(Column(table.find(name).value())).empty())
+      continue;
     out << '\n' << name << ' ' << size;
     if (name == "plain") {
       const Domain plain = table.find(name).value();

@@ -93,7 +93,6 @@ def consuming(large):
     [found] = large.report("consumers", "all")["consumers"]
     assert found["domains"] == COLUMNS and f"all {COLUMNS}" in " ".join(large.run("consumers").split())
     assert [each["name"] for each in found["cursors"] if each["lag_bytes"]] == [LAST]
-    large.run("rm", ".consumer/all")
 
 
 def appending(large):
@@ -119,6 +118,7 @@ def dropping(large):
     large.run("truncate", LAST, "--before", large.firsts[LAST], "--wait", 60)
     assert large.report("keep", LAST, "--bytes", "1G", "--age", "30d", "--wait", 60)["exceeds_size"]
     assert large.report("keep", LAST, "--no-bytes", "--no-age")["limits"]["bytes"] is None
+    large.run("rm", ".consumer/all")
     large.run("rm", "c4097", "--wait", 60)
     del large.rows["c4097"], large.sizes["c4097"]
     large.run("rm", LAST_HELD, "--wait", 0.1, status=EX_TEMPFAIL)
@@ -207,7 +207,7 @@ def formatting(large):
     assert large.report("append", LAST, on=copy, stdin=b"row")["epoch"] > 2**45
 
 
-STEPS = [listing, status, metrics, reading, consuming, helpers, appending, dropping, revoking, listing,
+STEPS = [listing, status, metrics, reading, helpers, consuming, appending, dropping, revoking, listing,
          status, metrics, backing_up, salvaging, clustering, formatting]
 
 

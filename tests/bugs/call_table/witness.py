@@ -31,7 +31,7 @@ class Witness:
             "schema": self.table.dataset("orders").schema,
             "sources": [each.sources() for each in (self.events, self.orders)],
             "limits": [each.retention() for each in (self.events, self.orders)],
-            "consumer": ".consumer/new" in sizes,
+            "consumer": ".consumer/new" in sizes and len(self.table.column(".consumer/new").read()) > 0,
             "cursors": ".consumer/old" in sizes and self.has_moves(self.table.column(".consumer/old")),
         }
         return facts | {name: getattr(self, name).bounds() for name in ("events", "values", "orders")}
