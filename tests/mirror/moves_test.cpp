@@ -138,12 +138,46 @@ TEST_F(Moves, NothingMovesWhileAnotherMirrorIsAway) {
 TEST_F(Moves, TwoToolsNeverReplaceTwoMirrorsAtOnce) {
   begin();
   Host &one = filled_listener(1), &other = filled_listener(2);
-  world_.disk_time = 30ms;
+  // The second asks while the first's move is in the log, and on only one disk.
+  for (const Number number : {0, 1}) host(number).process->stall_disk(100ms);
+  promote_for(other, 50ms);
   promote_until({&one, &other}, [&] {
     EXPECT_TRUE(stripe_->has_two_that_are_not_lost());
     return one.whole() && other.whole();
   });
   expect_recovery();
+}
+
+TEST_F(Moves, TheOldMirrorStaysUntilAnotherKnowsOfItsMove) {
+  begin();
+  Host& heir = filled_listener(1);
+  const auto has_move = [&](Number number) {
+    const mirror::Tail& tail = host(number).mirror->replica().tail();
+    for (Index index = tail.base().index + 1; index <= tail.last().index; ++index) {
+      if (tail.at(index).kind == Entry::kMove) return true;
+    }
+    return false;
+  };
+  for (Number number = 0; number < kMirrors; ++number) host(number).process->stall_disk(1h);
+  promote_until({&heir}, [&] { return has_move(1); });
+  // The old mirror is elected and commits its own move, and the others can write nothing more down.
+  host(1).process->stall_disk(0s);
+  stripe_->kill(2);
+  stripe_->kill(0);
+  stripe_->start(2);
+  stripe_->start(0);
+  const auto stall_if_it_has_the_move = [&](Number number) {
+    const mirror::Replica& replica = host(number).mirror->replica();
+    if (has_move(number) && replica.stored() == replica.tail().last()) host(number).process->stall_disk(1h);
+  };
+  for (const Time end = world_.now() + 2s; world_.now() < end; world_.run_for(10us))
+    std::ranges::for_each(mirror::others(1), stall_if_it_has_the_move);
+  ASSERT_EQ(host(0).report().starts[1].moves + host(2).report().starts[1].moves, 0);
+  EXPECT_NE(host(1).report().standing, Standing::stopped);
+  stripe_->kill(2);
+  stripe_->kill(0);
+  expect_recovery();
+  EXPECT_TRUE(heir.whole());
 }
 
 TEST_F(Moves, ANewMirrorCountsAsLostUntilItHasCaughtUp) {

@@ -4,7 +4,9 @@
 //                 earlier move is still to be applied. If it is the one to be replaced, it hands over
 //                 instead.
 //   2. Shut out.  A mirror that comes to apply the entry writes down a start of that number at the new place.
-//                 The old mirror is not heard after that. It stops, and never applies the entry.
+//                 The old mirror is not heard after that. It never applies the entry itself, and it stops
+//                 only once another has that start on its disk, since until then the others may need it for a
+//                 restart.
 //   3. Start.     The listener hears of that start, and follows startup.hpp as a mirror whose disk is old.
 //
 // So Raft's membership never changes, and a move is the stripe's one old disk, from the decision until the
@@ -69,22 +71,15 @@ bool Mirror::apply_next() {
   const Index next = replica_.applied() + 1;
   const Tail& tail = replica_.tail();
   if (next <= std::min(applicable(), tail.last().index) && tail.at(next).kind == Entry::kMove) {
-    const std::shared_ptr<const Bytes> payload = tail.at(next).payload;
-    word::Reader reader(*payload);
+    word::Reader reader(*tail.at(next).payload);
     const auto move = reader.take<Move>();
-    carry_out(move, word::printable(reader.rest()));
+    const auto mirror = static_cast<Number>(move.mirror);
+    if (mirror == self_ && incarnations_.replaced_by(move.start)) return false;  // rule: awaiting the others
+    if (mirror != self_ && note_start(mirror, move.start)) save([this] { send_report(); });
+    if (incarnations_.starts()[mirror].place == move.start.place)
+      readdress(mirror, word::printable(reader.rest()));
   }
-  return raft_ && replica_.apply_next(applicable());
-}
-
-void Mirror::carry_out(const Move& move, const std::string& address) {
-  const auto mirror = static_cast<Number>(move.mirror);
-  if (mirror == self_) {
-    if (incarnations_.replaced_by(move.start)) retire_as_replaced();
-    return;
-  }
-  if (note_start(mirror, move.start)) save([this] { send_report(); });
-  if (incarnations_.starts()[mirror].place == move.start.place) readdress(mirror, address);
+  return replica_.apply_next(applicable());
 }
 
 void Mirror::work_as_listener() {
