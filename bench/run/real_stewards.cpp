@@ -113,10 +113,10 @@ void RealStewards::start(std::uint32_t number) {
     options.region = url_;
     options.secret = word::read_secret({});
     options.stripe = stripe;
-    options.beside = word::parse_url(url_)[stripe][number % mirrors_];
+    options.beside = {word::parse_url(url_)[stripe][number % mirrors_]};
     StewardService service(options);
     std::thread([this, number] { count_rows(number); }).detach();
-    for (;; sem_wait(&leads_[number].changed)) service.set_lead(leads_[number].term);
+    for (;; sem_wait(&leads_[number].changed)) service.set_lead(stripe, leads_[number].term);
   });
 }
 

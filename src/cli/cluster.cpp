@@ -131,7 +131,7 @@ class Processes {
   bool failed_ = false;
 };
 
-void keep_until_stopped(StewardProcesses& stewards) {
+void keep_until_stopped(StewardProcess& stewards) {
   while (await_signal({SIGTERM}, 1h) == 0) continue;
   stewards.stop();
 }
@@ -144,7 +144,7 @@ std::pair<pid_t, std::string> start_server(Processes& servers, std::uint32_t str
   const detail::Descriptor reading(ends[0]);
   detail::Descriptor writing(ends[1]);
   const pid_t process = servers.start([&] {
-    StewardProcesses stewards(detail::word::read_secret({}), complain);
+    StewardProcess stewards(detail::word::read_secret({}), complain);
     const auto server = make(stewards);
     dprintf(writing.get(), "%s", server.url().c_str());
     keep_until_stopped(stewards);
@@ -159,7 +159,7 @@ std::pair<pid_t, std::string> start_server(Processes& servers, std::uint32_t str
 std::string start_lone_servers(Processes& servers, const ClusterArguments& arguments, std::uint32_t stripes) {
   std::string addresses;
   for (std::uint32_t stripe = 0; stripe < stripes; ++stripe) {
-    const auto [process, url] = start_server(servers, stripe, [&](StewardProcesses& /*none*/) {
+    const auto [process, url] = start_server(servers, stripe, [&](StewardProcess& /*none*/) {
       detail::word::ServerOptions options{.region = arguments.region,
                                           .memory = arguments.memory,
                                           .stripe = stripe,
@@ -200,10 +200,10 @@ void start_mirrors(Processes& servers, const ClusterArguments& arguments, const 
     add_table_readers(options);
     for (std::uint32_t stripe = 0; stripe < label.spec.stripes; ++stripe) {
       const pid_t process =
-          start_server(servers, stripe, [&](StewardProcesses& stewards) {
-            stewards.start(url, stripe, number);
+          start_server(servers, stripe, [&](StewardProcess& stewards) {
+            stewards.start(url, label.spec.stripes, stripe, number);
             return mirror::MirrorServers(options, {url, number, stripe, /*passing_ports=*/true},
-                                         std::bind_front(&StewardProcesses::set_lead, &stewards));
+                                         std::bind_front(&StewardProcess::set_lead, &stewards));
           }).first;
       fmt::print("server {} is process {}, at {} (mirror {})\n", stripe, process,
                  detail::word::parse_url(url)[stripe][number], number);
@@ -297,8 +297,8 @@ int run_cluster(const ClusterArguments& arguments) {
   Processes lone_stewards;  // No lone server knows where the others are.
   if (!ports) {
     lone_stewards.start([&] {
-      StewardProcesses stewards(detail::word::read_secret({}), complain);
-      stewards.start(url, std::nullopt, std::nullopt);
+      StewardProcess stewards(detail::word::read_secret({}), complain);
+      stewards.start(url, label.spec.stripes, std::nullopt, std::nullopt);
       keep_until_stopped(stewards);
     });
   }

@@ -33,7 +33,7 @@ struct ServeArguments {
   std::string cluster;
   std::optional<std::string> metrics;
   bool listen_given = false;
-  // Start no steward, which saves a process for each stripe. It is off because a sender must then commit the
+  // Start no steward, which saves a process. It is off because a sender must then commit the
   // others' rows, two round trips further away. Turn it on to compare. See journal/steward-processes.md.
   bool no_steward = false;
 };
@@ -105,14 +105,14 @@ int serve(ServeArguments& arguments) {
                                   : std::filesystem::absolute(options.region).lexically_normal().string();
     options.times = monitor.emplace(*arguments.metrics, label, arguments.mirror.has_value(), tell).times();
   }
-  StewardProcesses stewards(options.known_secret, tell);
-  if (!arguments.no_steward) options.steward_door = std::bind_front(&StewardProcesses::door, &stewards);
+  StewardProcess stewards(options.known_secret, tell);
+  if (!arguments.no_steward) options.steward_door = stewards.door();
   const auto run = [&](auto&& servers) {
     // A lone server of one stripe among several does not know where the others are.
     const bool knows_region =
         arguments.mirror || !arguments.stripe || word::count_stripes(options.region) == 1;
     if (knows_region && !arguments.no_steward)
-      stewards.start(servers.url(), arguments.stripe, arguments.mirror);
+      stewards.start(servers.url(), word::count_stripes(options.region), arguments.stripe, arguments.mirror);
     if (monitor)
       monitor->start(knows_region ? std::optional(servers.url()) : std::nullopt, options.known_secret);
     announce(options, servers.url(), arguments.mirror.has_value(), monitor ? monitor->url() : "");

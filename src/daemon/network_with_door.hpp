@@ -1,6 +1,8 @@
 // The network of a steward, whose links to the server beside it go through that server's door.
 #pragma once
 
+#include <algorithm>
+
 #include "platform/network.hpp"
 #include "platform/passed_socket.hpp"
 
@@ -8,11 +10,12 @@ namespace fablock::detail {
 
 class NetworkWithDoor final : public Network {
  public:
-  // `server` is HOST:PORT. With no door, this is the system's network.
-  NetworkWithDoor(std::string server, std::optional<int> door) : server_(std::move(server)), way_(door) {}
+  // The server has those addresses, each HOST:PORT. With no door, this is the system's network.
+  NetworkWithDoor(std::vector<std::string> addresses, std::optional<int> door)
+      : addresses_(std::move(addresses)), way_(door) {}
 
   Network* private_way(const std::string& address) override {
-    return way_.door && address == server_ ? &way_ : nullptr;
+    return way_.door && std::ranges::count(addresses_, address) != 0 ? &way_ : nullptr;
   }
   std::unique_ptr<Socket> connect(const HostAndPort& address, std::size_t choice, Signal& ready) override {
     return system_network().connect(address, choice, ready);
@@ -30,7 +33,7 @@ class NetworkWithDoor final : public Network {
     const std::optional<int> door;
   };
 
-  const std::string server_;
+  const std::vector<std::string> addresses_;
   Way way_;
 };
 

@@ -56,7 +56,7 @@ class TaskLoop {
  public:
   enum Kind : std::uint8_t { ordinary, urgent };
 
-  // The process has at most one loop of each kind. Its thread lasts as long as some Task does.
+  // The process has at most one common loop of each kind. Its thread lasts as long as some Task does.
   static std::unique_ptr<Activity> start(Kind kind, std::function<void()> body);
 
   explicit TaskLoop(Kind kind);

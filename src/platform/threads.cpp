@@ -68,6 +68,12 @@ std::thread start_system_thread(std::string_view name, std::function<void()> bod
   fail(Errc::system, "cannot start thread ", name, ": ", error.what());
 }
 
+unsigned usable_cores() {
+  cpu_set_t cores;
+  return sched_getaffinity(getpid(), sizeof cores, &cores) == 0 ? CPU_COUNT(&cores)
+                                                                : std::thread::hardware_concurrency();
+}
+
 void unpin_this_thread() {
   cpu_set_t cores;
   if (!calls_are_filtered() && sched_getaffinity(getpid(), sizeof cores, &cores) == 0)

@@ -10,6 +10,8 @@ namespace fablock::detail {
 // A thread that leaves signals to the program's own. Prefer Platform::start_thread(), unless it may have to
 // be detached.
 std::thread start_system_thread(std::string_view name, std::function<void()> body);
+// How many this process may run on.
+unsigned usable_cores();
 // Lets it use all of its process's cores. A thread starts with those of its starter, which may be pinned.
 void unpin_this_thread();
 

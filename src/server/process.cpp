@@ -1,18 +1,13 @@
 #include "server/process.hpp"
 
-#include <sched.h>
-
-#include <thread>
+#include "platform/threads.hpp"
 
 namespace fablock::detail::word {
 namespace {
 
 unsigned threads_for_clients(const ServerOptions& options, std::uint32_t stripes) {
   if (options.threads != 0) return options.threads;
-  cpu_set_t usable;
-  const bool is_known = sched_getaffinity(getpid(), sizeof usable, &usable) == 0;
-  const unsigned cores = is_known ? CPU_COUNT(&usable) : std::thread::hardware_concurrency();
-  return std::clamp(cores / 2, 1U, stripes == 1 ? 8U : 16U);
+  return std::clamp(usable_cores() / 2, 1U, stripes == 1 ? 8U : 16U);
 }
 
 }  // namespace
@@ -49,6 +44,7 @@ void ServerProcess::guard_by_file() {
 
 void ServerProcess::open() {
   guard_by_file();
+  if (options_.steward_door) reception_.open_door(*options_.steward_door);
   reception_.open();
 }
 

@@ -75,10 +75,6 @@ class StripeServer::Parts {
         server::FrontEndOptions{file_->label().spec, options_.stripe, options_.max_connections, note_keeper(),
                                 options_.has_steward, static_cast<std::uint32_t>(store.home) | 1,
                                 store.describe_access, store.page_memory});
-    if (options_.steward_door) {
-      door_.emplace(loop_, options_.steward_door(options_.stripe),
-                    std::bind_front(&server::Sockets::adopt, &sockets_));
-    }
     keep_trimming_heap();
     loop_.start();
     running_ = true;
@@ -171,7 +167,6 @@ class StripeServer::Parts {
   std::optional<server::FileMarks> marks_;
   std::unique_ptr<server::Consensus> consensus_;
   std::optional<server::FrontEnd> front_end_;
-  std::optional<server::StewardDoor> door_;
   bool running_ = false;
 };
 

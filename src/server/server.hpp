@@ -57,9 +57,8 @@ struct ServerOptions {
   std::uint32_t stripe = 0;
   unsigned threads = 0;  // For the process's sockets. 0 means one for every two cores, up to 8 or 16.
   std::size_t max_connections = 8192;
-  bool has_steward = false;  // The caller runs one beside it. Senders then leave the office to that.
-  // Gives the server's end of the door of that stripe's steward, as in io/steward_door.hpp. It may be empty.
-  std::function<int(std::uint32_t stripe)> steward_door{};
+  bool has_steward = false;           // The caller runs one beside it. Senders then leave the office to that.
+  std::optional<int> steward_door{};  // The server's end, as in io/steward_door.hpp.
   // From 4 to 256 MiB, when the file is first served. With 0 the log starts short, and grows with the load.
   std::size_t log_bytes = 0;
   std::size_t cache_bytes = std::size_t{256} << 20;

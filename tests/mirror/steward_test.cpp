@@ -1,6 +1,8 @@
 // The stewards beside three mirrors.
+#include "server/mirror/status.hpp"
 #include "tests/mirror/cluster.hpp"
 #include "tests/support/stewards.hpp"
+#include "wire/url.hpp"
 
 namespace fablock::test {
 namespace {
@@ -19,9 +21,8 @@ TEST(StewardsOfMirrors, FollowTheLeadAwayFromAMachineThatStandsStill) {
   EXPECT_GT(user.await_steward(detail::Rank::beside_leader, first.id).holder.life, first.holder.life);
 }
 
-// Waits for one of the servers to have a child of that name for stripe 0.
+// Waits for one of the servers to have a child of that name.
 pid_t child_named(const std::vector<pid_t>& servers, const std::string& name, pid_t other_than = 0) {
-  using namespace std::string_literals;
   pid_t found = 0;
   const auto first_line = [](const std::filesystem::path& file) {
     std::string line;
@@ -33,8 +34,7 @@ pid_t child_named(const std::vector<pid_t>& servers, const std::string& name, pi
       found = std::atoi(entry.path().filename().c_str());
       return found > 0 && found != other_than &&
              std::ranges::count(servers, state_and_parent(entry).second) != 0 &&
-             first_line(entry.path() / "comm") == name &&
-             first_line(entry.path() / "cmdline").find("--stripe\0"s + "0") != std::string::npos;
+             first_line(entry.path() / "comm") == name;
     });
   };
   if (!eventually(look)) detail::fail(Errc::timeout, "no server has a child named ", name);
@@ -53,17 +53,23 @@ TEST(StewardsOfMirrors, ASpareTakesTheOfficeOfOneThatIsKilledAndIsItselfReplaced
     all.push_back(servers.back()->pid());
   }
   child_named(all, "fablock-spare");  // Somebody leads.
+  const std::string preferred = detail::word::parse_url(ports.url())[0][0];
+  ASSERT_TRUE(eventually([&] {
+    const auto status = detail::attempt(
+        [&] { return detail::server::mirror::Status::ask(preferred, {}, std::chrono::seconds(5)); });
+    return status && status->numbers.report.standing == detail::server::mirror::Standing::leader;
+  }));
   OfficeUser user(ports.url());
   const std::uint64_t term = user.await_steward(detail::Rank::beside_leader).id;
-  const pid_t spare = child_named(all, "fablock-spare");
-  const pid_t server = state_and_parent(detail::text("/proc/", spare)).second;
+  const pid_t server = all[0];
+  const pid_t spare = child_named({server}, "fablock-spare");
   const pid_t first = child_named({server}, "fablock-steward");
 
   kill(first, SIGKILL);
 
   EXPECT_EQ(child_named({server}, "fablock-steward", first), spare);
   user.await_steward(detail::Rank::beside_leader, term);
-  const pid_t next_spare = child_named(all, "fablock-spare");
+  const pid_t next_spare = child_named({server}, "fablock-spare");
   servers.clear();
   EXPECT_TRUE(eventually([&] { return has_exited(spare) && has_exited(next_spare); }));
 }

@@ -55,6 +55,7 @@ class StewardDoor : public testing::Test, private server::Network::Handler {
   void SetUp() override {
     sockets_.listen(*this);
     loop_.start();
+    reception_.open_door(ends_.near.get());
   }
   void TearDown() override { loop_.stop(); }
 
@@ -90,7 +91,6 @@ class StewardDoor : public testing::Test, private server::Network::Handler {
                                [](const server::tcp::socket&) { return Intent::write; }, 1};
   server::ThreadedLoop loop_;
   server::Sockets sockets_{loop_, reception_};
-  server::StewardDoor door_{loop_, ends_.near.get(), std::bind_front(&server::Sockets::adopt, &sockets_)};
   ConnectionId last_ = 0;
   int taken_ = 0;
   bool has_drained_ = false;

@@ -73,6 +73,17 @@ tcp::endpoint Reception::bind(const tcp::endpoint& address, std::optional<std::u
   fail(Errc::system, "cannot listen on ", address, ": ", error.code().message());
 }
 
+void Reception::open_door(int door) {
+  const auto take_in = [this](std::shared_ptr<const StewardDoor::Call> call, View attach) {
+    const std::optional<std::uint32_t> stripe =
+        stripe_at(attach, sizeof(Verb) + offsetof(word::Attach, stripe));
+    PortHandle port = switchboard_.find(stripe.value_or(0));
+    if (!port) port = switchboard_.find_any(Switchboard::kDesk);
+    if (port) port->post([call = std::move(call)](Sockets& sockets) { sockets.adopt(*call); });
+  };
+  steward_door_.emplace(threads_.reception(), door, take_in);
+}
+
 void Reception::open() {
   post([this] {
     for (Door& door : doors_) accept(door);

@@ -13,6 +13,7 @@
 #include <map>
 
 #include "server/io/socket_threads.hpp"
+#include "server/io/steward_door.hpp"
 #include "server/io/thread_count.hpp"
 #include "server/io/trunk.hpp"
 
@@ -34,6 +35,8 @@ class Reception {
   // Before open(). It binds the address at once, and gives it with the port that it got. `stripe` is the one
   // that has the address to itself, if any has.
   tcp::endpoint bind(const tcp::endpoint& address, std::optional<std::uint32_t> stripe = std::nullopt);
+  // Before open() too. It takes the server's end of its steward's door.
+  void open_door(int door);
   // Callers wait in the kernel's queue until then.
   void open();
 
@@ -89,6 +92,7 @@ class Reception {
   SocketThreads threads_;
   Switchboard switchboard_;
   std::list<Door> doors_;
+  std::optional<StewardDoor> steward_door_;
 
   // Only for the reception's thread.
   std::map<ConnectionId, Caller> callers_;  // Strangers and trunks.

@@ -30,7 +30,7 @@ class Sockets : public Network {
   void close(ConnectionId connection) override;
 
   // For a socket that has come through the steward's door.
-  void adopt(const Descriptor& socket);
+  void adopt(const StewardDoor::Call& call);
 
   // These are for the reception and its trunks. `messages` have been taken from the channel already.
   void take_over(const std::shared_ptr<Channel>& channel, const std::vector<Bytes>& messages);

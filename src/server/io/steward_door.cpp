@@ -14,8 +14,13 @@ constexpr std::size_t kBacklogBytes = 64 << 10;
 
 }  // namespace
 
-LocalPipe::LocalPipe(ThreadedLoop& loop, asio::io_context& context, const Descriptor& socket, Events events)
-    : loop_(loop), events_(std::move(events)), socket_(context), input_(kFirstReadBytes) {
+LocalPipe::LocalPipe(ThreadedLoop& loop, asio::io_context& context, const Descriptor& socket,
+                     View first_bytes, Events events)
+    : loop_(loop),
+      events_(std::move(events)),
+      socket_(context),
+      first_bytes_(first_bytes.begin(), first_bytes.end()),
+      input_(kFirstReadBytes) {
   assign_copy(socket_, socket.get());
 }
 
@@ -29,6 +34,7 @@ std::optional<View> LocalPipe::take_message() try {
 }
 
 void LocalPipe::read() {
+  if (!first_bytes_.empty()) return framing_.receive(std::exchange(first_bytes_, {}));
   const ssize_t size = recv(socket_.native_handle(), input_.data(), input_.size(), MSG_DONTWAIT);
   if (size == 0) throw broken(asio::error::eof);
   if (size < 0 && errno != EAGAIN) fail_broken();
@@ -84,8 +90,14 @@ void LocalPipe::close() {
   socket_.close(ignored);
 }
 
-StewardDoor::StewardDoor(ThreadedLoop& loop, int door, std::function<void(const Descriptor&)> take_in)
-    : loop_(loop), door_(loop.own_context()), take_in_(std::move(take_in)) {
+struct StewardDoor::Caller {
+  asio::posix::stream_descriptor socket;
+  Bytes bytes{}, input = Bytes(kFirstReadBytes);
+  word::Framing framing{word::Side::server, {}};
+};
+
+StewardDoor::StewardDoor(asio::io_context& context, int door, TakeIn take_in)
+    : door_(context), take_in_(std::move(take_in)) {
   assign_copy(door_, door);
   await_call();
 }
@@ -94,10 +106,29 @@ StewardDoor::StewardDoor(ThreadedLoop& loop, int door, std::function<void(const 
 void StewardDoor::await_call() {
   door_.async_wait(asio::posix::stream_descriptor::wait_read, [this](const std::error_code& cancelled) {
     if (cancelled) return;
-    const auto socket = std::make_shared<Descriptor>(take_socket(door_.native_handle()));
+    const Descriptor socket = take_socket(door_.native_handle());
     await_call();
-    if (*socket) loop_.dispatch([this, socket] { take_in_(*socket); });
+    try {
+      const auto caller = std::make_shared<Caller>(asio::posix::stream_descriptor(door_.get_executor()));
+      assign_copy(caller->socket, socket.get());
+      listen_to(caller);
+    } catch (const std::system_error&) {
+      return;
+    }
   });
+}
+
+void StewardDoor::listen_to(const std::shared_ptr<Caller>& caller) {
+  const auto then = [this, caller](const std::error_code& broken, std::size_t size) {
+    const View read = View(caller->input).first(size);
+    word::put_bytes(caller->bytes, read);
+    const auto first = attempt([&] { return caller->framing.receive(read), caller->framing.take_message(); });
+    if (broken) return;
+    if (first && !*first) return listen_to(caller);
+    take_in_(std::make_shared<const Call>(Descriptor(caller->socket.release()), std::move(caller->bytes)),
+             first ? **first : View());
+  };
+  caller->socket.async_read_some(asio::buffer(caller->input.data(), caller->input.size()), then);
 }
 
 }  // namespace fablock::detail::server

@@ -23,8 +23,10 @@ class LocalPipe final : public Pipe, public std::enable_shared_from_this<LocalPi
     std::function<void(const Error&)> broke;
   };
 
-  // It throws std::system_error if the context cannot take another socket.
-  LocalPipe(ThreadedLoop& loop, asio::io_context& context, const Descriptor& socket, Events events);
+  // `first_bytes` have been read from the socket already. It throws std::system_error if the context cannot
+  // take another socket.
+  LocalPipe(ThreadedLoop& loop, asio::io_context& context, const Descriptor& socket, View first_bytes,
+            Events events);
 
   std::optional<View> take_message() override;
   void serve_first() override {}
@@ -47,22 +49,33 @@ class LocalPipe final : public Pipe, public std::enable_shared_from_this<LocalPi
   const Events events_;
   asio::posix::stream_descriptor socket_;
   word::Framing framing_{word::Side::server, {}};
-  Bytes input_;
+  Bytes first_bytes_, input_;
   bool awaits_bytes_ = false, awaits_room_ = false;
   bool backlogged_ = false;
 };
 
+// One door serves all of a process's stripes. It is used on one context's thread.
 class StewardDoor {
  public:
-  // `take_in` is a step of the core. The door stays its caller's, who keeps its other end open too.
-  StewardDoor(ThreadedLoop& loop, int door, std::function<void(const Descriptor&)> take_in);
+  // A socket, and all that has been read from it, which is at least its first message.
+  struct Call {
+    Descriptor socket;
+    Bytes bytes{};
+  };
+  // The message is empty if it is malformed.
+  using TakeIn = std::function<void(std::shared_ptr<const Call> call, View first_message)>;
+
+  // The door stays its caller's, who keeps its other end open too.
+  StewardDoor(asio::io_context& context, int door, TakeIn take_in);
 
  private:
-  void await_call();
+  struct Caller;
 
-  ThreadedLoop& loop_;
+  void await_call();
+  void listen_to(const std::shared_ptr<Caller>& caller);
+
   asio::posix::stream_descriptor door_;
-  const std::function<void(const Descriptor&)> take_in_;
+  const TakeIn take_in_;
 };
 
 }  // namespace fablock::detail::server
