@@ -46,6 +46,7 @@ class Client {
 
   // Names that come and go.
   void create();
+  void create_fresh();
   void remove();
   void use_old_handle();
   void list();
@@ -157,6 +158,7 @@ class Client {
   ColumnId pick_column();
   std::string pick_plain();
   std::string pick_passing();
+  void remove_name(const std::string& name);
   Deadline pick_deadline();
 
   // Fails the run unless the call succeeded, was revoked or gave one of `excuses`.

@@ -25,9 +25,43 @@ void Client::create() {
   use_and_unlock(*domain, take(*domain, pick_deadline()));
 }
 
-void Client::remove() {
+// Nobody else asks for these names, so one whose creation has failed must never appear, however late.
+void Client::create_fresh() {
+  join();
   const Table table = session()->table;
-  const std::string name = pick_passing();
+  std::vector<std::string> names(1 + world_.random(3));
+  for (std::string& name : names) name = fmt::format("fresh{}", ++stage_.fresh_names);
+  const Deadline deadline = world_.random(2) == 0
+                                ? Deadline::never()
+                                : Deadline(Duration(world_.random(40'000 << world_.random(5))));
+  const Result<std::vector<Domain>> made = table.domains(names, kDomainBytes, deadline);
+  if (made.is(Errc::timeout) && process_.alive()) stage_.never_made.insert(names.begin(), names.end());
+  if (changed(made, deadline, {Errc::timeout, Errc::table_full})) {
+    for (std::size_t i = 0; i < names.size(); ++i) {
+      if ((*made)[i].name() != names[i]) stage_.checker.fail("a creation gave another's domain");
+    }
+    use_and_unlock(made->front(), take(made->front(), pick_deadline()));
+  }
+
+  const Result<std::vector<DomainInfo>> listed = table.list();
+  if (!succeeded(listed)) return;
+  for (const DomainInfo& domain : *listed) {
+    if (stage_.never_made.contains(domain.name))
+      stage_.checker.fail(fmt::format("'{}' was created, though its call had timed out", domain.name));
+  }
+  // Those of calls that ended in doubt go too, once they are old.
+  const auto is_old = [&](const std::string& name) {
+    return name.starts_with("fresh") && std::stoull(name.substr(5)) + 40 < stage_.fresh_names;
+  };
+  for (const DomainInfo& domain : *listed) {
+    if (is_old(domain.name) || std::ranges::count(names, domain.name) != 0) remove_name(domain.name);
+  }
+}
+
+void Client::remove() { remove_name(pick_passing()); }
+
+void Client::remove_name(const std::string& name) {
+  const Table table = session()->table;
   const std::optional<DomainId> known = stage_.names.removing(name);
   const Result<> result = table.remove(name, pick_deadline());
   stage_.names.removed(name, known, process_.alive() && (result || result.is(Errc::not_found)));

@@ -88,6 +88,8 @@ class Stage {
   RowBook rows{checker};
   DropBook drops{world, checker, rows};
   NameBook names{checker};
+  std::uint64_t fresh_names = 0;     // How many names create_fresh() has used.
+  std::set<std::string> never_made;  // Those of them whose creation failed, and was not in doubt.
   ReignBook reigns{world, checker};
   RegisterBook registers{checker};
   DatasetBook samples{checker};

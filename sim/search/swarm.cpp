@@ -36,7 +36,9 @@ Setting draw_base_setting(Chance& chance, const Trial& trial, std::uint32_t peer
   // A beat may have to read every seat, and must still be on time.
   setting.format.dead_after = std::max(one_of(chance, {2ms, 2ms, 8ms, 50ms}), std::min(peers / 2, 50U) * 1ms);
   setting.format.profile = one_of(chance, {Profile::serial, Profile::serial, Profile::overlapped});
-  if (chance.one_in(trial.scenario == "network" || trial.scenario == "mailboxes" ? 1 : 3)) {
+  if (chance.one_in(trial.scenario == "network" || trial.scenario == "mailboxes" || trial.scenario == "names"
+                        ? 1
+                        : 3)) {
     setting.remote = one_of(chance, {Remote::all, Remote::all, Remote::odd, Remote::even});
     if (chance.one_in(2)) {
       setting.remote = Remote::all;
@@ -80,6 +82,7 @@ Setting draw_base_setting(Chance& chance, const Trial& trial, std::uint32_t peer
     setting.offices = chance.one_in(2);
     setting.stewards = setting.offices ? one_of(chance, {0U, 1U, 3U}) : 0;
   }
+  if (trial.scenario == "names") setting.passing_names = one_of(chance, {4U, 12U, 40U});
   if (trial.scenario == "raw") setting.registers = one_of(chance, {1U, 2U, 3U, 5U});
   if (trial.scenario == "all") {
     setting.columns = one_of(chance, {0U, 1U, 2U, 4U});
@@ -182,6 +185,12 @@ Script draw_acts(Chance& chance, const Setting& setting, unsigned threads, const
     for (const Act act :
          {&Client::lead, &Client::lead_helpers, &Client::lock_several, &Client::append_several})
       acts.insert(acts.end(), one_of<std::size_t>(chance, {0, 1, 2}), act);
+    return acts;
+  }
+  if (mix == "names") {
+    Script acts(8, &Client::create_fresh);
+    for (const Act act : {&Client::create, &Client::remove, &Client::use_old_handle})
+      acts.insert(acts.end(), one_of<std::size_t>(chance, {0, 1, 8}), act);
     return acts;
   }
   if (mix == "capacity") {

@@ -7,6 +7,14 @@
 
 namespace fablock::detail {
 
+void Change::request(std::span<const Address> addresses) {
+  for (const Address address : addresses) {
+    KnownLine& known = lines_->at[address];
+    if (!known.stored && !std::exchange(known.requested, true)) request_line(fabric_, address);
+  }
+  fabric_.fence();
+}
+
 void Change::prefetch(std::span<const Address> addresses) {
   // A back end may keep only so many lines that have been requested and not yet loaded.
   constexpr std::size_t kLinesPerBatch = 16'384;
@@ -17,8 +25,7 @@ void Change::prefetch(std::span<const Address> addresses) {
   missing.erase(std::unique(missing.begin(), missing.end()), missing.end());
   for (std::span<const Address> rest = missing; !rest.empty();) {
     const auto batch = rest.first(std::min(rest.size(), kLinesPerBatch));
-    for (const Address address : batch) request_line(fabric_, address);
-    fabric_.fence();
+    request(batch);
     for (const Address address : batch) lines_->at[address].stored = load_line(fabric_, address);
     rest = rest.subspan(batch.size());
   }
@@ -68,6 +75,10 @@ Change::Words Change::unseal(Address address) {
   std::copy_n(sealed.begin(), words.size(), words.begin());
   if (sealed != seal(address, words)) fail_damaged_line(address);
   return words;
+}
+
+bool Change::edits_other_stripes() const {
+  return std::ranges::any_of(edited_, [&](Address address) { return address >= layout_.stripe_bytes(); });
 }
 
 void Change::write_to_other_stripes() {

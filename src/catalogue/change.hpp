@@ -23,7 +23,9 @@ class Change {
 
   // Reads lines together, for later calls to use.
   void prefetch(std::span<const Address> addresses);
-  // The same for every line of the entries up to that index.
+  // Starts their reads, which then travel with whatever the thread next waits for.
+  void request(std::span<const Address> addresses);
+  // prefetch() for every line of the entries up to that index.
   void prefetch_entries(DomainIndex highest);
   // The line as this change leaves it.
   const Line& line(Address address);
@@ -46,6 +48,7 @@ class Change {
     put(address, value);
   }
 
+  bool edits_other_stripes() const;
   // Writes the edited lines that are not on stripe 0, and waits until the thread may go on there.
   void write_to_other_stripes();
   // Starts the write of one edited line, before the rest.
@@ -63,6 +66,7 @@ class Change {
   struct KnownLine {
     std::optional<Line> stored;
     std::optional<Line> edited;
+    bool requested = false;
   };
   // A creation looks lines up dozens of times, so they lie close together.
   struct KnownLines {

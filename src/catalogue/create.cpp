@@ -1,4 +1,5 @@
 #include "catalogue/column_lines.hpp"
+#include "catalogue/desk_round.hpp"
 #include "catalogue/erase.hpp"
 #include "catalogue/foreign_jumps.hpp"
 #include "catalogue/gathering_fabric.hpp"
@@ -59,37 +60,52 @@ std::optional<Error> place(const Member& member, Plan& plan, DomainEntry& entry,
                                      entry.extent.size, " bytes"));
 }
 
+std::vector<std::string_view> names_of(std::span<Creation* const> creations) {
+  std::vector<std::string_view> names;
+  for (const Creation* creation : creations) names.push_back(creation->entry.name);
+  return names;
+}
+
 class Creator {
  public:
-  Creator(LockTable& locks, Hold& catalogue, std::span<Creation* const> creations, Time deadline)
+  Creator(LockTable& locks, Hold& catalogue, DeskRound& desk, std::span<Creation* const> own, Time deadline)
       : locks_(locks),
         member_(locks.member()),
         layout_(member_.layout),
         catalogue_(catalogue),
+        desk_(desk),
         highest_(tail_of(catalogue.grant().cargo)),
-        creations_(creations),
+        own_(own),
         deadline_(deadline) {}
 
   void run() {
-    std::vector<std::string_view> names;
-    for (const Creation* creation : creations_) names.push_back(creation->entry.name);
-    Plan plan = plan_with_renewed_indices(names);
+    Plan plan = plan_with_renewed_indices(names_of(own_));
     if (!added_.empty()) carry_out(plan);
     for (std::size_t i = 0; i < creations_.size(); ++i) *creations_[i] = std::move(answers_[i]);
   }
 
  private:
-  // Once the other stripes have their lines, the rest needs stripe 0 alone.
+  // Once the other stripes have their lines, the rest needs stripe 0 alone. Nobody looks at those lines yet,
+  // so the root says that a change is under way only for that rest, which takes no round trip. But a few of
+  // the links of free space lie in other stripes.
   void carry_out(Plan& plan) {
     const DomainIndex highest = std::max(highest_, std::ranges::max(added_, {}, &DomainEntry::index).index);
     reserve_lines(highest);
     Result<> prepared;
-    while_changing(member_.fabric, layout_, plan.root, [&] {
-      // The timekeeper looks again for as long as the root says that a change is under way.
-      if (!limited_.empty()) write_word(member_.fabric, kRetentionBell, member_.platform.random() | 1);
+    const auto prepare_stripes = [&] {
       prepared =
           prepare_or_leave_unsettled(member_, plan.root, stripes_to_write(), [&] { prepare(plan, highest); });
+    };
+    // See erase_annexes().
+    if (!limited_.empty() && plan.change.line(kRetentionBell) == Line{}) ring_timekeeper();
+    const bool edits_other_stripes = plan.change.edits_other_stripes();  // [lists-under-the-root]
+    if (!edits_other_stripes) prepare_stripes();
+    prepared.value();
+    while_changing(member_.fabric, layout_, plan.root, [&] {
+      if (edits_other_stripes) prepare_stripes();
       if (!prepared) return;
+      // The timekeeper looks at new indices unasked, and again for as long as a change is under way.
+      if (!limited_.empty() && limited_.begin()->first <= highest_) ring_timekeeper();  // [old-index-rings]
       open_new_indices(plan.change, highest);
       for (std::size_t i = 0; i < creations_.size(); ++i) creations_[i]->begun = answers_[i].begun = true;
       write(plan.change);
@@ -97,9 +113,18 @@ class Creator {
     prepared.value();
   }
 
+  void ring_timekeeper() { write_word(member_.fabric, kRetentionBell, member_.platform.random() | 1); }
+
+  // Each stripe keeps its own writes in order, so all of them travel together.
   void prepare(Plan& plan, DomainIndex highest) {
+    const Stripes stripes = stripes_to_write();
+    if (const Stripes others = stripes & ~only_stripe(0))
+      member_.fabric.catch_up(std::countr_zero(others) * layout_.stripe_bytes());
     erase_annexes(plan);
+    member_.fabric.fence();
+    member_.fabric.follow(0);
     post_locks_and_columns(highest, plan.root.epoch_floor);
+    member_.fabric.follow(stripes);  // [stripes-before-entries]
     plan.change.write_to_other_stripes();
   }
 
@@ -115,6 +140,7 @@ class Creator {
   Plan plan_with_renewed_indices(std::span<const std::string_view> names) {
     for (;;) {
       Plan plan = make_plan(member_, catalogue_, names, kEveryStripe, [&](Plan& attempt) { fill(attempt); });
+      if (desk_.drop_withdrawn()) continue;
       hear_from_stripes();
       const std::size_t known = busy_.size();
       std::vector<DomainEntry> reused;
@@ -147,6 +173,7 @@ class Creator {
     answers_.clear();
     limited_.clear();
     heard_ = 0;
+    gather(plan);
     std::unordered_map<std::string_view, DomainEntry> made;
     for (const Creation* creation : creations_) {
       Creation& answer = answers_.emplace_back(*creation);
@@ -159,29 +186,51 @@ class Creator {
         answer.entry = *known ? **known : made.at(creation->entry.name);
       } else if (answer.refusal = add(plan, answer.entry); !answer.refusal) {
         made.emplace(creation->entry.name, answer.entry);
-        answer.got_limits = answer.post_limits && annex_of(answer.entry).size != 0;
-        if (answer.got_limits) limited_.emplace(answer.entry.index, answer.post_limits);
+        answer.got_limits = answer.limits && annex_of(answer.entry).size != 0;
+        if (answer.got_limits) limited_.emplace(answer.entry.index, *answer.limits);
       }
     }
   }
 
-  // One round trip reads what placing the domains usually needs, and so also hears from their stripes.
+  // The desk's marks, the first step of the chains and what placing the domains needs share a round trip.
+  void gather(Plan& plan) {
+    desk_.load_requests();
+    creations_.assign(own_.begin(), own_.end());
+    std::ranges::copy(desk_.creations(), std::back_inserter(creations_));
+    if (member_.pool.costs().network) {
+      for (const std::uint32_t stripe : next_stripes(plan)) {
+        plan.change.request(ExtentAllocator(plan.change, stripe).lines_of_gaps());
+        locks_.office_spaces().request(member_.fabric, stripe);
+      }
+    }
+    desk_.take();
+    Chain::prefetch(plan.change, names_of(creations_));
+  }
+
+  // Those that the creations will use, if each has room.
+  std::vector<std::uint32_t> next_stripes(const Plan& plan) const {
+    std::vector<std::uint32_t> stripes(std::min<std::size_t>(creations_.size(), layout_.geometry().stripes));
+    for (std::uint32_t i = 0; i < stripes.size(); ++i)
+      stripes[i] = (plan.root.creations + 1 + i) % layout_.geometry().stripes;
+    return stripes;
+  }
+
+  // It waits for what gather() has asked of the stripes, and so also hears from them.
   void look_ahead(Plan& plan) {
-    const std::uint32_t stripes = layout_.geometry().stripes;
-    const std::size_t left = creations_.size() + 1 - answers_.size();
+    const std::vector<std::uint32_t> stripes = next_stripes(plan);
     std::vector<Address> lines;
     bool follows_lists = false;
-    for (std::uint32_t turn = 1; turn <= std::min<std::size_t>(left, stripes); ++turn) {
-      const std::uint32_t stripe = (plan.root.creations + turn) % stripes;
+    for (const std::uint32_t stripe : stripes) {
       ExtentAllocator allocator(plan.change, stripe);
       std::ranges::copy(allocator.lines_of_gaps(), std::back_inserter(lines));
       follows_lists |= allocator.has_freed_index();
       heard_ |= only_stripe(stripe);
     }
-    if (follows_lists) prefetch_free_lists(member_, plan, left);
+    if (follows_lists) prefetch_free_lists(member_, plan, creations_.size() + 1 - answers_.size());
     std::optional<UnlessSilent> briefly;
     if (heard_ != only_stripe(0)) briefly.emplace(member_.platform, member_.fabric);
     plan.change.prefetch(lines);
+    for (const std::uint32_t stripe : stripes) locks_.office_spaces().load(member_.fabric, stripe);
   }
 
   OfficeSpace space_of(const DomainEntry& entry) const {
@@ -196,10 +245,8 @@ class Creator {
 
   std::optional<Error> add(Plan& plan, DomainEntry& entry) {
     if (heard_ == 0 && member_.pool.costs().network) look_ahead(plan);
-    if (entry.extent.size == 0) {
-      if (default_bytes_ == 0) default_bytes_ = default_domain_bytes(member_.fabric, layout_);
-      entry.extent.size = default_bytes_;
-    }
+    if (entry.extent.size == 0)
+      entry.extent.size = default_domain_bytes(layout_, plan.change.line(kShareLine));
     std::optional<Error> refusal = place(member_, plan, entry, busy_);
     if (refusal && !busy_.empty()) refusal = place(member_, plan, entry, {});
     if (refusal) return refusal;
@@ -293,11 +340,12 @@ class Creator {
                                         {.epoch = floor, .cargo = cargoes[index - highest_ - 1]});
     }
     writes.fence();
+    member_.fabric.follow(0);
     for (const DomainEntry& entry : added_) {
       member_.fabric.catch_up(layout_.domain(entry.index).record());
       const auto limits = limited_.find(entry.index);
       post_empty_column(writes, layout_, entry, limits != limited_.end());
-      if (limits != limited_.end()) limits->second(member_, writes, entry);
+      if (limits != limited_.end()) post_new_limits(member_, writes, entry, limits->second);
     }
     writes.fence();
   }
@@ -342,21 +390,33 @@ class Creator {
   Member& member_;
   const Layout& layout_;
   Hold& catalogue_;
+  DeskRound& desk_;
   const DomainIndex highest_;
-  std::span<Creation* const> creations_;
+  const std::span<Creation* const> own_;
   const Time deadline_;
-  std::uint64_t default_bytes_ = 0;
+  std::vector<Creation*> creations_;  // Its own, and then those from the desk.
   std::vector<Creation> answers_;
   std::vector<DomainEntry> added_;
-  std::unordered_map<DomainIndex, PostLimits> limited_;  // Those of them that get limits.
-  Stripes heard_ = 0;                                    // Those that have answered this plan.
-  std::vector<DomainIndex> busy_;                        // Free indices whose locks could not be had.
+  std::map<DomainIndex, NewLimits> limited_;  // Those of them that get limits.
+  Stripes heard_ = 0;                         // Those that have answered this plan.
+  std::vector<DomainIndex> busy_;             // Free indices whose locks could not be had.
 };
 
 }  // namespace
 
-void create_domains(LockTable& locks, Hold& catalogue, std::span<Creation* const> creations, Time deadline) {
-  Creator(locks, catalogue, creations, deadline).run();
+void create_domains(LockTable& locks, Hold& catalogue, Desk& desk, std::span<Creation* const> creations,
+                    Time deadline) {
+  DeskRound round(locks.member(), desk, CatalogueWriter::kMostAtOnce);
+  try {
+    Creator(locks, catalogue, round, creations, deadline).run();
+  } catch (const Error&) {
+    round.answer(/*done=*/false);
+    throw;
+  } catch (const StripeNotReady&) {
+    round.answer(/*done=*/false);
+    throw;
+  }
+  round.answer(/*done=*/true);
 }
 
 }  // namespace fablock::detail

@@ -73,6 +73,7 @@ void delete_domains(LockTable& locks, Hold& catalogue, std::span<Deletion* const
     stripes |= only_stripe(member.layout.stripe_of(deletion->entry.index));
   }
   Plan plan = make_plan(member, catalogue, names, stripes, [&](Plan& attempt) {
+    Chain::prefetch(attempt.change, names);
     prefetch_free_lists(member, attempt, deletions.size());
     for (Deletion* deletion : deletions) plan_deletion(attempt, *deletion);
   });

@@ -9,14 +9,23 @@
 
 namespace fablock::detail {
 
-// Starts the writes that give a new column its limits, in an annex that holds zeros. Nobody can open it yet.
-using PostLimits = std::function<void(Member& member, Fabric& writes, const DomainEntry& entry)>;
+class Desk;
+
+// The limits of retention that a column has from its creation. 0 stands for none.
+struct NewLimits {
+  std::uint64_t bytes = 0;
+  std::uint64_t age_in_micros = 0;
+};
+
+// In retention/. Starts the writes that give a new column its limits, in an annex that holds zeros. Nobody
+// can open it yet.
+void post_new_limits(Member& member, Fabric& writes, const DomainEntry& entry, const NewLimits& limits);
 
 struct Creation {
   DomainEntry entry;   // Its name, and its size or 0 for the default. Afterwards, the domain of that name.
   bool begun = false;  // If the creation then fails, it may or may not have happened.
   std::optional<Error> refusal{};
-  PostLimits post_limits{};
+  std::optional<NewLimits> limits{};
   bool got_limits = false;  // This creation has made the domain, which has an annex, with those limits.
 };
 
@@ -34,7 +43,9 @@ struct Deletion {
 
 // Recovers the catalogue, if a change was cut short.
 void make_catalogue_whole(Member& member, const Hold& catalogue);
-void create_domains(LockTable& locks, Hold& catalogue, std::span<Creation* const> creations, Time deadline);
+// It also makes those that other peers have asked for at the desk.
+void create_domains(LockTable& locks, Hold& catalogue, Desk& desk, std::span<Creation* const> creations,
+                    Time deadline);
 void delete_domains(LockTable& locks, Hold& catalogue, std::span<Deletion* const> deletions);
 
 }  // namespace fablock::detail

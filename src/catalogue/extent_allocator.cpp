@@ -45,6 +45,12 @@ void ExtentAllocator::set(Node node, Node Links::*field, Node value) {
   if (node != 0) change_.edit<Links>(line_of(node), [&](Links& links) { links.*field = value; });
 }
 
+// The offices never leave, so nothing follows their link back. It lies in the stripe itself, and most
+// creations would have to write it.
+void ExtentAllocator::set_before(Node node, Node before) {
+  if (node != kOffices) set(node, &Links::before, before);
+}
+
 ExtentAllocator::Node ExtentAllocator::first_in_class(std::size_t size_class) {
   return change_.get<ClassLine>(class_line(size_class))[size_class % kClassesPerLine];
 }
@@ -140,7 +146,7 @@ void ExtentAllocator::insert(Node node, Node host, Address address, std::uint64_
   change_.put(line_of(node),
               Links{.before = host, .after = old.after, .gap_address = address + pages * Layout::kPageBytes});
   set(host, &Links::after, node);
-  set(old.after, &Links::before, node);
+  set_before(old.after, node);
   resize_gap(node, old.gap_pages - skipped - pages);
 }
 
@@ -161,7 +167,7 @@ void ExtentAllocator::remove(const DomainEntry& entry) {
   require(old.before != 0, "has no place for a domain's extent");
   resize_gap(entry.index, 0);
   set(old.before, &Links::after, old.after);
-  set(old.after, &Links::before, old.before);
+  set_before(old.after, old.before);
   resize_gap(old.before, links(old.before).gap_pages + pages_for(entry.extent.size) + old.gap_pages);
 }
 
@@ -232,7 +238,8 @@ void ExtentAllocator::audit(std::span<const DomainEntry> domains) {
     const Links own = links(entry.index);
     require(entry.extent.address == at, text("has lost or shared the pages before '", entry.name, "'"));
     at += pages_for(entry.extent.size) * Layout::kPageBytes;
-    require(own.gap_address == at && own.before == (rank == 0 ? 0 : extents[rank - 1].index) &&
+    require(own.gap_address == at &&
+                (entry.index == kOffices || own.before == (rank == 0 ? 0 : extents[rank - 1].index)) &&
                 own.after == (rank + 1 == extents.size() ? 0 : extents[rank + 1].index),
             "has its extents out of order");
     at += own.gap_pages * Layout::kPageBytes;

@@ -79,6 +79,7 @@ class ExtentAllocator {
   Address line_of(Node node) const;
   Links links(Node node) { return change_.get<Links>(line_of(node)); }
   void set(Node node, Node Links::*field, Node value);
+  void set_before(Node node, Node before);
   Node first_in_class(std::size_t size_class);
   void set_first_in_class(std::size_t size_class, Node node);
 

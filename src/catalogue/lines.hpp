@@ -17,8 +17,8 @@ static_assert(kMaxDomains <= low_bits(kIndexBits));
 constexpr Address kRootLine = Layout::catalogue(31);
 // The default size of a domain, once every stripe has set space aside for offers.
 constexpr Address kShareLine = Layout::catalogue(32);
-// It changes whenever a policy of retention is set, and the timekeeper then looks at every column again. It
-// is zero until the first.
+// It changes whenever an index that is not new gets a policy of retention, and the timekeeper then looks at
+// every column again. It is zero until the first policy.
 constexpr Address kRetentionBell = Layout::catalogue(48);
 // Where the space for offers starts. The line after it has its neighbours. They lie in the stripe itself.
 inline Address offers_line(const Layout& layout, std::uint32_t stripe) {

@@ -19,12 +19,20 @@ constexpr std::uint64_t kLargestShareOfGap = 4;
 // A count of pages, alone in its line. 0 means that it has not been set.
 CheckedWord pages_in(const Layout& layout, Address line) { return {line, 0, kPageBits, layout.salt()}; }
 
-std::uint64_t load_pages(Fabric& fabric, const Layout& layout, Address address) {
-  const Line line = load_line(fabric, address);
-  fabric.secure(address);
+std::uint64_t decode_pages(const Layout& layout, Address address, const Line& line) {
   const auto pages = pages_in(layout, address).get(line);
   if (!pages) fail_damaged_line(address);
   return *pages;
+}
+
+std::uint64_t load_pages(Fabric& fabric, const Layout& layout, Address address) {
+  const Line line = load_line(fabric, address);
+  fabric.secure(address);
+  return decode_pages(layout, address, line);
+}
+
+std::uint64_t bytes_of_share(const Layout& layout, std::uint64_t pages) {
+  return pages == 0 ? layout.default_extent_bytes() : pages * Layout::kPageBytes;
 }
 
 std::uint64_t read_pages(Fabric& fabric, const Layout& layout, Address address) {
@@ -109,8 +117,11 @@ std::vector<Extent> offer_spaces(Fabric& fabric, const Layout& layout) {
 }
 
 std::uint64_t default_domain_bytes(Fabric& fabric, const Layout& layout) {
-  const std::uint64_t pages = read_pages(fabric, layout, kShareLine);
-  return pages == 0 ? layout.default_extent_bytes() : pages * Layout::kPageBytes;
+  return bytes_of_share(layout, read_pages(fabric, layout, kShareLine));
+}
+
+std::uint64_t default_domain_bytes(const Layout& layout, const Line& share) {
+  return bytes_of_share(layout, decode_pages(layout, kShareLine, share));
 }
 
 void write_default_domain_pages(Fabric& fabric, const Layout& layout, std::uint64_t pages) {

@@ -27,6 +27,8 @@ std::uint64_t gap_needed_for_offers(const Layout& layout);
 
 // The size of a domain that asks for none: an equal share of what the offers leave.
 std::uint64_t default_domain_bytes(Fabric& fabric, const Layout& layout);
+// The same, from the line that says it.
+std::uint64_t default_domain_bytes(const Layout& layout, const Line& share);
 
 // The rest is for the catalogue's owner.
 

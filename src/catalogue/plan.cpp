@@ -39,11 +39,10 @@ Plan::Plan(const Member& member, DomainIndex highest, std::span<const std::strin
   if (member.pool.costs().network) {
     for (std::uint32_t stripe = 0; stripe < member.layout.geometry().stripes; ++stripe)
       std::ranges::copy(ExtentAllocator(change, stripe).lines(), std::back_inserter(lines));
-    lines.push_back(kRetentionBell);
+    lines.insert(lines.end(), {kRetentionBell, kShareLine});
   }
   change.prefetch(lines);
   root = decode_root(member.layout, change.line(kRootLine));
-  Chain::prefetch(change, names);
 }
 
 void prefetch_free_lists(const Member& member, Plan& plan, std::size_t names) {

@@ -9,6 +9,7 @@
 namespace fablock::detail {
 
 struct Plan {
+  // It reads the root and the buckets of those names, but not their chains.
   Plan(const Member& member, DomainIndex highest, std::span<const std::string_view> names);
 
   Change change;

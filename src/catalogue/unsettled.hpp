@@ -20,7 +20,7 @@ inline bool can_lose_one_stripe(const Member& member) {
 // The deadline of a lock's holder for another stripe. A server that is silent already gets no new time.
 Time end_of_a_failover(const Member& member);
 
-// For the catalogue's owner, inside while_changing(). `prepare` writes to those stripes, and commits nothing.
+// For the catalogue's owner. `prepare` writes to those stripes, and commits nothing.
 // If a server is silent for longer than a failover, this leaves them unsettled, and gives the timeout. The
 // thread's later accesses then wait for none of them.
 Result<> prepare_or_leave_unsettled(Member& member, Root& root, Stripes stripes,

@@ -41,6 +41,18 @@ struct Entered : std::vector<std::uint64_t> {};
 
 Entered& entered_by_thread(const LockTable& locks) { return locks.member().platform.locals().get<Entered>(); }
 
+class Entering {
+ public:
+  explicit Entering(const LockTable& locks) : entered_(entered_by_thread(locks)) {
+    entered_.push_back(locks.member().layout.salt());
+  }
+  Entering(const Entering&) = delete;
+  ~Entering() { entered_.pop_back(); }
+
+ private:
+  Entered& entered_;
+};
+
 void require_no_wait_for_self(const LockTable& locks, Time deadline) {
   if (std::ranges::count(entered_by_thread(locks), locks.member().layout.salt()) == 0 ||
       locks.member().platform.expired(deadline))
@@ -111,9 +123,7 @@ bool gave_up_early(Platform& platform, const Result<>& ending, Time deadline) {
 void with_catalogue(LockTable& locks, Time deadline, const std::function<void(Hold&)>& body,
                     InAnOutage outage) {
   require_no_wait_for_self(locks, deadline);
-  Entered& entered = entered_by_thread(locks);
-  entered.push_back(locks.member().layout.salt());
-  const Finally leave([&] { entered.pop_back(); });
+  const Entering entering(locks);
   constexpr std::chrono::milliseconds kBetweenTries{50};
   Platform& platform = locks.member().platform;
   const bool gives_up = outage == InAnOutage::gives_up && can_lose_one_stripe(locks.member());
@@ -128,14 +138,19 @@ void with_catalogue(LockTable& locks, Time deadline, const std::function<void(Ho
 }
 
 void CatalogueWriter::create(std::span<Creation> creations, Time deadline) {
-  share_grant(creations_, creations, deadline, [&](Hold& hold, std::span<Creation* const> all) {
-    create_domains(locks_, hold, all, deadline);
+  share_grant(creations_, creations, deadline, [&](const auto& take_all) {
+    const Finally leave([&] { desk_.give_up_running(); });
+    if (const Entering entering(locks_); desk_.look(deadline) && desk_.wait_for(take_all(), deadline)) return;
+    with_catalogue(locks_, deadline,
+                   [&](Hold& hold) { create_domains(locks_, hold, desk_, take_all(), deadline); });
   });
 }
 
 void CatalogueWriter::remove(std::span<Deletion> deletions, Time deadline) {
-  share_grant(deletions_, deletions, deadline,
-              [&](Hold& hold, std::span<Deletion* const> all) { delete_domains(locks_, hold, all); });
+  share_grant(deletions_, deletions, deadline, [&](const auto& take_all) {
+    with_catalogue(
+        locks_, deadline, [&](Hold& hold) { delete_domains(locks_, hold, take_all()); }, way_of(deletions));
+  });
 }
 
 template <class Item, class Apply>
@@ -209,10 +224,7 @@ void CatalogueWriter::lead(Queue<Item>& queue, const std::shared_ptr<Caller<Item
     }
     return items;
   };
-  outcome = attempt_in_memory([&] {
-    with_catalogue(
-        locks_, deadline, [&](Hold& hold) { apply(hold, take_items()); }, way_of(leader->items));
-  });
+  outcome = attempt_in_memory([&] { apply(take_items); });
 }
 
 }  // namespace fablock::detail

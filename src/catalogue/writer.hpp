@@ -5,7 +5,7 @@
 
 #include <list>
 
-#include "catalogue/edits.hpp"
+#include "catalogue/desk.hpp"
 #include "platform/signal.hpp"
 
 namespace fablock::detail {
@@ -39,7 +39,8 @@ class CatalogueWriter {
            std::min(member.layout.geometry().stripes, member.pool.costs().network ? kMostFactor : 1);
   }
 
-  explicit CatalogueWriter(LockTable& locks) : locks_(locks), changed_(locks.member().platform) {}
+  explicit CatalogueWriter(LockTable& locks)
+      : locks_(locks), desk_(locks.member()), changed_(locks.member().platform) {}
 
   // Each item gets its answer or its refusal. What these throw concerns them all, and each says if it had
   // begun.
@@ -62,12 +63,14 @@ class CatalogueWriter {
     std::list<std::shared_ptr<Caller<Item>>> callers;
   };
 
+  // Each is given a function that takes the items of those who wait. It gives the same ones every time.
   template <class Item, class Apply>
   void share_grant(Queue<Item>& queue, std::span<Item> items, Time deadline, Apply&& apply);
   template <class Item, class Apply>
   void lead(Queue<Item>& queue, const std::shared_ptr<Caller<Item>>& leader, Time deadline, Apply&& apply);
 
   LockTable& locks_;
+  Desk desk_;  // The leader of the creations uses it.
   Signal changed_;
   std::mutex mutex_;
   Queue<Creation> creations_;

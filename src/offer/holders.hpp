@@ -4,8 +4,8 @@
 
 #include <optional>
 
+#include "catalogue/mailbox_map.hpp"
 #include "fabric/fabric.hpp"
-#include "offer/mailbox_map.hpp"
 
 namespace fablock::detail {
 

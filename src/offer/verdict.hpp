@@ -4,7 +4,7 @@
 #include <array>
 #include <optional>
 
-#include "offer/mailbox_map.hpp"
+#include "catalogue/mailbox_map.hpp"
 #include "offer/name.hpp"
 
 namespace fablock::detail {

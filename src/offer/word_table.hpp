@@ -4,7 +4,7 @@
 
 #include <vector>
 
-#include "offer/mailbox_map.hpp"
+#include "catalogue/mailbox_map.hpp"
 
 namespace fablock::detail {
 

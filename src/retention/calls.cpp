@@ -135,14 +135,8 @@ std::vector<Column> create_with_limits(Peer& peer, std::span<const std::string> 
     const ScopedDeadline bounded(tenure->member->fabric, until);
     tell_every_peer(tenure->locks, until);
   });
-  const auto post_limits = [policy](Member& member, Fabric& writes, const DomainEntry& entry) {
-    const Layout& layout = member.layout;
-    const Annex annex =
-        annex_in(layout, member.office_spaces.on(member.fabric, layout.stripe_of(entry.index)), entry.index);
-    post_limits_in_new_annex({writes, layout, entry}, annex,
-                             RetentionLines(layout, entry, annex).encode_policy(policy));
-  };
-  OpenedDomains opened = open_or_create_all(peer, names, size, post_limits, until, doubt);
+  const NewLimits limits{policy.bytes, static_cast<std::uint64_t>(policy.age.count())};
+  OpenedDomains opened = open_or_create_all(peer, names, size, limits, until, doubt);
   peer.timekeeping.start();
   std::vector<Column> columns;
   for (Domain& domain : opened.domains) {
@@ -185,6 +179,16 @@ Position find_position(Platform& platform, const Ring& ring, Date time) {
 }
 
 }  // namespace
+
+void detail::post_new_limits(Member& member, Fabric& writes, const DomainEntry& entry,
+                             const NewLimits& limits) {
+  const Layout& layout = member.layout;
+  const Annex annex =
+      annex_in(layout, member.office_spaces.on(member.fabric, layout.stripe_of(entry.index)), entry.index);
+  const RetentionPolicy policy{limits.bytes, Micros(limits.age_in_micros)};
+  post_limits_in_new_annex({writes, layout, entry}, annex,
+                           RetentionLines(layout, entry, annex).encode_policy(policy));
+}
 
 Result<> Column::keep(const Retention& retention, Deadline deadline) const {
   return attempt([&] { Keeping(*this, policy_for(retention), deadline).run().value(); });

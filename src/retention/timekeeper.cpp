@@ -86,6 +86,7 @@ class Timekeeper {
     vacant_since_ = std::min(vacant_since_, read_at_);
     const bool is_outbid = shown_.is_bid && shown_.size < Handicap::of(member_).size;
     if (is_outbid && read_at_ < vacant_since_ + kTimeForABid) return;
+    if (read_at_ < vacant_since_ + wait_for_lower_seats()) return;
     with_catalogue(tenure_->locks, platform_.now() + kPatience, [&](Hold&) {
       if (!is_vacant()) return;
       platform_.mark("retention.new_timekeeper", member_.seat);
@@ -97,6 +98,15 @@ class Timekeeper {
       clock_ = mine;
       keeper_since_ = platform_.now();
     });
+  }
+
+  // A crowd that queued for the catalogue all at once would hold up every creation for seconds.
+  Duration wait_for_lower_seats() const {
+    constexpr int kPeersAtOnce = 8;
+    const auto is_before = [&](Seat seat) {
+      return seat < member_.seat && member_.roster.state(seat).live();
+    };
+    return std::ranges::count_if(member_.roster.present_seats(), is_before) / kPeersAtOnce * kPatience;
   }
 
   RegionClock read_clock() {
@@ -172,12 +182,19 @@ class Timekeeper {
   void find_columns() {
     if (!search_) {
       const ScopedDeadline bounded = patiently();
-      const Line bell = read_line(member_.fabric, kRetentionBell);
-      if (bell == bell_answered_) return;
-      // A creation rings before its columns exist, so a search that begins during one is made again.
+      const LateLine late_bell = member_.fabric.read_later(kRetentionBell);
+      const Result<DomainIndex> highest =
+          attempt([&] { return highest_index(member_.fabric, member_.layout); });
+      const Line bell = late_bell();
+      if (highest.is(Errc::corrupt)) return;
+      const DomainIndex end = *highest + 1;
+      // A creation at a new index rings no bell, and only such indices are then searched.
+      const DomainIndex first = bell == bell_answered_ ? searched_to_ : 1;
+      if (first >= end) return;
+      // Both change before the columns exist, so a search that begins during a creation is made again.
       const Result<Root> root = attempt([&] { return read_root(member_.fabric, member_.layout); });
       const bool is_final = root.is(Errc::corrupt) || !root->changing();
-      search_ = Search{bell, 1, highest_index(member_.fabric, member_.layout) + 1, is_final};
+      search_ = Search{bell, first, end, is_final};
     }
     Search& search = *search_;
     for (const Time until = platform_.now() + round_length(); search.next < search.end;) {
@@ -187,7 +204,10 @@ class Timekeeper {
       search.heard_all &= find_columns_among(search.next, end);
       search.next = end;
     }
-    if (search.heard_all) bell_answered_ = search.bell;
+    if (search.heard_all) {
+      bell_answered_ = search.bell;
+      searched_to_ = search.end;
+    }
     search_.reset();
   }
 
@@ -320,6 +340,7 @@ class Timekeeper {
   const Time began_ = platform_.now();
   Time read_at_{}, saved_at_ = began_, keeper_since_ = began_, vacant_since_ = kNever;
   std::optional<Line> bell_answered_;
+  DomainIndex searched_to_ = 1;  // Under that bell.
   std::optional<Search> search_;
   std::uint64_t rounds_ = 0;
   std::map<DomainIndex, TimedColumn> columns_;

@@ -14,6 +14,6 @@ struct OpenedDomains {
 
 // It runs inside a public call.
 OpenedDomains open_or_create_all(Peer& peer, std::span<const std::string> names, std::uint64_t size,
-                                 const PostLimits& post_limits, Time until, CallDoubt& doubt);
+                                 const std::optional<NewLimits>& limits, Time until, CallDoubt& doubt);
 
 }  // namespace fablock::detail

@@ -35,6 +35,7 @@ SEARCHES = [
     "swarm --runs 150 --mix helpers",
     "swarm --runs 100 --mix capacity",
     "swarm --runs 100 --mix raw",
+    "swarm --runs 150 --peers 6 --calls 100 --mix names",
     "swarm --runs 100 --mix datasets",
     "swarm --runs 70 --calls 300 --mix sources",
     "swarm --runs 80 --mix retention",

@@ -1,4 +1,4 @@
-#include "offer/mailbox_map.hpp"
+#include "catalogue/mailbox_map.hpp"
 
 #include <bit>
 
