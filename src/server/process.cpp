@@ -15,6 +15,7 @@ unsigned threads_for_clients(const ServerOptions& options, std::uint32_t stripes
 ServerProcess::ServerProcess(const ServerOptions& options, std::uint32_t most_stripes)
     : options_(options),
       secret_(options.secret()),
+      commons_(std::make_shared<server::Commons>(most_stripes)),
       reception_(
           secret_,
           [this](server::tcp::socket& socket) {

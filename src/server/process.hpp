@@ -26,7 +26,7 @@ class ServerProcess {
  private:
   const ServerOptions options_;
   const Secret secret_;
-  const std::shared_ptr<server::Commons> commons_ = std::make_shared<server::Commons>();
+  const std::shared_ptr<server::Commons> commons_;
   std::optional<Medium> file_;
   server::Reception reception_;
 };

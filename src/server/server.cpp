@@ -10,7 +10,6 @@
 #include "server/io/file_marks.hpp"
 #include "server/io/local_user.hpp"
 #include "server/io/sockets.hpp"
-#include "server/io/spare_heap.hpp"
 #include "server/io/stripe_file.hpp"
 #include "server/process.hpp"
 #include "server/times.hpp"
@@ -75,7 +74,6 @@ class StripeServer::Parts {
         server::FrontEndOptions{file_->label().spec, options_.stripe, options_.max_connections, note_keeper(),
                                 options_.has_steward, static_cast<std::uint32_t>(store.home) | 1,
                                 store.describe_access, store.page_memory});
-    keep_trimming_heap();
     loop_.start();
     running_ = true;
     // A lone server serves once its first entry is on disk, and that job is ahead of this one.
@@ -126,14 +124,6 @@ class StripeServer::Parts {
     });
   }
 
-  void keep_trimming_heap() {
-    constexpr std::chrono::seconds kTrimEvery{1};
-    loop_.post_at(loop_.now() + kTrimEvery, [this] {
-      loop_.offload(server::Worker::checkpoint, server::give_back_spare_heap,
-                    [this] { keep_trimming_heap(); });
-    });
-  }
-
   // The lines may be torn by a checkpoint, or not copied in yet. Their own checksums show that.
   RestoredTo table_floors() {
     if (!options_.floors_in) return {};
@@ -160,7 +150,7 @@ class StripeServer::Parts {
 
   const ServerOptions options_;
   const std::shared_ptr<ServerProcess> process_;
-  server::ThreadedLoop loop_;
+  server::ThreadedLoop loop_{process_->commons()->threads()};
   server::Sockets sockets_;
   server::Commons::Member member_{process_->commons()};
   std::optional<server::StripeFile> file_;

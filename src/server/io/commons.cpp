@@ -6,7 +6,9 @@
 
 namespace fablock::detail::server {
 
-Commons::Commons() : shares_{static_cast<std::size_t>(sysconf(_SC_PHYS_PAGES) * getpagesize() / 2)} {}
+Commons::Commons(unsigned most_stripes)
+    : shares_{static_cast<std::size_t>(sysconf(_SC_PHYS_PAGES) * getpagesize() / 2)},
+      threads_(std::make_shared<CommonThreads>(most_stripes)) {}
 
 Commons::Member::Member(std::shared_ptr<Commons> commons) : commons_(std::move(commons)) {
   ++commons_->shares_.stripes;

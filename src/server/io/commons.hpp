@@ -2,6 +2,7 @@
 #pragma once
 
 #include "server/core/shares.hpp"
+#include "server/io/common_threads.hpp"
 #include "server/io/warm_memory.hpp"
 
 namespace fablock::detail::server {
@@ -25,12 +26,15 @@ class Commons {
     std::size_t expected_bytes_ = 0;
   };
 
-  // The stripes may use half of the machine's memory.
-  Commons();
+  // Its stripes may use half of the machine's memory.
+  explicit Commons(unsigned most_stripes);
+
+  const std::shared_ptr<CommonThreads>& threads() const { return threads_; }
 
  private:
   Shares shares_;
   WarmMemory page_memory_;
+  const std::shared_ptr<CommonThreads> threads_;
 };
 
 }  // namespace fablock::detail::server
