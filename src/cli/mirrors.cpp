@@ -15,6 +15,7 @@ namespace fablock::cli {
 namespace {
 
 namespace mirror = detail::server::mirror;
+namespace machine = detail::server::machine;
 namespace word = detail::word;
 using Answer = Result<mirror::Status>;
 
@@ -190,6 +191,38 @@ void add_lags(std::span<MirrorReport> stripe, const std::vector<Answer>& answers
   }
 }
 
+MirrorReports describe_all(const std::vector<Asked>& stripes) {
+  MirrorReports mirrors;
+  for (const Asked& asked : stripes) {
+    for (std::uint32_t place = 0; place < asked.addresses.size(); ++place)
+      mirrors.push_back(describe({asked.stripe, place, asked.addresses[place]}, asked.answers[place]));
+    add_lags(std::span(mirrors).last(asked.answers.size()), asked.answers);
+  }
+  return mirrors;
+}
+
+Answer answer_in(const Result<machine::Listing>& listing, std::uint32_t stripe, mirror::Number number) {
+  if (!listing) return listing.error();
+  const machine::Listing::Entry* const entry = listing->find(stripe);
+  if (entry != nullptr && entry->holding.mirror == number) return entry->status;
+  return Error(Errc::not_found, "its machine does not hold it");
+}
+
+ClusterReport describe_survey(const machine::Survey& survey) {
+  std::vector<Asked> stripes;
+  for (const std::vector<std::string>& addresses : survey.atlas.all_addresses()) {
+    Asked& asked = stripes.emplace_back(Asked{static_cast<std::uint32_t>(stripes.size()), addresses});
+    for (const std::string& address : addresses)
+      asked.answers.push_back(answer_in(survey.machines.at(address), asked.stripe, asked.answers.size()));
+  }
+  return {describe_all(stripes), describe_machines(survey)};
+}
+
+bool shows_machines(const machine::Listings::value_type& listed) {
+  const Result<machine::Listing>& listing = listed.second;
+  return listing && (listing->atlas.has_grown() || word::shares_addresses(listing->atlas.all_addresses()));
+}
+
 std::string cell(const std::optional<std::uint64_t>& number) {
   return number ? std::to_string(*number) : "-";
 }
@@ -198,20 +231,31 @@ Json or_null(const std::optional<std::uint64_t>& number) { return number ? Json(
 
 }  // namespace
 
-MirrorReports ask_mirrors(const RegionArguments& region) {
-  if (!word::is_remote(region.path) || region.path.find('+') == std::string::npos) return {};
+// A cluster with a port for each mirror is asked port by port, since its servers may be of an earlier release.
+ClusterReport ask_mirrors(const RegionArguments& region) {
+  if (!word::is_remote(region.path)) return {};
+  const word::StripeAddresses url = word::parse_url(region.path);
+  const bool names_mirrors = region.path.find('+') != std::string::npos;
+  if (!names_mirrors && url.size() > 1) return {};
   const word::Secret secret = word::read_secret(region.options.secret_file);
-  std::vector<Asked> stripes = ask_all(region.path, secret);
+  const bool is_by_port = names_mirrors && !word::shares_addresses(url);
+  std::future<std::vector<Asked>> by_port =
+      std::async(is_by_port ? std::launch::async : std::launch::deferred, ask_all, region.path, secret);
+
+  constexpr auto kMeasure = machine::RemoteMachine::Measure::no;
+  machine::Listings first;
+  add_listings(first, is_by_port ? url.front() : word::distinct_addresses(url), secret, kMeasure);
+  if (std::ranges::any_of(first, shows_machines)) {
+    const auto survey = detail::attempt([&] { return machine::survey(region.path, secret, kMeasure, first); });
+    if (survey) return describe_survey(*survey);
+  }
+  if (!names_mirrors) return {};
+
+  std::vector<Asked> stripes = by_port.get();
   const Origin meant = meant_by(stripes);
   if (!is_confirmed(stripes, meant)) std::ranges::for_each(stripes, discard_answers);
-  MirrorReports mirrors;
-  for (Asked& asked : stripes) {
-    follow_moves(asked, meant, secret);
-    for (std::uint32_t place = 0; place < asked.addresses.size(); ++place)
-      mirrors.push_back(describe({asked.stripe, place, asked.addresses[place]}, asked.answers[place]));
-    add_lags(std::span(mirrors).last(asked.answers.size()), asked.answers);
-  }
-  return mirrors;
+  for (Asked& asked : stripes) follow_moves(asked, meant, secret);
+  return {describe_all(stripes)};
 }
 
 std::uint64_t region_of_mirror(const std::string& address, const word::Secret& secret) {
@@ -229,13 +273,9 @@ std::string url_after_moves(const std::string& url, std::uint64_t region, const 
 }
 
 std::string url_of(const MirrorReports& mirrors) {
-  std::string url(word::kScheme);
-  for (const MirrorReport* last = nullptr; const MirrorReport& mirror : mirrors) {
-    if (last != nullptr) url += last->stripe == mirror.stripe ? '+' : ',';
-    url += mirror.address;
-    last = &mirror;
-  }
-  return url;
+  word::StripeAddresses stripes(mirrors.empty() ? 0 : mirrors.back().stripe + 1);
+  for (const MirrorReport& mirror : mirrors) stripes[mirror.stripe].push_back(mirror.address);
+  return word::url_of(stripes);
 }
 
 std::vector<bool> stripes_in_service(const MirrorReports& mirrors) {

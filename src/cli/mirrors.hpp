@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "cli/command.hpp"
+#include "cli/machines.hpp"
 #include "cli/output.hpp"
 #include "wire/secret.hpp"
 
@@ -28,8 +29,13 @@ struct MirrorReport {
 
 using MirrorReports = std::vector<MirrorReport>;
 
-// Asks them all at once. Empty if the region's name lists no mirrors.
-MirrorReports ask_mirrors(const RegionArguments& region);
+struct ClusterReport {
+  MirrorReports mirrors;
+  MachineReports machines{};  // Empty if each address is that of one mirror.
+};
+
+// Asks them all at once. Empty if the region is not mirrored.
+ClusterReport ask_mirrors(const RegionArguments& region);
 
 // The id of the region that the mirror at this address serves.
 std::uint64_t region_of_mirror(const std::string& address, const detail::word::Secret& secret);

@@ -40,8 +40,6 @@ ServerMonitor::ServerMonitor(const std::string& listen, std::string region, bool
 
 void ServerMonitor::start(const std::optional<std::string>& url, const word::Secret& secret) {
   for (const auto& [number, times] : times_->all()) {
-    const std::scoped_lock lock(mutex_);
-    stripes_.try_emplace(number);
     if (!mirrored_) times->leads = true;
   }
   watcher_ = std::jthread([this, url, secret](const std::stop_token& stop) {
@@ -65,7 +63,9 @@ void ServerMonitor::start(const std::optional<std::string>& url, const word::Sec
 void ServerMonitor::watch(const std::stop_token& stop, std::optional<StewardWatch>& stewards) {
   for (const auto& [number, times] : times_->all()) {
     if (stop.stop_requested()) return;
-    Stripe& stripe = stripes_.at(number);
+    std::unique_lock lock(mutex_);
+    Stripe& stripe = stripes_[number];
+    lock.unlock();
     log_slow_server(number, stripe, *times);
     note_steward(stripe,
                  stewards && times->leads ? stewards->look(number, now() + kTimeForALook) : std::nullopt);

@@ -50,7 +50,8 @@ double fullest_fill(const inspect::Region& region, const inspect::Report& report
 void add_versions(std::vector<std::string>& lines, const Sight& sight) {
   std::map<std::string, std::vector<std::string>> users;
   for (const MirrorReport& mirror : sight.mirrors) {
-    if (mirror.reachable()) users[mirror.version].push_back(printable(mirror.address));
+    if (mirror.reachable() && std::ranges::count(users[mirror.version], printable(mirror.address)) == 0)
+      users[mirror.version].push_back(printable(mirror.address));
   }
   if (sight.table) {
     for (const inspect::PeerReport& peer : sight.table->peers)
@@ -69,6 +70,10 @@ void add_versions(std::vector<std::string>& lines, const Sight& sight) {
 std::vector<std::string> Sight::draw(bool all, const RowLimits& limits) const {
   std::vector<std::string> lines = table ? cli::draw(region, *table, all, limits)
                                          : std::vector{printable(region), "! " + printable(trouble)};
+  if (!machines.empty()) {
+    lines.emplace_back();
+    std::ranges::move(cli::draw(machines), std::back_inserter(lines));
+  }
   if (!mirrors.empty()) {
     lines.emplace_back();
     std::ranges::move(cli::draw(mirrors, limits.peers), std::back_inserter(lines));
@@ -82,6 +87,7 @@ bool Sight::reached() const { return table || any_reachable(mirrors); }
 Json Sight::to_json(bool all) const {
   Json json = table ? cli::to_json(region, *table, all) : Json{{"region", region}, {"unavailable", trouble}};
   if (!mirrors.empty()) json["mirrors"] = cli::to_json(mirrors);
+  if (!machines.empty()) json["machines"] = cli::to_json(machines);
   return json;
 }
 
@@ -100,13 +106,25 @@ Viewer::Viewer(RegionArguments region) : name_(region.path), arguments_(std::mov
 // As for any client, it takes two of stripe 0's known addresses to speak for the region. A stray server at
 // one would lead to its own.
 void Viewer::find_mirrors() {
-  mirrors_ = ask_mirrors(arguments_);
+  ClusterReport cluster = ask_mirrors(arguments_);
+  mirrors_ = std::move(cluster.mirrors);
+  machines_ = std::move(cluster.machines);
   if (mirrors_.empty()) return;
   const std::vector<std::string> known = detail::word::parse_url(arguments_.path).front();
+  if (!machines_.empty()) return follow_machines(known);
   const auto vouches = [&](const MirrorReport& mirror) {
     return mirror.stripe == 0 && mirror.reachable() && std::ranges::count(known, mirror.address) != 0;
   };
   if (std::ranges::count_if(mirrors_, vouches) >= 2) arguments_.path = url_of(mirrors_);
+}
+
+// Positions are remembered by the URL, so that stays as it is until one of its machines has been drained.
+void Viewer::follow_machines(const std::vector<std::string>& named) {
+  const auto is_member = [this](const std::string& address) {
+    return std::ranges::count(machines_, address, &MachineReport::address) != 0;
+  };
+  if (std::ranges::any_of(named, is_member) && !std::ranges::all_of(named, is_member))
+    arguments_.path = url_of(mirrors_);
 }
 
 void Viewer::open() {
@@ -152,6 +170,7 @@ Sight Viewer::last_look(Extras extras) {
   find_mirrors();
   sight.trouble = trouble_;
   sight.mirrors = mirrors_;
+  sight.machines = machines_;
   return sight;
 }
 

@@ -20,6 +20,7 @@ struct Sight {
   std::optional<inspect::Report> table{};
   std::string trouble{};  // Why there is no table.
   MirrorReports mirrors{};
+  MachineReports machines{};
   inspect::Contents contents{};  // Of each of the table's domains.
   double fullest_fill = 0;       // Of the columns that can fill up.
   std::vector<inspect::ConsumerLag> consumers{};
@@ -43,6 +44,7 @@ class Viewer {
 
  private:
   void find_mirrors();
+  void follow_machines(const std::vector<std::string>& named);
   void open();
   void watch(const std::function<void()>& step);
 
@@ -52,6 +54,7 @@ class Viewer {
   std::optional<inspect::Watch> watch_;
   std::string trouble_;
   MirrorReports mirrors_;
+  MachineReports machines_;
 };
 
 // One look, with rates and silences measured over `window`.

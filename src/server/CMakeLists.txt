@@ -1,4 +1,4 @@
-file(GLOB sources CONFIGURE_DEPENDS *.cpp core/*.cpp io/*.cpp mirror/*.cpp relay/*.cpp)
+file(GLOB sources CONFIGURE_DEPENDS *.cpp core/*.cpp io/*.cpp machine/*.cpp mirror/*.cpp relay/*.cpp)
 add_library(fablock_server STATIC ${sources})
 target_link_libraries(fablock_server PUBLIC fablock_internal)
 

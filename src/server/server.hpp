@@ -7,6 +7,7 @@
 //     Store          the Log, the StateMachine with its Pages, and their checkpoints
 //     CopySource, CopyTarget, Scrubber and Salvage work on a Store as a whole
 //   mirror/  the Consensus of three servers, which does no I/O either
+//   machine/ the mirrors that one process holds, which come and go, and what it knows of the other machines
 //   io/      the real loop, file and sockets. sim/fake has hostile ones
 #pragma once
 

@@ -1,5 +1,7 @@
 #include "wire/messages.hpp"
 
+#include "wire/url.hpp"
+
 namespace fablock::detail::word {
 namespace {
 
@@ -19,13 +21,20 @@ Revocation Ended::revocation() const {
 }
 
 Redirect Redirect::from(Reader rest) {
-  return {rest.take<std::uint64_t>(), rest.take_text(), rest.take_text()};
+  return {rest.take<std::uint64_t>(), rest.take_text(), rest.take_text(), take_addresses(rest)};
+}
+
+std::vector<std::string> take_addresses(Reader& reader) {
+  std::vector<std::string> addresses;
+  while (!reader.rest().empty() && addresses.size() < kMaxMirrors) addresses.push_back(reader.take_text());
+  return addresses;
 }
 
 Bytes Redirect::reply(std::uint64_t format) const {
   Bytes reply = message(Status::redirect, format, term);
   put_text(reply, leader);
   put_text(reply, reason);
+  for (const std::string& address : mirrors) put_text(reply, address);
   return reply;
 }
 

@@ -60,6 +60,8 @@ enum class Verb : std::uint8_t {
 
 // Where the message after Verb::mirror has the number of its stripe.
 inline constexpr std::size_t kStripeInReport = 9;
+// After Verb::machine, this byte begins the only call that a reader may make.
+inline constexpr std::uint8_t kListMirrors = 1;
 
 // A reply's first byte. The stripe's position follows (8 bytes), and then the rest. A refusal or a redirect
 // has the format number of the server's region in that place, if the client has come to the right stripe, or
@@ -73,7 +75,8 @@ enum class Status : std::uint8_t {
   // A Redirect: this server cannot serve now, though it or another may. It stands for every unanswered
   // request too, and the connection closes, unless it answers an attach: then the client may attach again.
   redirect,
-  working,  // Nothing. It answers no request.
+  // It answers no request. It may have a successor's address, which may be empty, and then the mirrors'.
+  working,
 };
 
 enum class Role : std::uint8_t { peer = 1, observer, administrator, control };
@@ -107,7 +110,8 @@ struct Attach {
   std::uint8_t format = kRegionFormat;
   std::uint8_t wants_copy_name = 1;  // Earlier clients would take it for part of Welcome::settling_us.
   std::uint8_t wants_access = 1;     // Earlier clients would take it for a mirror's address.
-  std::uint8_t reserved = 0;
+  // Its URL has no comma, so it may name machines and not stripes. Mirrors then say how many stripes there are.
+  std::uint8_t wants_stripes = 0;
 };
 
 struct Welcome {
@@ -117,7 +121,8 @@ struct Welcome {
   std::uint64_t stripe_bytes = 0;
   std::uint64_t table_bytes = 0;
   std::uint64_t first_served = 0;  // Seconds since 1970.
-  std::uint32_t seats = 0;
+  std::uint16_t seats = 0;
+  std::uint16_t stripes = 0;  // Only if they were asked for. An earlier server says 0.
   std::uint8_t profile = 0;
   // kRegionFormat once the stripe has no mirror of a release before format 4, and until then 0.
   std::uint8_t format = 0;
@@ -136,6 +141,9 @@ struct Redirect {
   std::uint64_t term = 0;
   std::string leader;  // HOST:PORT, or empty if none is known.
   std::string reason;  // What the stripe waits for.
+  // From a machine that has no mirror of the stripe: where it last heard that they are. It closes the
+  // connection.
+  std::vector<std::string> mirrors{};
 
   static Redirect from(Reader rest);
   Bytes reply(std::uint64_t format = 0) const;
@@ -229,6 +237,9 @@ class AccessReader {
   Reader reader_;
   Address end_ = 0;
 };
+
+// The rest of a message, as the texts of up to kMaxMirrors addresses.
+std::vector<std::string> take_addresses(Reader& reader);
 
 // The final reply that carries this error, and back.
 Bytes refusal(const Error& error, std::uint64_t format = 0);

@@ -35,8 +35,8 @@ HostAndPort split_address(std::string_view address) {
   return {std::string(host), std::string(address.substr(colon + 1))};
 }
 
-std::vector<std::vector<std::string>> parse_url(std::string_view url) {
-  std::vector<std::vector<std::string>> stripes;
+StripeAddresses parse_url(std::string_view url) {
+  StripeAddresses stripes;
   for (const std::string& stripe : split(url, ',')) {
     const std::vector<std::string>& mirrors = stripes.emplace_back(split(stripe, '+'));
     if (stripes.size() > kMaxStripes)
@@ -51,6 +51,31 @@ std::vector<std::vector<std::string>> parse_url(std::string_view url) {
     }
   }
   return stripes;
+}
+
+std::string url_of(const StripeAddresses& stripes) {
+  std::string url(kScheme);
+  for (const std::vector<std::string>& mirrors : stripes) {
+    if (&mirrors != &stripes.front()) url += ',';
+    for (const std::string& address : mirrors) url.append(&address == &mirrors.front() ? "" : "+").append(address);
+  }
+  return url;
+}
+
+std::vector<std::string> distinct_addresses(const StripeAddresses& stripes) {
+  std::vector<std::string> distinct;
+  for (const std::vector<std::string>& mirrors : stripes) {
+    for (const std::string& address : mirrors) {
+      if (std::ranges::count(distinct, address) == 0) distinct.push_back(address);
+    }
+  }
+  return distinct;
+}
+
+bool shares_addresses(const StripeAddresses& stripes) {
+  std::size_t named = 0;
+  for (const std::vector<std::string>& mirrors : stripes) named += mirrors.size();
+  return distinct_addresses(stripes).size() < named;
 }
 
 }  // namespace fablock::detail::word

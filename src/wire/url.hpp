@@ -17,6 +17,13 @@ inline bool is_remote(std::string_view region) { return region.starts_with(kSche
 HostAndPort split_address(std::string_view address);
 
 // Takes tcp://a:1+b:1+c:1,d:1+e:1+f:1, and gives the addresses of each stripe's mirrors.
-std::vector<std::vector<std::string>> parse_url(std::string_view url);
+using StripeAddresses = std::vector<std::vector<std::string>>;
+StripeAddresses parse_url(std::string_view url);
+std::string url_of(const StripeAddresses& stripes);
+
+// Each address once, in the order in which they come.
+std::vector<std::string> distinct_addresses(const StripeAddresses& stripes);
+// Whether some address serves several stripes.
+bool shares_addresses(const StripeAddresses& stripes);
 
 }  // namespace fablock::detail::word

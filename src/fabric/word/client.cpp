@@ -71,11 +71,11 @@ std::shared_ptr<Pool> open_refused_stripes(const std::string& region, const Open
   };
   const std::shared_ptr<WordPool> pool = open();
   std::vector<bool> refusing;
-  for (const std::vector<std::string>& servers : parse_url(region)) {
+  while (refusing.size() < pool->spec().stripes) {
     Attach client;
     client.stripe = refusing.size();
     client.stripes = pool->spec().stripes;
-    refusing.push_back(std::ranges::any_of(servers, [&](const std::string& server) {
+    refusing.push_back(std::ranges::any_of(pool->servers(client.stripe), [&](const std::string& server) {
       return attempt([&] { ask(server, message(Verb::attach, client), secret, kReachTimeout); })
           .is(Errc::refused);
     }));
@@ -95,13 +95,14 @@ void restore_pool(const std::string& region, const OpenOptions& options,
   pool.end_restore();
 }
 
-Bytes ask(const std::string& address, View request, const Secret& secret, Duration patience) {
+Bytes ask(const std::string& address, View request, const Secret& secret, Duration patience, View sequel) {
   Platform& platform = system_platform();
   Time deadline = platform.now() + patience;
   const auto converse = [&] {
     Signal ready(platform);
     SocketConnection connection(system_network(), address, 0, secret, ready);
     connection.send(request);
+    if (!sequel.empty()) connection.send(sequel);
     for (std::uint32_t ticket = ready.ticket(); platform.now() < deadline; ticket = ready.ticket()) {
       while (const std::optional<Reply> reply = connection.receive()) {
         if (reply->status == Status::ok) return Bytes(reply->rest.begin(), reply->rest.end());

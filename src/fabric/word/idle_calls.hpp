@@ -1,5 +1,5 @@
-// When a link that has no request looks for its stripe's leader all the same. A leader ends every connection
-// when a mirror moves, and only a welcome gives the new address. So a client that stayed away through three
+// When a link that has no request looks for its stripe's leader all the same. A leader tells of a move only
+// those that are connected, and later ones in its welcome. So a client that stayed away through three
 // moves would know of no mirror. Not thread-safe.
 #pragma once
 

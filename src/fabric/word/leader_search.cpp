@@ -19,6 +19,8 @@ constexpr Duration kHeadStart = 30ms;     // Of the known leader over the other 
 constexpr Duration kSilentPause = 100ms;  // Before a second call to a server that says nothing.
 constexpr Duration kLongestNotice = 2s;
 constexpr Duration kLongestCall = 3s, kLongestGreetedCall = 10s;
+constexpr Duration kBeforeAskingAll = 500ms;
+constexpr std::size_t kMostTargets = 3 * kMaxStripes;
 constexpr std::size_t kMostCalls = 4;  // To one server. The oldest is kept, in case it is only slow.
 
 }  // namespace
@@ -41,8 +43,11 @@ LeaderSearch::LeaderSearch(Remote& remote, const Attach& attach, Route route, Si
   const Time others_start =
       leader_first ? start + kHeadStart + 4 * remote.round_trip() + remote.patience_of_crowd() : start;
   const std::vector<std::string> heard = remote.heard_mirrors(attach.stripe);
-  for (const std::string& address : remote.mirrors(attach.stripe))
-    target_at(address, others_start).listed = heard.empty();
+  if (heard.empty() || !remote.has_machines()) {
+    for (const std::string& address : remote.mirrors(attach.stripe))
+      target_at(address, others_start).listed = heard.empty();
+  }
+  if (remote.has_machines()) widens_at_ = start + kBeforeAskingAll + distance();
   for (const std::string& address : heard) target_at(address, others_start).listed = true;
   listed_ = heard.empty() ? remote.mirrors(attach.stripe).size() : heard.size();
   if (known.address.empty()) return;
@@ -54,6 +59,7 @@ LeaderSearch::LeaderSearch(Remote& remote, const Attach& attach, Route route, Si
 std::optional<LeaderSearch::Found> LeaderSearch::step(Time now) {
   if (!awaits_successor(now)) successor_due_ = Time::min();
   follow_other_searches(now);
+  ask_every_machine_if_lost(now);
   for (Target& target : targets_) {
     if (now >= std::max(target.next_dial, spared_until(target))) dial(target, now);
     target.calls.remove_if([&](Dial& call) { return !target.candidate && !listen(target, call, now); });
@@ -68,6 +74,14 @@ std::optional<LeaderSearch::Found> LeaderSearch::step(Time now) {
       fail(refusal->code(), "word server ", target.address, ": ", refusal->what());
   }
   return std::nullopt;
+}
+
+void LeaderSearch::ask_every_machine_if_lost(Time now) {
+  if (now < widens_at_) return;
+  widens_at_ = now + kBeforeAskingAll;
+  const auto shows_life = [&](const Target& it) { return it.said.format != 0 || now < it.busy_until; };
+  if (!scout_ || std::ranges::any_of(targets_, shows_life)) return;
+  for (const std::string& address : remote_.machines()) target_at(address, now);
 }
 
 void LeaderSearch::follow_other_searches(Time now) {
@@ -154,12 +168,14 @@ LeaderSearch::Found LeaderSearch::accept(Target& target) {
                        candidate.position);
   if (target.said.user) remote_.server_users().note(attach_.stripe, *target.said.user, candidate.file);
   searches_.note_welcome(is_new);
-  if (!target.mirrors.empty()) remote_.hear_mirrors(attach_.stripe, std::move(target.mirrors));
+  const bool is_in_reach =
+      (has_had_hint_ || remote_.has_machines()) && std::ranges::count(target.mirrors, target.address) != 0;
+  if (!target.mirrors.empty()) remote_.hear_mirrors(attach_.stripe, std::move(target.mirrors), is_in_reach);
   return {std::move(candidate.call.connection), target.address, candidate.welcome};
 }
 
 Time LeaderSearch::due() const {
-  Time due = kNever;
+  Time due = widens_at_;
   for (const Target& target : targets_) {
     Time next = target.next_dial;
     for (const Dial& call : target.calls) next = std::min(next, call.again);
@@ -238,9 +254,7 @@ bool LeaderSearch::take_reply(Target& target, Dial& call, const Reply& reply, Ti
     const auto welcome = answer.take<Welcome>();
     FileAccess file =
         welcome.has_access != 0 ? described_access(answer.take_bytes(answer.take_varint())) : FileAccess();
-    target.mirrors.clear();
-    while (!answer.rest().empty() && target.mirrors.size() < kMaxMirrors)
-      target.mirrors.push_back(answer.take_text());
+    target.mirrors = take_addresses(answer);
     target.said = {.format = welcome.region.format, .user = user};
     target.candidate = {std::move(call), welcome, reply.position, std::move(file)};
     target.trouble =
@@ -254,12 +268,13 @@ bool LeaderSearch::take_reply(Target& target, Dial& call, const Reply& reply, Ti
     const Redirect redirect = Redirect::from(Reader(reply.rest));
     target.said = {reply.position, redirect.leader, {}, user};
     target.trouble = redirect.reason.empty() ? "it follows " + redirect.leader : redirect.reason;
+    if (!redirect.mirrors.empty()) return follow_hint(target, redirect.mirrors, now), false;
     target.next_dial = kNever;
     call.again = now + pause(target, kScoutsPause);
     call.greeted = false;
     turn_to_the_others(target, now);
     // A mirror may have moved since the URL was written.
-    if (redirect.leader.empty() || targets_.size() >= 3 * kMaxMirrors) return true;
+    if (redirect.leader.empty() || targets_.size() >= kMostTargets) return true;
     Target& leader = target_at(redirect.leader, now);
     const bool is_news = std::exchange(leader_, redirect.leader) != redirect.leader;
     if (leader.dialled) hurry(leader, is_news ? now + kFirstPause : call.again);
@@ -273,6 +288,16 @@ bool LeaderSearch::take_reply(Target& target, Dial& call, const Reply& reply, Ti
   target.next_dial = now + kSilentPause + pause(target, kScoutsPause);
   turn_to_the_others(target, now);
   return false;
+}
+
+// The machine is asked again, since its hint may be old, or a mirror may be on its way there.
+void LeaderSearch::follow_hint(Target& target, const std::vector<std::string>& mirrors, Time now) {
+  target.next_dial = now + kSilentPause + pause(target, kLongestPause);
+  turn_to_the_others(target, now);
+  const std::uint64_t expected = remote_.expected_format();
+  if ((expected != 0 && target.said.format != expected) || targets_.size() >= kMostTargets) return;
+  has_had_hint_ = true;
+  for (const std::string& address : mirrors) target_at(address, now);
 }
 
 // A server that speaks another protocol, or has another secret, refuses like any other.

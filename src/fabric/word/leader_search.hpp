@@ -12,6 +12,9 @@
 //   - Only one of a pool's searches keeps its pauses short. The others go where it is welcomed.
 //   - While the leader shows life, its callers wait for it, and leave the other mirrors alone.
 //   - A leader that plans to hand over names its successor. Links connect to that one alone, ahead of time.
+//
+// A machine that has no mirror of the stripe says where they are. If no mirror answers, and the region is on
+// machines that serve several stripes, every machine that the pool has heard of is asked.
 #pragma once
 
 #include <list>
@@ -91,6 +94,8 @@ class LeaderSearch {
   // False if the call is over.
   bool listen(Target& target, Dial& call, Time now);
   bool take_reply(Target& target, Dial& call, const Reply& reply, Time now);
+  void follow_hint(Target& target, const std::vector<std::string>& mirrors, Time now);
+  void ask_every_machine_if_lost(Time now);
   void failed(Target& target, const Error& error, Time now);
   bool believed(const Target& target) const;
   Found accept(Target& target);
@@ -118,6 +123,8 @@ class LeaderSearch {
   Time successor_due_ = Time::min();
   std::list<Target> targets_;
   std::size_t listed_ = 0;
+  Time widens_at_ = kNever;
+  bool has_had_hint_ = false;
 };
 
 }  // namespace fablock::detail::word

@@ -17,7 +17,7 @@ Error explained(const Error& refusal, const Attach& shown) {
 
 RollbackCheck::RollbackCheck(Remote& remote, SavedPositions& saved, const Welcome& welcome, Attach control)
     : remote_(remote), saved_(saved), served_(welcome.region), stripes_(remote.stripes()) {
-  const SavedPositions::Recalled recalled = saved.recall(welcome);
+  const SavedPositions::Recalled recalled = saved.recall(welcome, remote.stripes());
   control.region = recalled.region;
   for (control.stripe = 0; control.stripe < remote.stripes(); ++control.stripe) {
     Questions& questions = stripes_[control.stripe];

@@ -36,7 +36,7 @@ struct RoomAnswer {
 
 class RoomWatch {
  public:
-  explicit RoomWatch(Remote& remote) : remote_(remote), asked_(remote.stripes()) {}
+  explicit RoomWatch(Remote& remote) : remote_(remote) {}
 
   // It waits for no answer. `links` has one for each stripe. `pause` counts from the last questions.
   void ask_if_due(std::span<const std::unique_ptr<StripeLink>> links, Duration pause);

@@ -34,10 +34,15 @@ bool await(const Flag& flag, Duration patience) {
   return flag != 0;
 }
 
-std::vector<PositionPaths> paths_of(const fs::path& state_folder, std::string_view url) {
+// Stripes that have the same addresses in the URL, or are not in it, are told apart by their numbers.
+std::vector<PositionPaths> paths_of(const fs::path& state_folder, const StripeAddresses& url, std::size_t stripes) {
   std::vector<PositionPaths> paths;
-  for (std::vector<std::string>& mirrors : parse_url(url))
-    paths.push_back(PositionPaths::of(state_folder, std::move(mirrors)));
+  std::set<std::set<std::string>> named;
+  for (std::size_t stripe = 0; stripe < stripes; ++stripe) {
+    std::vector<std::string> names = url[url.size() == 1 ? 0 : stripe];
+    if (!named.emplace(names.begin(), names.end()).second) names.push_back(text("stripe ", stripe));
+    paths.push_back(PositionPaths::of(state_folder, std::move(names)));
+  }
   return paths;
 }
 
@@ -138,8 +143,7 @@ class SavedPositions::Saver {
 
 SavedPositions::SavedPositions(fs::path state_folder, std::string_view url, ByTheFile saves)
     : state_folder_(std::move(state_folder)),
-      paths_(paths_of(state_folder_, url)),
-      stripes_(paths_.size()),
+      url_(parse_url(url)),
       writer_(system_platform().random()),
       saves_(saves) {}
 
@@ -167,7 +171,9 @@ std::vector<std::vector<SavedPosition>> SavedPositions::read_records() {
   return records;
 }
 
-SavedPositions::Recalled SavedPositions::recall(const Welcome& welcome) {
+SavedPositions::Recalled SavedPositions::recall(const Welcome& welcome, std::size_t stripes) {
+  stripes_ = stripes;
+  paths_ = paths_of(state_folder_, url_, stripes);
   const RegionId& served = welcome.region;
   // Mirrors that do not name their founding count as one copy of their region.
   const std::uint32_t copy = welcome.copy_name == 0 && welcome.from_mirror() ? 1 : welcome.copy_name;

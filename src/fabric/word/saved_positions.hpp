@@ -1,8 +1,8 @@
 // Carries what a client has seen of each stripe over to this user's next clients, so that they too stop a
 // server that has gone back. journal/clients-remember.md has the design.
 //
-// Each stripe has two records. One goes by its addresses, whichever file is served there. The other goes by
-// the served file, at whichever address.
+// Each stripe has two records. One goes by its addresses in the URL, whichever file is served there. The
+// other goes by the served file or the mirrors' founding, at whichever address. A move changes neither.
 //
 // Only a thread of its own touches the state folder, so a disk that stalls costs the opening and the closing
 // a bounded wait, and nothing else.
@@ -12,6 +12,7 @@
 #include <thread>
 
 #include "fabric/word/position_file.hpp"
+#include "wire/url.hpp"
 
 namespace fablock::detail::word {
 
@@ -30,7 +31,7 @@ class SavedPositions {
     std::vector<Seen> anywhere;  // The same at any address. It is of the served restore number.
   };
   // Call it once, with the answer of stripe 0's server.
-  Recalled recall(const Welcome& welcome);
+  Recalled recall(const Welcome& welcome, std::size_t stripes);
 
   // For a position that a server has given after it was shown to have the recalled one. It never waits.
   // Calls for one stripe must not overlap.
@@ -43,8 +44,9 @@ class SavedPositions {
   std::vector<std::vector<SavedPosition>> read_records();
 
   const std::filesystem::path state_folder_;
+  const StripeAddresses url_;
   std::vector<PositionPaths> paths_;  // Each stripe's by its addresses, and then each one's by the file.
-  const std::size_t stripes_;
+  std::size_t stripes_ = 0;
   const std::uint64_t writer_;
   const ByTheFile saves_;
   SavedPosition latest_;  // What all of this client's lines have in common.

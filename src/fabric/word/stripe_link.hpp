@@ -102,6 +102,7 @@ class StripeLink {
   bool receive();
   void look();
   void answered(const Reply& reply);
+  void take_notice(Reader notice);
   void note_successor(const std::string& address);
   bool follows_mirrors() const { return keeps_in_touch_ && !mirrors_.empty(); }
   void return_to_relay(Time now);

@@ -46,6 +46,11 @@ class WordPool : public Pool {
   bool mirrored() const { return links_[0]->welcome().from_mirror(); }
   // The newest term in which a server of that stripe has welcomed a link.
   std::uint64_t term(std::uint32_t stripe) const { return remote_.term(stripe); }
+  // Where that stripe's servers were last heard to be.
+  std::vector<std::string> servers(std::uint32_t stripe) const {
+    const std::vector<std::string> heard = remote_.heard_mirrors(stripe);
+    return heard.empty() ? remote_.mirrors(stripe) : heard;
+  }
   // New links try that address first.
   void expect_leader(std::uint32_t stripe, const std::string& address) {
     remote_.expect_leader(stripe, address);

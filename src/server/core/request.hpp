@@ -35,6 +35,9 @@ struct Request {
   }
 };
 
+// Fails with Errc::refused unless the client has come for that stripe.
+void require_stripe(const word::Attach& client, const PoolSpec& spec, std::uint32_t stripe);
+
 // `client` is empty before an attach. Fails with Errc::refused.
 Request parse_request(View message, const std::optional<word::Attach>& client, const PoolSpec& spec,
                       std::uint32_t stripe);

@@ -13,7 +13,7 @@ namespace fablock::detail::server {
 Intent local_access(asio::ip::tcp::socket& socket, const Medium& file);
 
 // A message from a user who may only read, as the core must see it. Fails with Errc::refused if it is a
-// mirror's.
+// mirror's, or would change a machine.
 word::Bytes as_readers(word::View message);
 
 // Who may use the file, for a client or another mirror on this machine.

@@ -1,5 +1,7 @@
 #include "server/io/stripe_file.hpp"
 
+#include <thread>
+
 #include "fabric/file/boot_stamp.hpp"
 #include "fabric/life_step.hpp"
 #include "fabric/locate.hpp"
@@ -92,7 +94,7 @@ StripeFile::StripeFile(const std::string& path, std::uint32_t stripe, bool moved
   label_ = read_label(medium_);
   const std::uint64_t length = medium_.size();
   const bool has_version1_area =
-      disk_.next_data(label_.medium_bytes()) < version1_area(label_, label_.spec.stripes);
+      disk_.next_data(label_.medium_bytes()) < roster_at(label_);
   if (!has_areas(label_, length) && has_version1_area) {
     migrate();
   } else if (length == label_.medium_bytes() || length == unfinished_length(label_)) {
@@ -105,7 +107,7 @@ StripeFile::StripeFile(const std::string& path, std::uint32_t stripe, bool moved
   if (no_format) outwait_format(medium_);
   disk_.share_debts_as(stripe, label_.spec.stripes);
   raise_label();
-  disk_.discard(label_.medium_bytes(), label_.spec.stripes * kServerAreaBytes);
+  disk_.discard(label_.medium_bytes(), roster_at(label_) - label_.medium_bytes());
   sync_folder_of(path);
 }
 
@@ -121,6 +123,26 @@ void StripeFile::note_table(const std::function<std::uint64_t(const Line&)>& tab
   const Result<Line> header = attempt([&] { return stored_line(0); });
   const std::uint64_t id = header ? table_id_in(*header) : 0;
   if (id != 0 && id != stamped_table_id(medium_)) stamp_table_id(medium_, id);
+}
+
+// The file's other stripes cannot write while a hole is made, so the pieces are small, and the file is left to
+// them for at least as long as each took.
+void StripeFile::erase(const Step& between_pieces) {
+  constexpr std::uint64_t kPieceBytes = 8 << 20;
+  const Area area(label_, stripe_);
+  const AddressRange carries{area.carry(CarryOf::pages, 0).begin, area.carry(CarryOf::directories, 1).end};
+  for (const auto [begin, end] : {AddressRange{area.ledger_at(), area.end()}, area.rest_of_log(), carries,
+                                  AddressRange{area.page_at(0), area.page_at(area.pages())}}) {
+    for (std::uint64_t at = disk_.next_data(begin); at < end; at = disk_.next_data(at + kPieceBytes)) {
+      const Time began = std::chrono::steady_clock::now();
+      disk_.discard(at, std::min(kPieceBytes, end - at));
+      std::this_thread::sleep_for(std::chrono::steady_clock::now() - began);
+      between_pieces();
+    }
+  }
+  Store::create(disk_, store_options(), log_bytes_ != 0 ? log_bytes_ : usual_log_bytes(label_, disk_.free_bytes()),
+                blank_state(label_), Fault::Kind::empty);
+  disk_.sync();
 }
 
 StoreOptions StripeFile::store_options(std::uint32_t stripe) const {
@@ -158,6 +180,7 @@ void StripeFile::migrate() {
   raise_label();
   disk_.resize(full_length(label_));
   disk_.sync();
+  disk_.discard(roster_at(label_), kRosterBytes);
 }
 
 void StripeFile::create_areas(const std::function<Origin(std::uint32_t)>& origin_of) {

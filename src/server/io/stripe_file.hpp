@@ -15,6 +15,12 @@ namespace fablock::detail::server {
 // Of a log that has yet to grow.
 std::size_t usual_log_bytes(const Label& label, std::uint64_t free_bytes);
 
+// Where a machine keeps its roster: at the end of what version 1 used.
+inline constexpr std::uint64_t kRosterBytes = 256 << 10;
+inline std::uint64_t roster_at(const Label& label) {
+  return version1_area(label, label.spec.stripes) - kRosterBytes;
+}
+
 // A stripe of this file that has missed what the others have been through, if there is one.
 std::optional<std::uint32_t> stripe_served_elsewhere(const std::string& path);
 
@@ -33,6 +39,8 @@ class StripeFile {
   // The path's mark goes by the table, and a file that was upgraded or formatted through its server has not
   // heard which that is.
   void note_table(const std::function<std::uint64_t(const Line&)>& table_id_in);
+  // Leaves the stripe as in a blank file. `between_pieces` may throw, and then it must be done again.
+  void erase(const Step& between_pieces);
 
  private:
   StoreOptions store_options(std::uint32_t stripe) const;

@@ -32,7 +32,7 @@ bool needs_filling(const std::string& path) {
 }
 
 // It is made under another name, so that a crash leaves nothing that could pass for an unused region.
-void create_blank_file(const word::ServerOptions& options, const Label& label, std::uint64_t table_id) {
+void create_blank_file(const word::ServerOptions& options, const Label& label, std::uint64_t table_id, const std::function<void(Disk&)>& add) {
   const Medium old = open_to_replace(options.region);
   const ClaimedByte alone(old);
   if (!old.still_named() || !needs_filling(old.path())) return;
@@ -50,6 +50,7 @@ void create_blank_file(const word::ServerOptions& options, const Label& label, s
     Store::create(disk, {.label = label, .stripe = stripe, .home = blank.identity()}, log_bytes,
                   blank_state(label), Fault::Kind::empty);
   }
+  add(disk);
   disk.sync();
   if (old.size() != 0) {
     options.report(text(old.path(), " is damaged. It is kept as ", path, ".damaged, and filled afresh"));

@@ -13,7 +13,8 @@ std::uint64_t region_served_at(const std::string& path);
 // is some other file, unless a server's mark shows that the path is no slip.
 bool needs_filling(const std::string& path);
 
-// A damaged file is kept as PATH.damaged. The servers of several stripes may call it at once.
-void create_blank_file(const word::ServerOptions& options, const Label& label, std::uint64_t table_id);
+// A damaged file is kept as PATH.damaged. The servers of several stripes may call it at once. `add`
+// writes whatever else the file must have from the start.
+void create_blank_file(const word::ServerOptions& options, const Label& label, std::uint64_t table_id, const std::function<void(Disk&)>& add = [](Disk&) {});
 
 }  // namespace fablock::detail::server::mirror

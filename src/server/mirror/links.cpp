@@ -138,6 +138,8 @@ void Links::on_message(ConnectionId connection, View message) {
     return listener_.on_listener(connection, message);
   }
   const Result<> understood = attempt([&] {
+    if (message.size() == 1 && message[0] == static_cast<std::byte>(Kind::absent))
+      fail(Errc::not_found, "it holds no mirror of this stripe");
     // A server that is no mirror refuses the first message as it would a client's.
     if (link.nonce == 0 && !message.empty() && message[0] != static_cast<std::byte>(Kind::report)) {
       fail(Errc::refused, "it is not served as a mirror");

@@ -7,13 +7,20 @@
 #include "server/mirror/messages.hpp"
 #include "server/server.hpp"
 
+namespace fablock::detail::server::machine {
+class Machine;
+}
+
 namespace fablock::detail::server::mirror {
 
 struct Place {
-  std::string cluster;  // tcp://a:1+b:1+c:1,d:1+e:1+f:1
+  // tcp://A+B+C for three machines with all stripes, or tcp://A+B+C,D+E+F with the mirrors of each.
+  std::string cluster;
+  // Of every stripe. With kNobody it has those whose address is ServerOptions::listen.
   Number mirror = 0;
-  std::optional<std::uint32_t> stripe{};  // Or all of them.
+  std::optional<std::uint32_t> stripe{};  // Only this one, for good. Other processes may share the file.
   bool passing_ports = false;             // They differ at each start, which is no move.
+  bool joins = false;                     // It starts with no mirror, and the URL names any of the machines.
 };
 
 // Makes sure that there is a file to serve. If it is missing, empty or has lost its label or its end, this
@@ -21,8 +28,8 @@ struct Place {
 // called between tries, and should take some time. False if it gave up.
 bool await_file(const word::ServerOptions& options, const Place& place, const std::function<bool()>& give_up);
 
-// One mirror of one stripe, or of each. An empty `listen` means its own address in the cluster. Otherwise the
-// stripes take consecutive ports.
+// One machine's mirrors. An empty `listen` means their addresses in the cluster. Otherwise each of those takes
+// the next port.
 class MirrorServers {
  public:
   // As MirrorOptions::on_lead. It is called on that stripe's thread.
@@ -31,14 +38,20 @@ class MirrorServers {
   MirrorServers(
       const word::ServerOptions& options, const Place& place,
       const OnLead& on_lead = [](std::uint32_t, Term) {});
+  ~MirrorServers();
 
   const std::string& url() const { return url_; }
+  // As the other servers spell them.
+  const std::vector<std::string>& addresses() const;
+  // For a client on this machine. If one address serves all of its stripes, it names only that, since all the
+  // others may leave.
+  std::string own_url() const;
   // Before stop(), while their stewards still run. Those that lead hand over, side by side.
   void leave();
   Result<> stop();
 
  private:
-  std::vector<std::unique_ptr<word::StripeServer>> servers_;
+  std::unique_ptr<machine::Machine> machine_;
   std::string url_;
 };
 

@@ -35,9 +35,10 @@ void Mirror::retire(std::string why) {
 
 void Mirror::retire_as_replaced() {
   is_superfluous_ = true;
-  retire(
-      "a server at another address has replaced it. To take the number back, remove its file, and start it "
-      "with --moved");
+  const bool has_other_stripes = replica_.store().options().label.spec.stripes > 1;
+  retire(text("a server at another address has replaced it. ",
+              has_other_stripes ? "Keep its file, which may have the mirrors of other stripes"
+                                : "To take the number back, remove its file, and start it with --moved"));
 }
 
 // Whether that is news, which the caller saves.

@@ -4,25 +4,44 @@
 
 namespace fablock::detail::server::mirror {
 
-Bytes Status::reply() const {
+void put_label(Bytes& message, const Label& label) {
   const PoolSpec& spec = label.spec;
-  Bytes reply = word::message(word::Status::ok, numbers.applied, numbers, label.id, spec.backend,
-                              spec.profile, spec.seats, spec.stripes, spec.stripe_bytes, spec.table_bytes);
-  word::put_text(reply, note);
-  for (const std::string& address : addresses) word::put_text(reply, address);
-  word::put(reply, table_id, this_version());
+  word::put(message, label.id, spec.backend, spec.profile, spec.seats, spec.stripes, spec.stripe_bytes,
+            spec.table_bytes);
+}
+
+Label take_label(word::Reader& reader) {
+  Label label;
+  label.id = reader.take<std::uint64_t>();
+  label.spec = {reader.take<Backend>(),       reader.take<Profile>(),
+                reader.take<std::uint32_t>(), reader.take<std::uint32_t>(),
+                reader.take<std::uint64_t>(), reader.take<std::uint64_t>()};
+  label.ready = label.mirrored = true;
+  return label;
+}
+
+Bytes Status::answer() const {
+  Bytes bytes = word::message(numbers);
+  put_label(bytes, label);
+  word::put_text(bytes, note);
+  for (const std::string& address : addresses) word::put_text(bytes, address);
+  word::put(bytes, table_id, this_version());
+  return bytes;
+}
+
+Bytes Status::reply() const {
+  Bytes reply = word::message(word::Status::ok, numbers.applied);
+  word::put_bytes(reply, answer());
   return reply;
 }
 
 Status Status::ask(const std::string& address, const word::Secret& secret, Duration patience) {
-  const Bytes answer = word::ask(address, word::message(word::Verb::status), secret, patience);
+  return from(word::ask(address, word::message(word::Verb::status), secret, patience));
+}
+
+Status Status::from(View answer) {
   word::Reader reader(answer);
-  Status status{.numbers = reader.take<Numbers>(), .label = {}, .note = {}};
-  status.label.id = reader.take<std::uint64_t>();
-  status.label.spec = {reader.take<Backend>(),       reader.take<Profile>(),
-                       reader.take<std::uint32_t>(), reader.take<std::uint32_t>(),
-                       reader.take<std::uint64_t>(), reader.take<std::uint64_t>()};
-  status.label.ready = status.label.mirrored = true;
+  Status status{.numbers = reader.take<Numbers>(), .label = take_label(reader), .note = {}};
   status.note = reader.take_text();
   for (std::string& its : status.addresses) its = reader.take_text();
   if (!reader.rest().empty()) status.table_id = reader.take<std::uint64_t>();

@@ -26,9 +26,16 @@ struct Status {
   std::uint64_t table_id = 0;                     // 0 if it does not know.
   ProgramVersion version = 0;                     // Only in an answer.
 
+  static Status from(View answer);
+  Bytes answer() const;
   Bytes reply() const;
+  // A machine with several mirrors at that address answers for the lowest stripe.
   static Status ask(const std::string& address, const word::Secret& secret, Duration patience);
 };
+
+// The id and the shape of a mirrored region.
+void put_label(Bytes& message, const Label& label);
+Label take_label(word::Reader& reader);
 
 std::string_view name_of(Standing standing);
 
