@@ -14,7 +14,8 @@ void add_holdings(MachineReport& report, const machine::Listing& listing) {
     (holding.listens ? report.listeners : report.mirrors).push_back(holding.stripe);
     if (status.numbers.serving != 0) report.leads.push_back(holding.stripe);
     if (holding.listens)
-      report.note += fmt::format("{}stripe {}: {}", report.note.empty() ? "" : "; ", holding.stripe, status.note);
+      report.note +=
+          fmt::format("{}stripe {}: {}", report.note.empty() ? "" : "; ", holding.stripe, status.note);
   }
 }
 
@@ -27,7 +28,8 @@ std::string list_of(const std::vector<std::uint32_t>& stripes) {
 MachineReports describe_machines(const machine::Survey& survey) {
   MachineReports reports;
   for (const auto& [address, listing] : survey.machines) {
-    const bool is_another_port = listing && listing->address != address && survey.machines.contains(listing->address);
+    const bool is_another_port =
+        listing && listing->address != address && survey.machines.contains(listing->address);
     if (is_another_port) continue;
     MachineReport& report = reports.emplace_back(MachineReport{address});
     if (listing) {

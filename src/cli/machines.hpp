@@ -1,4 +1,5 @@
-// The machines of a cluster in which one address serves several stripes, or to which machines have been added.
+// The machines of a cluster in which one address serves several stripes, or to which machines have been
+// added.
 #pragma once
 
 #include "cli/output.hpp"

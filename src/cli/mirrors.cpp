@@ -231,7 +231,8 @@ Json or_null(const std::optional<std::uint64_t>& number) { return number ? Json(
 
 }  // namespace
 
-// A cluster with a port for each mirror is asked port by port, since its servers may be of an earlier release.
+// A cluster with a port for each mirror is asked port by port, since its servers may be of an earlier
+// release.
 ClusterReport ask_mirrors(const RegionArguments& region) {
   if (!word::is_remote(region.path)) return {};
   const word::StripeAddresses url = word::parse_url(region.path);
@@ -246,7 +247,8 @@ ClusterReport ask_mirrors(const RegionArguments& region) {
   machine::Listings first;
   add_listings(first, is_by_port ? url.front() : word::distinct_addresses(url), secret, kMeasure);
   if (std::ranges::any_of(first, shows_machines)) {
-    const auto survey = detail::attempt([&] { return machine::survey(region.path, secret, kMeasure, first); });
+    const auto survey =
+        detail::attempt([&] { return machine::survey(region.path, secret, kMeasure, first); });
     if (survey) return describe_survey(*survey);
   }
   if (!names_mirrors) return {};

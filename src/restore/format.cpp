@@ -27,6 +27,13 @@ void require_above(const std::string& region, const FormatOptions& options, std:
 
 bool is_url(const std::string& region) { return region.starts_with("tcp://"); }
 
+// Servers that have refused their disks show no table, and still let a format in. One that may not overwrite
+// changes nothing.
+void require_right_to_format(const std::string& url) {
+  const Result<> tried = attempt([&] { create_pool(url, {}, /*overwrite=*/false, [](Pool&) {}); });
+  if (tried.is(Errc::refused)) tried.value();
+}
+
 // A dataset's row numbers start from the floor of positions, and can be far ahead of its own positions.
 FoundFloors floors_in(Pool& pool, Fabric& fabric, const Layout& layout) {
   FoundFloors found = read_floors(fabric, layout, highest_index(fabric, layout));
@@ -113,6 +120,7 @@ void format_region(const std::string& region, const FormatOptions& options, cons
     if (options.overwrite && has_had_a_table(region)) {
       const Result<OldTable> old = attempt([&] { return read_old.table(region); });
       if (old.is(Errc::unavailable)) old.value();
+      if (old.is(Errc::refused) && is_url(region)) require_right_to_format(region);
       if (old && old->latest && old->own_job) refuse_own_job();
       floors = floors.raised_to(past_old_table(region, options, notes, old));
       replaced = old ? old->id : 0;

@@ -110,7 +110,8 @@ struct Attach {
   std::uint8_t format = kRegionFormat;
   std::uint8_t wants_copy_name = 1;  // Earlier clients would take it for part of Welcome::settling_us.
   std::uint8_t wants_access = 1;     // Earlier clients would take it for a mirror's address.
-  // Its URL has no comma, so it may name machines and not stripes. Mirrors then say how many stripes there are.
+  // Its URL has no comma, so it may name machines and not stripes. Mirrors then say how many stripes there
+  // are.
   std::uint8_t wants_stripes = 0;
 };
 

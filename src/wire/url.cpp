@@ -57,7 +57,8 @@ std::string url_of(const StripeAddresses& stripes) {
   std::string url(kScheme);
   for (const std::vector<std::string>& mirrors : stripes) {
     if (&mirrors != &stripes.front()) url += ',';
-    for (const std::string& address : mirrors) url.append(&address == &mirrors.front() ? "" : "+").append(address);
+    for (const std::string& address : mirrors)
+      url.append(&address == &mirrors.front() ? "" : "+").append(address);
   }
   return url;
 }

@@ -46,7 +46,8 @@ void restore_pool(const std::string& region, const OpenOptions& options,
 // Sends one server a request that needs no attach, and gives the answer. It tries once, and fails with
 // Errc::unavailable if the server cannot be reached, redirects, or is silent for `patience`. A `sequel` is a
 // second message, which may be longer than a first.
-Bytes ask(const std::string& address, View request, const Secret& secret, Duration patience, View sequel = {});
+Bytes ask(const std::string& address, View request, const Secret& secret, Duration patience,
+          View sequel = {});
 
 // How often the calling thread or task has waited for a word server. Answers awaited together count once.
 std::uint64_t round_trips();

@@ -35,7 +35,8 @@ bool await(const Flag& flag, Duration patience) {
 }
 
 // Stripes that have the same addresses in the URL, or are not in it, are told apart by their numbers.
-std::vector<PositionPaths> paths_of(const fs::path& state_folder, const StripeAddresses& url, std::size_t stripes) {
+std::vector<PositionPaths> paths_of(const fs::path& state_folder, const StripeAddresses& url,
+                                    std::size_t stripes) {
   std::vector<PositionPaths> paths;
   std::set<std::set<std::string>> named;
   for (std::size_t stripe = 0; stripe < stripes; ++stripe) {

@@ -5,6 +5,8 @@
 // stop halfway, so each peer asks the other stripes about its own seat now and then, and finishes what it
 // finds. While a stripe is out, stripe 0 hears early too, and that revocation is marked as incomplete until
 // the last stripe has agreed. The revocation of an office's seat goes to that office's stripe alone.
+//
+// word_pool.cpp has the plain calls. Its opening, its revocations and its restores have a file each.
 #pragma once
 
 #include <list>
@@ -97,6 +99,7 @@ class WordPool : public Pool {
     RequestTicket question, verdict;
   };
 
+  static Revocation complete_part_of(const Ended& ended);
   FirstUse stage_of(std::uint32_t stripe, const LinkRequest& revocations) const;
   Check start_check(std::uint32_t stripe, StripeLink& link, const Bytes& request);
   void check_other_stripes(const Bytes& request);

@@ -91,7 +91,7 @@ void answer(const word::Attach& client, const Request& request, const StripeView
     word::put(reply,
               word::Welcome{client.region, stripe.applied().term, state.lineage.newest(), spec.stripe_bytes,
                             spec.table_bytes, state.first_served, static_cast<std::uint16_t>(spec.seats),
- static_cast<std::uint16_t>(client.wants_stripes != 0 ? spec.stripes : 0),
+                            static_cast<std::uint16_t>(client.wants_stripes != 0 ? spec.stripes : 0),
                             static_cast<std::uint8_t>(spec.profile), greeting.format, greeting.has_steward,
                             !greeting.access.empty(),
                             static_cast<std::uint32_t>(greeting.settling / std::chrono::microseconds(1)),

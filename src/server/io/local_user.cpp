@@ -22,7 +22,8 @@ word::Bytes as_readers(word::View message) {
   const auto verb = reader.take<word::Verb>();
   if (verb == word::Verb::mirror)
     fail(Errc::refused, "a user who may only read its file cannot be a mirror, nor can a read-only key");
-  if (verb == word::Verb::machine && !reader.rest().empty() && reader.take<std::uint8_t>() != word::kListMirrors)
+  if (verb == word::Verb::machine && !reader.rest().empty() &&
+      reader.take<std::uint8_t>() != word::kListMirrors)
     fail(Errc::refused, "a user who may only read its file cannot change a machine, nor can a read-only key");
   if (verb != word::Verb::attach) return {message.begin(), message.end()};
   auto [attach] = reader.take_last<word::Attach>();

@@ -93,8 +93,7 @@ StripeFile::StripeFile(const std::string& path, std::uint32_t stripe, bool moved
   }
   label_ = read_label(medium_);
   const std::uint64_t length = medium_.size();
-  const bool has_version1_area =
-      disk_.next_data(label_.medium_bytes()) < roster_at(label_);
+  const bool has_version1_area = disk_.next_data(label_.medium_bytes()) < roster_at(label_);
   if (!has_areas(label_, length) && has_version1_area) {
     migrate();
   } else if (length == label_.medium_bytes() || length == unfinished_length(label_)) {
@@ -125,8 +124,8 @@ void StripeFile::note_table(const std::function<std::uint64_t(const Line&)>& tab
   if (id != 0 && id != stamped_table_id(medium_)) stamp_table_id(medium_, id);
 }
 
-// The file's other stripes cannot write while a hole is made, so the pieces are small, and the file is left to
-// them for at least as long as each took.
+// The file's other stripes cannot write while a hole is made, so the pieces are small, and the file is left
+// to them for at least as long as each took.
 void StripeFile::erase(const Step& between_pieces) {
   constexpr std::uint64_t kPieceBytes = 8 << 20;
   const Area area(label_, stripe_);
@@ -140,7 +139,8 @@ void StripeFile::erase(const Step& between_pieces) {
       between_pieces();
     }
   }
-  Store::create(disk_, store_options(), log_bytes_ != 0 ? log_bytes_ : usual_log_bytes(label_, disk_.free_bytes()),
+  Store::create(disk_, store_options(),
+                log_bytes_ != 0 ? log_bytes_ : usual_log_bytes(label_, disk_.free_bytes()),
                 blank_state(label_), Fault::Kind::empty);
   disk_.sync();
 }

@@ -32,7 +32,8 @@ bool Whereabouts::merge(const Whereabouts& other) {
 Atlas Atlas::take(word::Reader& reader) {
   const auto take_address = [&reader] {
     std::string address = reader.take_text();
-    if (!attempt([&] { word::split_address(address); })) word::Reader::malformed("an address is not HOST:PORT");
+    if (!attempt([&] { word::split_address(address); }))
+      word::Reader::malformed("an address is not HOST:PORT");
     return address;
   };
   const std::uint64_t count = reader.take_varint();
@@ -83,10 +84,14 @@ word::StripeAddresses Atlas::all_addresses() const {
 
 std::vector<std::string> Atlas::machines() const { return sorted_machines(*this, /*with_drained=*/false); }
 
-std::vector<std::string> Atlas::machines_ever() const { return sorted_machines(*this, /*with_drained=*/true); }
+std::vector<std::string> Atlas::machines_ever() const {
+  return sorted_machines(*this, /*with_drained=*/true);
+}
 
 bool Atlas::has_grown() const {
-  const auto has_placed = [](const auto& stripe) { return std::ranges::any_of(stripe, &Whereabouts::placed); };
+  const auto has_placed = [](const auto& stripe) {
+    return std::ranges::any_of(stripe, &Whereabouts::placed);
+  };
   return !comings_and_goings.empty() || std::ranges::any_of(stripes, has_placed);
 }
 

@@ -27,11 +27,16 @@ void put_three(Bytes& message, const Addresses& addresses) {
 
 Listing Listing::from(View answer) {
   Reader reader(answer);
-  Listing listing{reader.take_text(),           mirror::take_label(reader), reader.take<std::uint64_t>(),
-                  reader.take<std::uint64_t>(), {},                         Atlas::take(reader)};
+  Listing listing{reader.take_text(),
+                  mirror::take_label(reader),
+                  reader.take<std::uint64_t>(),
+                  reader.take<std::uint64_t>(),
+                  {},
+                  Atlas::take(reader)};
   if (listing.atlas.stripes.size() != listing.label.spec.stripes) Reader::malformed("an atlas lacks stripes");
   while (!reader.rest().empty()) {
-    listing.mirrors.push_back({Holding::take(reader), mirror::Status::from(reader.take_bytes(reader.take_varint())),
+    listing.mirrors.push_back({Holding::take(reader),
+                               mirror::Status::from(reader.take_bytes(reader.take_varint())),
                                reader.take<std::uint64_t>(), reader.take<std::uint64_t>()});
   }
   return listing;

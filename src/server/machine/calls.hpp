@@ -59,14 +59,14 @@ class RemoteMachine {
 
   Listing list(Duration patience = std::chrono::seconds(1), Measure measure = Measure::yes) const;
 
-  // Starts a listener with no data, and has it start again after a restart. `addresses` are where the stripe's
-  // mirrors are now. It changes nothing if the machine holds that mirror or its listener already, and is refused
-  // if it holds another of the stripe.
+  // Starts a listener with no data, and has it start again after a restart. `addresses` are where the
+  // stripe's mirrors are now. It changes nothing if the machine holds that mirror or its listener already,
+  // and is refused if it holds another of the stripe.
   void start(const Holding& holding, const Addresses& addresses) const;
   // As Mirror::promote().
   void promote(std::uint32_t stripe) const;
-  // Stops a listener, or a mirror that `heir` has replaced, for good, and erases its data. It is refused for any
-  // other. A machine does the same by itself once it hears that a listener has taken a mirror's place.
+  // Stops a listener, or a mirror that `heir` has replaced, for good, and erases its data. It is refused for
+  // any other. A machine does the same by itself once it hears that a listener has taken a mirror's place.
   void drop(std::uint32_t stripe, const mirror::Start& heir) const;
   // Each of the stripe's three machines must be told, and remembers it.
   void prefer(std::uint32_t stripe, Number leader) const;

@@ -125,7 +125,8 @@ void Machine::start(Holding holding, Addresses addresses) {
   const Lock change = begin_change(stripe);
   if (const Lock lock(mutex_); running_.contains(stripe)) {
     const Number held = roster_.held.at(stripe).holding.mirror;
-    if (held != holding.mirror) fail(Errc::refused, "it holds mirror ", held, " of stripe ", stripe, " already");
+    if (held != holding.mirror)
+      fail(Errc::refused, "it holds mirror ", held, " of stripe ", stripe, " already");
     return;
   }
   if (place_.stripe) fail(Errc::refused, "it was started with --stripe, and takes no other");
@@ -175,7 +176,8 @@ void Machine::erase(std::uint32_t stripe) {
   StripeFile(options_.region, stripe, /*moved=*/false, options_.log_bytes).erase([this] {
     if (is_ending_) fail(Errc::unavailable, "it is stopping");
   });
-  change_roster([&](Roster& roster) { return roster.unerased[stripe] && (roster.unerased.reset(stripe), true); });
+  change_roster(
+      [&](Roster& roster) { return roster.unerased[stripe] && (roster.unerased.reset(stripe), true); });
 }
 
 void Machine::prefer(std::uint32_t stripe, Number leader) {
@@ -183,7 +185,9 @@ void Machine::prefer(std::uint32_t stripe, Number leader) {
   if (leader > mirror::kNobody) fail(Errc::refused, "a stripe has no mirror ", leader);
   const std::shared_ptr<HeldMirror> held = find(stripe);
   if (!held) fail(Errc::refused, "it holds no mirror of stripe ", stripe);
-  change_roster([&](Roster& roster) { return std::exchange(roster.held.at(stripe).holding.preferred, leader) != leader; });
+  change_roster([&](Roster& roster) {
+    return std::exchange(roster.held.at(stripe).holding.preferred, leader) != leader;
+  });
   held->post([leader](Mirror& mirror) { mirror.prefer(leader); }).wait();
   save_roster();
 }
@@ -197,7 +201,8 @@ void Machine::look_at(std::uint32_t stripe, HeldMirror& held) {
     roster_.left[stripe] = roster_.unerased[stripe] = true;
     ++edition_;
   }
-  if (standing == Standing::starting || standing == Standing::stopped || standing == Standing::listening) return;
+  if (standing == Standing::starting || standing == Standing::stopped || standing == Standing::listening)
+    return;
   bool changed = roster_.atlas.merge(status);
   Assignment& own = roster_.held.at(stripe);
   Whereabouts& known = roster_.atlas.stripes[stripe][own.holding.mirror];
@@ -222,7 +227,9 @@ void Machine::tidy_up() {
 // Empty unless the stripe has left, and something of it is still here. The caller holds the mutex.
 std::optional<mirror::Start> Machine::heir_of(std::uint32_t stripe) const {
   if (!running_.contains(stripe))
-    return roster_.unerased[stripe] && !place_.stripe && roster_.atlas.has_grown() ? std::optional(mirror::Start{}) : std::nullopt;
+    return roster_.unerased[stripe] && !place_.stripe && roster_.atlas.has_grown()
+               ? std::optional(mirror::Start{})
+               : std::nullopt;
   const Assignment& own = roster_.held.at(stripe);
   const Whereabouts& known = roster_.atlas.stripes[stripe][own.holding.mirror];
   if (own.holding.listens || !known.placed || known.address == own.address()) return std::nullopt;
@@ -236,7 +243,8 @@ void Machine::pass_on_addresses(std::uint32_t stripe, HeldMirror& held) {
     const Whereabouts& known = roster_.atlas.stripes[stripe][other];
     if (!known.placed || std::exchange(own.addresses[other], known.address) == known.address) continue;
     held.post([other, known](Mirror& mirror) {
-      if (mirror.status().numbers.report.starts[other].moves <= known.moves) mirror.readdress(other, known.address);
+      if (mirror.status().numbers.report.starts[other].moves <= known.moves)
+        mirror.readdress(other, known.address);
     });
   }
 }
@@ -244,10 +252,12 @@ void Machine::pass_on_addresses(std::uint32_t stripe, HeldMirror& held) {
 void Machine::keep_watch() {
   Courier courier(process_->secret(), label_.id);
   std::future<void> tidying;
-  for (Lock lock(mutex_); !is_ending_; ending_.wait_for(lock, kBetweenLooks, [this] { return is_ending_.load(); })) {
+  for (Lock lock(mutex_); !is_ending_;
+       ending_.wait_for(lock, kBetweenLooks, [this] { return is_ending_.load(); })) {
     try {
       bool is_untidy = false;
-      for (std::uint32_t stripe = 0; stripe < label_.spec.stripes; ++stripe) is_untidy |= heir_of(stripe).has_value();
+      for (std::uint32_t stripe = 0; stripe < label_.spec.stripes; ++stripe)
+        is_untidy |= heir_of(stripe).has_value();
       for (const auto& [stripe, held] : running_) {
         look_at(stripe, *held);
         pass_on_addresses(stripe, *held);
@@ -256,9 +266,9 @@ void Machine::keep_watch() {
       if (is_untidy && (!tidying.valid() || tidying.wait_for(0s) == std::future_status::ready))
         tidying = std::async(std::launch::async, [this] { tidy_up(); });
       if (roster_.atlas.has_grown()) {
-      for (const Atlas& brought : courier.go_round(roster_.atlas, edition_, address_))
-        edition_ += roster_.atlas.merge(brought) ? 1 : 0;
-}
+        for (const Atlas& brought : courier.go_round(roster_.atlas, edition_, address_))
+          edition_ += roster_.atlas.merge(brought) ? 1 : 0;
+      }
     } catch (const std::exception&) {  // The process is short of threads or of memory, so it tries again.
     }
     lock.unlock();

@@ -33,14 +33,16 @@ std::string port_after(const std::string& address, std::size_t steps) {
 void require_callable(const std::string& listen) {
   const tcp::endpoint found = resolve(listen);
   if (found.port() == 0 || found.address().is_unspecified())
-    fail(Errc::invalid_argument, "--listen must be the address at which others call this machine, not ", listen);
+    fail(Errc::invalid_argument, "--listen must be the address at which others call this machine, not ",
+         listen);
 }
 
 }  // namespace
 
 Claims::Claims(const mirror::Place& place, const std::string& listen, std::optional<std::uint32_t> stripes) {
   if (!word::is_remote(place.cluster))
-    fail(Errc::invalid_argument, place.joins ? "--join" : "--cluster", " takes tcp://A+B+C, not ", place.cluster);
+    fail(Errc::invalid_argument, place.joins ? "--join" : "--cluster", " takes tcp://A+B+C, not ",
+         place.cluster);
   if (place.joins) {
     require_callable(listen);
     doors.push_back({listen, listen, std::nullopt});
@@ -66,8 +68,9 @@ Claims::Claims(const mirror::Place& place, const std::string& listen, std::optio
   for (std::uint32_t stripe = 0; stripe < atlas.stripes.size(); ++stripe) {
     for (const std::string& address : atlas.addresses(stripe)) {
       if (!has_door(address) || (mirrors.contains(stripe) && mirrors[stripe].address() == address)) continue;
-      fail(Errc::invalid_argument, "--cluster names ", address, " twice, once for a mirror that this process ",
-           "would not serve: give --listen ", address, " in place of --mirror and --stripe");
+      fail(Errc::invalid_argument, "--cluster names ", address,
+           " twice, once for a mirror that this process ", "would not serve: give --listen ", address,
+           " in place of --mirror and --stripe");
     }
   }
 }

@@ -13,7 +13,8 @@ struct Claims {
     std::optional<std::uint32_t> stripe;  // If one has it to itself.
   };
 
-  // Fails if they do not fit together, or fit no region of so many stripes. With no count, it goes by the URL.
+  // Fails if they do not fit together, or fit no region of so many stripes. With no count, it goes by the
+  // URL.
   Claims(const mirror::Place& place, const std::string& listen, std::optional<std::uint32_t> stripes);
 
   bool has_door(const std::string& address) const {

@@ -5,7 +5,8 @@ namespace fablock::detail::server::machine {
 using namespace std::chrono_literals;
 
 // A machine that has been drained is probably gone, so it is tried only once for each change.
-std::vector<Atlas> Courier::go_round(const Atlas& atlas, std::uint64_t edition, const std::string& own_address) {
+std::vector<Atlas> Courier::go_round(const Atlas& atlas, std::uint64_t edition,
+                                     const std::string& own_address) {
   const Time now = std::chrono::steady_clock::now();
   const std::vector<std::string> members = atlas.machines();
   std::vector<Atlas> brought;

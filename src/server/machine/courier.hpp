@@ -12,8 +12,8 @@ class Courier {
  public:
   Courier(word::Secret secret, std::uint64_t region) : secret_(std::move(secret)), region_(region) {}
 
-  // Call it now and then. `edition` grows with each change, from 1. It never waits, and gives the atlases that
-  // have come back.
+  // Call it now and then. `edition` grows with each change, from 1. It never waits, and gives the atlases
+  // that have come back.
   std::vector<Atlas> go_round(const Atlas& atlas, std::uint64_t edition, const std::string& own_address);
 
  private:

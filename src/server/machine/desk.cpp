@@ -63,7 +63,7 @@ void Desk::begin_call(ConnectionId connection, Call call, Bytes request) try {
   if (calls_.size() >= kMostCalls) return reply(connection, not_now("it has too many calls"));
   calls_.push_back(std::async(std::launch::async, [this, connection, call, request = std::move(request)] {
     const Result<Bytes> answer = attempt([&] { return owner_.answer(call, word::Reader(request)); });
-    Bytes last = answer                            ? word::message(word::Status::ok, std::uint64_t{0})
+    Bytes last = answer                         ? word::message(word::Status::ok, std::uint64_t{0})
                  : answer.is(Errc::unavailable) ? not_now(answer.error().what())
                                                 : word::refusal({Errc::refused, answer.error().what()});
     if (answer) word::put_bytes(last, *answer);
@@ -87,7 +87,8 @@ void Desk::keep_saying_working(ConnectionId connection) {
 void Desk::reply(ConnectionId connection, const Bytes& last_message) {
   sockets_.send(connection, last_message);
   if (awaiting_.erase(connection) == 0) return sockets_.close(connection);
-  loop_.post_at(loop_.now() + Reception::kStrangerTimeout, [this, connection] { sockets_.close(connection); });
+  loop_.post_at(loop_.now() + Reception::kStrangerTimeout,
+                [this, connection] { sockets_.close(connection); });
 }
 
 }  // namespace fablock::detail::server::machine

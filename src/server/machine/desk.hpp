@@ -1,5 +1,5 @@
-// Answers for a machine as a whole: it takes the calls of tools and of other machines, and tells whoever wants a
-// stripe that is not here where that is.
+// Answers for a machine as a whole: it takes the calls of tools and of other machines, and tells whoever
+// wants a stripe that is not here where that is.
 #pragma once
 
 #include <future>

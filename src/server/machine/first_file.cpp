@@ -61,8 +61,8 @@ Hearsay ask_others(const Place& place, const Claims& claims, const word::Secret&
 }
 
 // The unit of a machine that a mirror has left may start again after the file was taken away. That must not
-// pass for a move back, which would stop a sound mirror. One that was moved by hand may be moved back by hand,
-// once its heir has stopped.
+// pass for a move back, which would stop a sound mirror. One that was moved by hand may be moved back by
+// hand, once its heir has stopped.
 bool has_heir(const word::ServerOptions& options, const Assignment& claim, const machine::Whereabouts& heir,
               const Label& label) {
   if (heir.address == claim.address() || heir.moves == 0) return false;
@@ -83,7 +83,8 @@ machine::Roster first_roster(const word::ServerOptions& options, const Place& pl
         roster.held[stripe] = {{stripe, number}, roster.atlas.addresses(stripe)};
     }
     if (const auto claim = claims.mirrors.find(stripe); claim != claims.mirrors.end())
-      roster.left[stripe] = has_heir(options, claim->second, whereabouts[claim->second.holding.mirror], label);
+      roster.left[stripe] =
+          has_heir(options, claim->second, whereabouts[claim->second.holding.mirror], label);
   }
   if (place.joins) roster.atlas.set_member(options.listen, true);
   if (roster.left.count() == claims.mirrors.size() && (place.stripe || !roster.atlas.has_grown())) {
@@ -120,7 +121,8 @@ void make_file(const word::ServerOptions& options, const Place& place, const Hea
 
 }  // namespace
 
-bool await_file(const word::ServerOptions& options, const Place& place, const std::function<bool()>& give_up) {
+bool await_file(const word::ServerOptions& options, const Place& place,
+                const std::function<bool()>& give_up) {
   const Claims claims(place, options.listen, std::nullopt);
   const word::Secret secret = options.secret();
   for (std::string said; needs_filling(options.region) || (place.joins && !has_roster(options.region));) {
@@ -130,8 +132,9 @@ bool await_file(const word::ServerOptions& options, const Place& place, const st
       make_file(options, place, heard);
       return true;
     }
-    std::string news = place.joins ? "it waits to join " + place.cluster
-                                   : options.region + " holds no region, so it waits to be filled from another mirror";
+    std::string news =
+        place.joins ? "it waits to join " + place.cluster
+                    : options.region + " holds no region, so it waits to be filled from another mirror";
     news += heard.troubles;
     if (!heard.answers.empty()) news += "; the other two hold different regions, or only one has a backup";
     if (news != std::exchange(said, news)) options.report(news);

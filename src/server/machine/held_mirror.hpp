@@ -12,7 +12,8 @@ namespace fablock::detail::server::machine {
 class HeldMirror {
  public:
   // It blocks while it opens the store.
-  HeldMirror(word::ServerOptions options, mirror::MirrorOptions its, std::shared_ptr<word::ServerProcess> process);
+  HeldMirror(word::ServerOptions options, mirror::MirrorOptions its,
+             std::shared_ptr<word::ServerProcess> process);
 
   // Runs a step of its core. The future is broken if that stops first.
   std::future<void> post(std::function<void(mirror::Mirror&)> step);

@@ -71,7 +71,8 @@ void Machine::bind_doors(Claims& claims) {
       taken.value();
     failure = taken.error();
   }
-  if (bound.empty()) throw failure.value_or(Error(Errc::invalid_argument, "every mirror has left " + options_.region));
+  if (bound.empty())
+    throw failure.value_or(Error(Errc::invalid_argument, "every mirror has left " + options_.region));
   claims.doors = std::move(bound);
   for (const Claims::Door& door : claims.doors) addresses_.push_back(door.address);
   address_ = addresses_.front();
@@ -117,23 +118,23 @@ void Machine::run(Assignment assignment) {
     report(text("stripe ", stripe, ": ", news));
   };
   std::random_device entropy;
-  mirror::MirrorOptions its{
-      .self = holding.mirror,
-      .addresses = std::move(assignment.addresses),
-      .place = place_.passing_ports ? "this machine" : "",
-      .listens = holding.listens,
-      .preferred = holding.preferred,
-      .seed = std::uint64_t{entropy()} << 32 | entropy(),
-      .era = [] { return std::chrono::system_clock::now().time_since_epoch() / 1ms; },
-      .machine_times = std::bind_front(&mirror::MachineGauge::read, &gauge_, stripe),
-      .other_leads = [this, stripe] { return leads_.count_beside(stripe); },
-      .report = options.report,
-      .on_lead =
-          [this, stripe](Term term) {
-            leads_.note_lead(stripe, term != 0);
-            on_lead_(stripe, term);
-          }};
-  if (options.times) its.on_slowness = [&times = options.times->of(stripe)](unsigned now) { times.slowness = now; };
+  mirror::MirrorOptions its{.self = holding.mirror,
+                            .addresses = std::move(assignment.addresses),
+                            .place = place_.passing_ports ? "this machine" : "",
+                            .listens = holding.listens,
+                            .preferred = holding.preferred,
+                            .seed = std::uint64_t{entropy()} << 32 | entropy(),
+                            .era = [] { return std::chrono::system_clock::now().time_since_epoch() / 1ms; },
+                            .machine_times = std::bind_front(&mirror::MachineGauge::read, &gauge_, stripe),
+                            .other_leads = [this, stripe] { return leads_.count_beside(stripe); },
+                            .report = options.report,
+                            .on_lead =
+                                [this, stripe](Term term) {
+                                  leads_.note_lead(stripe, term != 0);
+                                  on_lead_(stripe, term);
+                                }};
+  if (options.times)
+    its.on_slowness = [&times = options.times->of(stripe)](unsigned now) { times.slowness = now; };
   auto held = std::make_shared<HeldMirror>(std::move(options), std::move(its), process_);
   const Lock lock(mutex_);
   running_[stripe] = std::move(held);

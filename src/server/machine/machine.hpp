@@ -23,7 +23,8 @@ namespace fablock::detail::server::machine {
 
 class Machine : private Desk::Owner {
  public:
-  Machine(const word::ServerOptions& options, const mirror::Place& place, mirror::MirrorServers::OnLead on_lead);
+  Machine(const word::ServerOptions& options, const mirror::Place& place,
+          mirror::MirrorServers::OnLead on_lead);
   ~Machine() override;
 
   const std::vector<std::string>& addresses() const { return addresses_; }

@@ -1,5 +1,5 @@
-// What a machine remembers in its file: the mirrors that it holds, those that have left, and its atlas. A file
-// has none until the machine has joined, or has heard of a change that no command line shows.
+// What a machine remembers in its file: the mirrors that it holds, those that have left, and its atlas. A
+// file has none until the machine has joined, or has heard of a change that no command line shows.
 #pragma once
 
 #include <bitset>

@@ -31,7 +31,8 @@ void require_witnesses(const Survey& survey, const std::vector<std::string>& nam
     return survey.machines.at(address) || std::ranges::binary_search(known, address);
   };
   if (2 * std::ranges::count_if(named, is_witness) > std::ssize(named)) return;
-  fail(Errc::refused, "most of the URL's addresses are unknown to the servers that answer, which are those of ",
+  fail(Errc::refused,
+       "most of the URL's addresses are unknown to the servers that answer, which are those of ",
        word::url_of({survey.atlas.all_addresses().front()}));
 }
 
@@ -58,7 +59,8 @@ mirror::Status ask_mirror(const std::string& address, std::uint32_t stripe, cons
   return listing && listing->find(stripe) != nullptr ? listing->find(stripe)->status : first;
 }
 
-bool serves(const std::string& address, const Holding& mirror, std::uint64_t region, const word::Secret& secret) {
+bool serves(const std::string& address, const Holding& mirror, std::uint64_t region,
+            const word::Secret& secret) {
   const Result<mirror::Status> status = attempt([&] { return ask_mirror(address, mirror.stripe, secret); });
   if (!status || status->label.id != region) return false;
   const mirror::Report& report = status->numbers.report;
@@ -66,7 +68,8 @@ bool serves(const std::string& address, const Holding& mirror, std::uint64_t reg
          report.standing != mirror::Standing::stopped;
 }
 
-Survey survey(const std::string& url, const word::Secret& secret, RemoteMachine::Measure measure, Listings known) {
+Survey survey(const std::string& url, const word::Secret& secret, RemoteMachine::Measure measure,
+              Listings known) {
   if (!word::is_remote(url)) fail(Errc::invalid_argument, "a cluster is named by a tcp:// URL, not by ", url);
   const std::vector<std::string> named = word::distinct_addresses(word::parse_url(url));
   Survey found{{}, {}, std::move(known)};
@@ -80,7 +83,8 @@ Survey survey(const std::string& url, const word::Secret& secret, RemoteMachine:
     merge_listings(found);
   }
   const std::vector<std::string> machines = found.atlas.machines();
-  std::erase_if(found.machines, [&](const auto& it) { return !std::ranges::binary_search(machines, it.first); });
+  std::erase_if(found.machines,
+                [&](const auto& it) { return !std::ranges::binary_search(machines, it.first); });
   return found;
 }
 

@@ -11,11 +11,13 @@ using Listings = std::map<std::string, Result<Listing>>;
 void add_listings(Listings& listings, const std::vector<std::string>& addresses, const word::Secret& secret,
                   RemoteMachine::Measure measure);
 
-// What one mirror says of itself. A server of an earlier release answers for its own stripe, whichever that is.
+// What one mirror says of itself. A server of an earlier release answers for its own stripe, whichever that
+// is.
 mirror::Status ask_mirror(const std::string& address, std::uint32_t stripe, const word::Secret& secret);
 
 // Whether the machine at that address says that it runs that mirror of that region.
-bool serves(const std::string& address, const Holding& mirror, std::uint64_t region, const word::Secret& secret);
+bool serves(const std::string& address, const Holding& mirror, std::uint64_t region,
+            const word::Secret& secret);
 
 struct Survey {
   Label label;

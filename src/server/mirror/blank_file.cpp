@@ -32,7 +32,8 @@ bool needs_filling(const std::string& path) {
 }
 
 // It is made under another name, so that a crash leaves nothing that could pass for an unused region.
-void create_blank_file(const word::ServerOptions& options, const Label& label, std::uint64_t table_id, const std::function<void(Disk&)>& add) {
+void create_blank_file(const word::ServerOptions& options, const Label& label, std::uint64_t table_id,
+                       const std::function<void(Disk&)>& add) {
   const Medium old = open_to_replace(options.region);
   const ClaimedByte alone(old);
   if (!old.still_named() || !needs_filling(old.path())) return;

@@ -15,6 +15,8 @@ bool needs_filling(const std::string& path);
 
 // A damaged file is kept as PATH.damaged. The servers of several stripes may call it at once. `add`
 // writes whatever else the file must have from the start.
-void create_blank_file(const word::ServerOptions& options, const Label& label, std::uint64_t table_id, const std::function<void(Disk&)>& add = [](Disk&) {});
+void create_blank_file(
+    const word::ServerOptions& options, const Label& label, std::uint64_t table_id,
+    const std::function<void(Disk&)>& add = [](Disk&) {});
 
 }  // namespace fablock::detail::server::mirror

@@ -28,8 +28,8 @@ struct Place {
 // called between tries, and should take some time. False if it gave up.
 bool await_file(const word::ServerOptions& options, const Place& place, const std::function<bool()>& give_up);
 
-// One machine's mirrors. An empty `listen` means their addresses in the cluster. Otherwise each of those takes
-// the next port.
+// One machine's mirrors. An empty `listen` means their addresses in the cluster. Otherwise each of those
+// takes the next port.
 class MirrorServers {
  public:
   // As MirrorOptions::on_lead. It is called on that stripe's thread.

@@ -13,9 +13,8 @@ void put_label(Bytes& message, const Label& label) {
 Label take_label(word::Reader& reader) {
   Label label;
   label.id = reader.take<std::uint64_t>();
-  label.spec = {reader.take<Backend>(),       reader.take<Profile>(),
-                reader.take<std::uint32_t>(), reader.take<std::uint32_t>(),
-                reader.take<std::uint64_t>(), reader.take<std::uint64_t>()};
+  label.spec = {reader.take<Backend>(),       reader.take<Profile>(),       reader.take<std::uint32_t>(),
+                reader.take<std::uint32_t>(), reader.take<std::uint64_t>(), reader.take<std::uint64_t>()};
   label.ready = label.mirrored = true;
   return label;
 }
