@@ -30,12 +30,20 @@ struct ServeArguments {
   word::ServerOptions options{.listen = "127.0.0.1:7411"};
   std::optional<std::uint32_t> stripe;
   std::optional<std::uint32_t> mirror;
-  std::string cluster;
+  std::string cluster, join;
   std::optional<std::string> metrics;
   bool listen_given = false;
   // Start no steward, which saves a process. It is off because a sender must then commit the
   // others' rows, two round trips further away. Turn it on to compare. See journal/steward-processes.md.
   bool no_steward = false;
+
+  bool is_mirrored() const { return !cluster.empty() || !join.empty(); }
+  mirror::Place place() const {
+    return {.cluster = cluster + join,
+            .mirror = mirror.value_or(mirror::kNobody),
+            .stripe = stripe,
+            .joins = !join.empty()};
+  }
 };
 
 // Memory may be short only for a moment. If it stays so, the server ends as in a crash, which loses nothing.
@@ -91,6 +99,11 @@ void announce(const word::ServerOptions& options, const std::string& url, bool m
 
 int serve(ServeArguments& arguments) {
   word::ServerOptions& options = arguments.options;
+  const bool mirrored = arguments.is_mirrored();
+  if (!arguments.join.empty() && !arguments.listen_given)
+    detail::fail(Errc::invalid_argument, "--join requires --listen");
+  if (!arguments.cluster.empty() && !arguments.mirror && (!arguments.listen_given || arguments.stripe))
+    detail::fail(Errc::invalid_argument, "--cluster requires --mirror, or --listen and no --stripe");
   options.report = tell;
   options.has_steward = !arguments.no_steward;
   allow_many_connections();
@@ -100,22 +113,24 @@ int serve(ServeArguments& arguments) {
   options.known_secret = options.secret();
   std::optional<ServerMonitor> monitor;
   if (arguments.metrics) {
-    const std::string label = arguments.mirror
-                                  ? arguments.cluster
+    const std::string label = mirrored
+                                  ? arguments.place().cluster
                                   : std::filesystem::absolute(options.region).lexically_normal().string();
-    options.times = monitor.emplace(*arguments.metrics, label, arguments.mirror.has_value(), tell).times();
+    options.times = monitor.emplace(*arguments.metrics, label, mirrored, tell).times();
   }
   StewardProcess stewards(options.known_secret, tell);
   if (!arguments.no_steward) options.steward_door = stewards.door();
   const auto run = [&](auto&& servers) {
     // A lone server of one stripe among several does not know where the others are.
-    const bool knows_region =
-        arguments.mirror || !arguments.stripe || word::count_stripes(options.region) == 1;
-    if (knows_region && !arguments.no_steward)
-      stewards.start(servers.url(), word::count_stripes(options.region), arguments.stripe, arguments.mirror);
-    if (monitor)
-      monitor->start(knows_region ? std::optional(servers.url()) : std::nullopt, options.known_secret);
-    announce(options, servers.url(), arguments.mirror.has_value(), monitor ? monitor->url() : "");
+    const bool knows_region = mirrored || !arguments.stripe || word::count_stripes(options.region) == 1;
+    std::string own_url = servers.url();
+    if constexpr (requires { servers.own_url(); }) own_url = servers.own_url();
+    if (knows_region && !arguments.no_steward) {
+      stewards.start(own_url, word::count_stripes(options.region), arguments.stripe,
+                     mirrored ? std::optional(arguments.mirror.value_or(0)) : std::nullopt);
+    }
+    if (monitor) monitor->start(knows_region ? std::optional(own_url) : std::nullopt, options.known_secret);
+    announce(options, servers.url(), mirrored, monitor ? monitor->url() : "");
     int signal = 0;
     sigwait(&stops, &signal);
     if (monitor) monitor->ask_to_stop();
@@ -128,9 +143,9 @@ int serve(ServeArguments& arguments) {
   // Any reader can feign a peer's lock. An upgrade goes by heartbeats instead, and refuses only if one is
   // alive.
   if (detail::may_have_old_peers(options.region)) std::ignore = Table::open(options.region);
-  if (arguments.mirror) {
+  if (mirrored) {
     if (!arguments.listen_given) options.listen.clear();
-    const mirror::Place place{arguments.cluster, *arguments.mirror, arguments.stripe};
+    const mirror::Place place = arguments.place();
     const auto stopped = [&stops] {
       constexpr timespec kPause{0, 100'000'000};
       return sigtimedwait(&stops, nullptr, &kPause) > 0;
@@ -168,16 +183,22 @@ Action declare_serve(CLI::App& command) {
   command.add_flag("--moved", options.moved, "The file was copied after its last use");
   command.add_flag("--unmirrored", options.unmirrored,
                    "Listen beyond loopback with no mirrors, though an old disk may then go unnoticed");
-  command.add_option("--stripe", arguments->stripe, "Serve only this stripe (default: all, a port each)")
-      ->transform(whole_number());
+  CLI::Option* const stripe =
+      command.add_option("--stripe", arguments->stripe, "Serve only this stripe (default: all)")
+          ->transform(whole_number());
   CLI::Option* mirror = command
                             .add_option("--mirror", arguments->mirror,
                                         "Be this mirror. A missing file is filled from the others")
                             ->transform(whole_number(mirror::kMirrors - 1));
-  command.add_option("--cluster", arguments->cluster, "The mirrors of every stripe: tcp://A+B+C[,D+E+F...]")
+  CLI::Option* const cluster =
+      command
+          .add_option("--cluster", arguments->cluster,
+                      "Three machines, or those of each stripe: tcp://A+B+C[,D+E+F...]")
+          ->type_name("URL");
+  mirror->needs(cluster);
+  command.add_option("--join", arguments->join, "Be a new, empty machine of that cluster, at --listen")
       ->type_name("URL")
-      ->needs(mirror);
-  mirror->needs("--cluster");
+      ->excludes(cluster, stripe);
   command.add_option("--metrics", arguments->metrics, "Answer Prometheus here, and log what is slow")
       ->type_name("HOST:PORT");
   command.add_flag("--no-steward", arguments->no_steward, "Start no steward beside the server");
@@ -191,6 +212,7 @@ Action declare_serve(CLI::App& command) {
   add_examples(command,
                {"fablock serve pool", "fablock serve /dev/shm/pool --memory",
                 "fablock serve pool --mirror 1 --cluster tcp://a:7411+b:7411+c:7411 --secret-file secret",
+                "fablock serve pool --join tcp://a:7411+b:7411+c:7411 --listen d:7411 --secret-file secret",
                 "fablock serve pool --stripe 1 --listen 0.0.0.0:7411 --secret-file secret --unmirrored"});
   return [arguments, listen] {
     arguments->listen_given = listen->count() > 0;

@@ -39,7 +39,6 @@ Machine::Machine(const word::ServerOptions& options, const mirror::Place& place,
   atlas.merge(roster_.atlas);
   roster_.atlas = std::move(atlas);
   saved_edition_ = edition_;
-  has_one_address_ = !place.stripe && claims.doors.size() == 1;
   bind_doors(claims);
   take_up(claims);
 
@@ -74,8 +73,7 @@ void Machine::bind_doors(Claims& claims) {
   if (bound.empty())
     throw failure.value_or(Error(Errc::invalid_argument, "every mirror has left " + options_.region));
   claims.doors = std::move(bound);
-  for (const Claims::Door& door : claims.doors) addresses_.push_back(door.address);
-  address_ = addresses_.front();
+  address_ = claims.doors.front().address;
   std::erase_if(claims.mirrors, [&](const auto& claim) {
     if (claims.has_door(claim.second.address())) return false;
     options_.report(text("stripe ", claim.first, ": mirror ", claim.second.holding.mirror,

@@ -27,8 +27,7 @@ class Machine : private Desk::Owner {
           mirror::MirrorServers::OnLead on_lead);
   ~Machine() override;
 
-  const std::vector<std::string>& addresses() const { return addresses_; }
-  bool has_one_address() const { return has_one_address_; }
+  const std::string& address() const { return address_; }
   void leave();
   Result<> stop();
 
@@ -69,9 +68,7 @@ class Machine : private Desk::Owner {
   const Medium file_{options_.region};
   const Label label_ = read_ready_label(file_);
   const std::shared_ptr<word::ServerProcess> process_;
-  std::vector<std::string> addresses_;
-  std::string address_;  // The first, at which it takes new mirrors.
-  bool has_one_address_ = false;
+  std::string address_;  // Its first, at which it takes new mirrors.
   mirror::MachineGauge gauge_;
   mirror::MachineLeads leads_{text(label_.id), label_.spec.stripes};
 

@@ -41,18 +41,16 @@ class MirrorServers {
   ~MirrorServers();
 
   const std::string& url() const { return url_; }
-  // As the other servers spell them.
-  const std::vector<std::string>& addresses() const;
-  // For a client on this machine. If one address serves all of its stripes, it names only that, since all the
-  // others may leave.
-  std::string own_url() const;
+  // For a client on this machine. It names only this machine, since all the others may leave, unless that has
+  // just one stripe for good.
+  const std::string& own_url() const { return own_url_; }
   // Before stop(), while their stewards still run. Those that lead hand over, side by side.
   void leave();
   Result<> stop();
 
  private:
   std::unique_ptr<machine::Machine> machine_;
-  std::string url_;
+  std::string url_, own_url_;
 };
 
 // Free ports on loopback for a whole cluster, since each mirror must know the others' before it starts.

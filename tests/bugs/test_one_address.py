@@ -1,0 +1,136 @@
+"""Machines that serve all of their stripes on one address, and machines from which a stripe has left."""
+import json
+import signal
+
+import pytest
+
+from mirrors import Mirrors
+from scene import eventually
+from servers import reserve_port
+
+COLUMNS = [f"column{number}" for number in range(6)]
+
+
+class Machines(Mirrors):
+    """Three of them, with one address each."""
+
+    def init(self, **shape):
+        self.scene.region("--mirrors", 3, "--stripes", 3, name="mirror0", size="256M", **shape)
+        return self
+
+
+def new_address(scene):
+    return f"127.0.0.1:{reserve_port(scene)}"
+
+
+def serve(scene, name, *options):
+    with open(scene.folder / f"{name}.log", "w") as log:
+        return scene.spawn("serve", scene.folder / name, "--threads", 1, *options, stdout=log)
+
+
+def machines_of(scene, url):
+    said = scene.attempt("status", "--json", "--sample", 0, url)[1]
+    return {one["address"]: one for one in json.loads(said).get("machines", [])} if said.startswith("{") else {}
+
+
+def append_to_all(scene, url, row):
+    for column in COLUMNS:
+        scene.fablock("append", url, column, stdin=f"{row}\n")
+
+
+def assert_all_have(scene, url, *rows):
+    assert [scene.fablock("cat", url, column).split() for column in COLUMNS] == [list(rows)] * len(COLUMNS)
+
+
+def move_by_hand(scene, cluster):
+    """Mirror 0 of stripe 1 goes to a process of its own."""
+    cluster.addresses[1][0] = new_address(scene)
+    serve(scene, "heir", "--mirror", 0, "--stripe", 1, "--cluster", cluster.url)
+    eventually(lambda: [one["role"] in ("leader", "follower") for one in cluster.look()][3:] == [True] * 3)
+
+
+def test_any_of_the_machines_leads_to_every_stripe(scene):
+    cluster = Machines(scene).init().start().settle()
+    append_to_all(scene, cluster.url, "first")
+    fourth = new_address(scene)
+    serve(scene, "joined", "--join", cluster.url, "--listen", fourth)
+    eventually(lambda: machines_of(scene, cluster.url).get(fourth, {}).get("up"))
+    cluster.stop(0, sign=signal.SIGKILL)
+    append_to_all(scene, f"tcp://{fourth}", "second")
+    assert_all_have(scene, cluster.url, "first", "second")
+
+    seen = machines_of(scene, f"tcp://{fourth}")
+    assert [(seen[address]["up"], seen[address]["mirrors"]) for address in [*cluster.addresses[0], fourth]] == [
+        (False, [0, 1, 2]), (True, [0, 1, 2]), (True, [0, 1, 2]), (True, [])]
+    assert "MACHINE" in scene.fablock("status", cluster.url)
+
+
+def test_machines_serve_exactly_the_mirrors_at_their_address(scene):
+    addresses = [new_address(scene) for _ in range(4)]
+    url = "tcp://" + ",".join("+".join(addresses[n] for n in stripe) for stripe in ((0, 1, 2), (3, 0, 1)))
+    scene.region("--mirrors", 3, "--stripes", 2, name="pool0", size="64M")
+    for number, address in enumerate(addresses):
+        serve(scene, f"pool{number}", "--cluster", url, "--listen", address)
+    eventually(lambda: sum(len(one["leads"]) for one in machines_of(scene, url).values()) == 2)
+    seen = machines_of(scene, url)
+    assert [seen[address]["mirrors"] for address in addresses] == [[0, 1], [0, 1], [0], [1]]
+    append_to_all(scene, url, "row")
+    assert_all_have(scene, f"tcp://{addresses[3]}", "row")
+
+
+@pytest.mark.parametrize("was_running", [True, False])
+def test_machine_restarts_after_one_stripe_has_left_by_hand(scene, was_running):
+    cluster = Mirrors(scene, stripes=2).init().start().settle()
+    append_to_all(scene, cluster.url, "first")
+    if not was_running:
+        cluster.stop(0)
+    move_by_hand(scene, cluster)
+    if was_running:
+        eventually(lambda: "has replaced it" in cluster.said(0))
+        assert "remove" not in cluster.said(0), "the file has a sound mirror of stripe 0"
+        cluster.stop(0)
+    cluster.start(0).settle()
+    assert "stripe 1: mirror 0 is left to the server at" in cluster.said(0)
+    append_to_all(scene, cluster.url, "second")
+    assert_all_have(scene, cluster.url, "first", "second")
+
+
+def test_stripe_that_has_left_does_not_come_back_with_a_new_disk(scene):
+    cluster = Mirrors(scene, stripes=2).init().start().settle()
+    old_url = cluster.url
+    cluster.stop(0)
+    cluster.files[0].unlink()
+    move_by_hand(scene, cluster)
+    cluster.start(0, url=old_url).settle()
+    assert cluster.look()[3]["address"] == cluster.addresses[1][0]
+    assert "replaced" not in (scene.folder / "heir.log").read_text()
+
+
+@pytest.mark.parametrize("words, cause", [
+    ("--join tcp://A", "requires --listen"),
+    ("--join tcp://A --listen 0.0.0.0:7411", "at which others call"),
+    ("--join tcp://A --listen 127.0.0.1:0", "at which others call"),
+    ("--join A --listen B", "takes tcp://"),
+    ("--join tcp://A --listen B --cluster tcp://A+B+C", "excludes"),
+    ("--cluster tcp://A+B+C", "requires --mirror"),
+    ("--cluster tcp://A+B+C --listen D", "has no mirror at"),
+    ("--cluster tcp://A+B+C,B+C+A --mirror 0", "give --listen"),
+])
+def test_command_lines_that_make_no_machine_are_refused(scene, words, cause):
+    for name in "ABCD":
+        words = words.replace(name, new_address(scene))
+    status, said = scene.attempt("serve", scene.folder / "pool", *words.split())
+    assert status == 64 and cause in said and not (scene.folder / "pool").exists(), said
+
+
+def test_format_with_a_removed_key_is_refused_as_such(scene, monkeypatch):
+    secret, removed = scene.folder / "secret", scene.folder / "removed"
+    for name in ("kept", "removed"):
+        scene.fablock("key", "add", secret, name)
+    removed.write_text(scene.fablock("key", "show", secret, "removed"))
+    scene.fablock("key", "remove", secret, "removed")
+    address = new_address(scene)
+    scene.spawn("serve", scene.region(), "--listen", address, "--secret-file", secret).hear()
+    monkeypatch.setenv("FABLOCK_SECRET_FILE", str(removed))
+    status, said = scene.attempt("init", "--force", f"tcp://{address}")
+    assert status == 77 and "--above" not in said, said
