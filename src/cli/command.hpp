@@ -19,6 +19,8 @@ Action declare_run(CLI::App& command, std::span<char* const> words);
 Action declare_cluster(CLI::App& command, std::span<char* const> words);
 Action declare_init(CLI::App& command);
 Action declare_serve(CLI::App& command);
+Action declare_rebalance(CLI::App& command);
+Action declare_drain(CLI::App& command);
 Action declare_steward(CLI::App& command);
 Action declare_relay(CLI::App& command);
 Action declare_key(CLI::App& command);

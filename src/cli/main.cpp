@@ -35,6 +35,8 @@ constexpr std::array kSubcommands{
     Subcommand{"revoke", "End a peer's life, so that its domains are reclaimed", declare_revoke},
     Subcommand{"self-test", "Test real fabric memory from two hosts", declare_self_test},
     Subcommand{"serve", "Serve a region to other machines", declare_serve},
+    Subcommand{"rebalance", "Spread a cluster's mirrors and leads over its machines", declare_rebalance},
+    Subcommand{"drain", "Move every mirror off a machine, or replace a dead one", declare_drain},
     Subcommand{"steward", "Commit the rows that peers send", declare_steward},
     Subcommand{"relay", "Send the rows of this host's peers in shared packets", declare_relay},
     Subcommand{"key", "Add, list and remove the keys that servers accept", declare_key},

@@ -1,0 +1,259 @@
+#include "cli/rebalance/rebalancer.hpp"
+
+#include <fmt/format.h>
+
+#include <numeric>
+#include <thread>
+
+#include "cli/output.hpp"
+
+namespace fablock::cli {
+namespace {
+
+using namespace std::chrono_literals;
+using machine::RemoteMachine;
+using mirror::kMirrors;
+using mirror::Number;
+
+constexpr auto kBetweenLooks = 100ms, kBetweenNews = 5000ms;
+// A leader hands over at most every 2 s, and only to a mirror that keeps up.
+constexpr auto kTimeToHandOver = 3s;
+constexpr int kMostRequestsToLead = 4;
+// A call may be refused for a few seconds because of what another tool has done.
+constexpr int kMostRefusals = 50;
+
+}  // namespace
+
+void Rebalancer::run(Clock::duration patience) {
+  for (Result<> asked;; asked = detail::attempt([&] { view_.refresh(RemoteMachine::Measure::no); })) {
+    if (asked && !follows_plan()) plan_again();
+    if (asked && step()) return;
+    if (!asked && !asked.is(Errc::unavailable)) asked.value();
+    if (Clock::now() > progress_at_ + patience) {
+      detail::fail(Errc::timeout, "nothing has got on for ", human_duration(patience),
+                   ", so it gives up. Nothing is lost, and it can be run again",
+                   asked ? hindrances() : detail::text(": ", asked.error().what()));
+    }
+    std::this_thread::sleep_for(kBetweenLooks);
+    collect_outcomes();
+  }
+}
+
+bool Rebalancer::follows_plan() const {
+  for (std::uint32_t stripe = 0; stripe < view_.stripes(); ++stripe) {
+    const StripePlan& its = plan_.stripes[stripe];
+    for (Number number = 0; number < kMirrors; ++number) {
+      const std::string now = view_.machine_of(stripe, number);
+      if (now != its.to[number] && now != its.from[number]) return false;
+    }
+    const std::optional<ClusterView::Held> listener = move_under_way(view_, stripe, leaving_);
+    if (listener && listener->machine != its.to[listener->entry->holding.mirror]) return false;
+  }
+  return true;
+}
+
+// If too few machines answer just now, the next look tries again.
+void Rebalancer::plan_again() {
+  const Result<Plan> plan = detail::attempt([&] { return make_plan(view_, leaving_); });
+  if (!plan) return;
+  plan_ = *plan;
+  tasks_.assign(tasks_.size(), {});
+  moved_ = 0;
+  all_have_moved_ = false;
+  print(fmt::format("Something else moves mirrors too. The new plan has {}.\n", counted(plan_.moves(), "move")));
+}
+
+bool Rebalancer::step() {
+  tells_of_copies_ = Clock::now() > told_at_ + kBetweenNews;
+  if (tells_of_copies_) told_at_ = Clock::now();
+  has_asked_a_leader_ = false;
+  std::multiset<std::string> busy;
+  for (std::uint32_t stripe = 0; stripe < view_.stripes(); ++stripe) {
+    note_moves(stripe);
+    if (const std::optional<ClusterView::Held> listener = move_under_way(view_, stripe, leaving_))
+      busy.insert({listener->machine, view_.machine_of(stripe, listener->entry->holding.mirror)});
+  }
+  for (const Call& call : calls_) busy.insert(call.machine);
+  bool are_placed = true, are_led = true;
+  for (const std::uint32_t stripe : most_urgent_first()) {
+    tasks_[stripe].waits_for.clear();
+    if (std::ranges::count(calls_, stripe, &Call::stripe) != 0) {
+      are_placed = false;
+      continue;
+    }
+    are_placed &= tend_mirrors(stripe, busy);
+    // A lead moves along with its stripe's mirrors, so that the leads do not pile up on the old machines.
+    are_led &= (all_have_moved_ || tasks_[stripe].has_begun) && tend_lead(stripe);
+  }
+  if (!are_placed || std::exchange(all_have_moved_, true)) return are_placed && are_led;
+  // Idle servers may have evened out their leads in their own way meanwhile.
+  for (Task& task : tasks_) task = {.has_moved = task.has_moved};
+  return false;
+}
+
+std::vector<std::uint32_t> Rebalancer::most_urgent_first() const {
+  const auto urgency = [this](std::uint32_t stripe) {
+    const StripePlan& its = plan_.stripes[stripe];
+    const bool is_evicted =
+        std::ranges::any_of(its.from, [this](const std::string& machine) { return leaving_.contains(machine); });
+    return std::pair(is_evicted, its.bytes_a_second);
+  };
+  std::vector<std::uint32_t> order(view_.stripes());
+  std::iota(order.begin(), order.end(), 0);
+  std::ranges::stable_sort(order, std::greater(), urgency);
+  return order;
+}
+
+void Rebalancer::note_moves(std::uint32_t stripe) {
+  const StripePlan& its = plan_.stripes[stripe];
+  for (Number number = 0; number < kMirrors; ++number) {
+    const bool is_there = view_.machine_of(stripe, number) == its.to[number] && view_.is_whole(stripe, number);
+    if (its.from[number] == its.to[number] || !is_there || std::exchange(tasks_[stripe].has_moved[number], true))
+      continue;
+    progress_at_ = Clock::now();
+    print(fmt::format("[{}/{}] stripe {}: mirror {} has moved from {} to {}\n", ++moved_, plan_.moves(), stripe,
+                      number, printable(its.from[number]), printable(its.to[number])));
+  }
+}
+
+bool Rebalancer::tend_mirrors(std::uint32_t stripe, std::multiset<std::string>& busy) {
+  const StripePlan& its = plan_.stripes[stripe];
+  bool is_done = drop_extras(stripe);
+  for (Number number = 0; number < kMirrors; ++number) {
+    const std::string machine = view_.machine_of(stripe, number);
+    const machine::Listing* const listing = view_.listing(machine);
+    is_done &= machine == its.to[number];
+    // The plan passes over a machine that was silent from the start.
+    if (view_.is_whole(stripe, number) || (listing == nullptr && its.from == its.to)) continue;
+    is_done = false;
+    tasks_[stripe].waits_for = view_.trouble(stripe, number);
+    if (const ClusterView::Entry* const entry = view_.find(stripe, number)) {
+      note_copy(stripe, {machine, entry});
+    } else if (listing != nullptr && listing->find(stripe) == nullptr && machine == its.to[number]) {
+      // The machine has lost its file, or its listener was dropped just as the stripe chose it.
+      start_listener(stripe, number, machine);
+    }
+  }
+  if (const std::optional<ClusterView::Held> listener = move_under_way(view_, stripe, leaving_)) {
+    tasks_[stripe].has_begun = true;
+    note_copy(stripe, *listener);
+    if (tasks_[stripe].waits_for.empty()) tasks_[stripe].waits_for = listener->entry->status.note;
+    if (listener->entry->status.numbers.report.last.index != 0)
+      call(stripe, listener->machine, [stripe](const RemoteMachine& it) { it.promote(stripe); });
+  } else {
+    begin_move(stripe, busy);
+  }
+  return is_done;
+}
+
+// A replaced mirror is kept until the new one is whole. It is true if nothing is left to drop.
+bool Rebalancer::drop_extras(std::uint32_t stripe) {
+  const std::optional<ClusterView::Held> wanted = move_under_way(view_, stripe, leaving_);
+  const std::vector<ClusterView::Held> extras = view_.extras(stripe);
+  for (const auto& [machine, entry] : extras) {
+    const Number number = entry->holding.mirror;
+    if (wanted && machine == wanted->machine) continue;
+    if (!listens(*entry) && !view_.is_whole(stripe, number)) continue;
+    call(stripe, machine,
+         [stripe, heir = view_.start_of(stripe, number)](const RemoteMachine& it) { it.drop(stripe, heir); });
+  }
+  return extras.empty();
+}
+
+void Rebalancer::begin_move(std::uint32_t stripe, std::multiset<std::string>& busy) {
+  const StripePlan& its = plan_.stripes[stripe];
+  for (Number number = 0; number < kMirrors; ++number) {
+    const std::string from = view_.machine_of(stripe, number);
+    const std::string& to = its.to[number];
+    const auto is_whole = [&](Number other) { return view_.is_whole(stripe, other); };
+    if (from == to || !std::ranges::all_of(mirror::others(number), is_whole)) continue;
+    const machine::Listing* const target = view_.listing(to);
+    if (target == nullptr) tasks_[stripe].waits_for = to + " does not answer";
+    // A dead machine sends nothing, so all of its mirrors are filled at once.
+    const bool source_is_busy = busy.contains(from) && view_.listing(from) != nullptr;
+    if (target == nullptr || target->find(stripe) != nullptr || source_is_busy || busy.contains(to)) continue;
+    busy.insert({from, to});
+    return start_listener(stripe, number, to);
+  }
+}
+
+void Rebalancer::start_listener(std::uint32_t stripe, Number number, const std::string& machine) {
+  const ClusterView::Entry* const other = view_.find(stripe, mirror::others(number)[0]);
+  const machine::Holding holding{stripe, number, true, other != nullptr ? other->holding.preferred : mirror::kNobody};
+  call(stripe, machine, [holding, addresses = view_.atlas().addresses(stripe)](const RemoteMachine& it) {
+    it.start(holding, addresses);
+  });
+}
+
+void Rebalancer::note_copy(std::uint32_t stripe, const ClusterView::Held& held) {
+  const mirror::Status::Numbers& numbers = held.entry->status.numbers;
+  if (numbers.report.last.index != 0) return;
+  if (numbers.copied_bytes > std::exchange(tasks_[stripe].copied_bytes, numbers.copied_bytes))
+    progress_at_ = Clock::now();
+  if (!tells_of_copies_) return;
+  print(fmt::format("stripe {}: {} has copied {} of about {}\n", stripe, printable(held.machine),
+                    human_bytes(numbers.copied_bytes), human_bytes(plan_.stripes[stripe].stored_bytes)));
+}
+
+// One stripe is asked at each look, so that the clients do not have to follow many at once.
+bool Rebalancer::tend_lead(std::uint32_t stripe) {
+  const StripePlan& its = plan_.stripes[stripe];
+  Task& task = tasks_[stripe];
+  if (view_.machine_of(stripe, its.leader) != its.to[its.leader] || !view_.is_whole(stripe, its.leader))
+    return false;
+  std::vector<std::string> machines;
+  bool are_told = true;
+  for (Number number = 0; number < kMirrors; ++number) {
+    const ClusterView::Entry* const entry = view_.find(stripe, number);
+    if (entry == nullptr) continue;
+    machines.push_back(view_.machine_of(stripe, number));
+    are_told &= mirror::rank_of(its.leader, entry->holding.preferred, stripe) == 0;
+  }
+  task.is_led |= view_.leader(stripe) == its.leader;
+  if (task.is_led && are_told) return true;
+  if (Clock::now() < task.ask_again) return false;
+  if (task.asked_to_lead == kMostRequestsToLead) {
+    if (all_have_moved_ && !std::exchange(task.is_led, true))
+      print(fmt::format("stripe {}: {} has not taken the lead, since it does not keep up\n", stripe,
+                        printable(its.to[its.leader])));
+    return true;
+  }
+  if (std::exchange(has_asked_a_leader_, true)) return false;
+  ++task.asked_to_lead;
+  progress_at_ = Clock::now();
+  task.ask_again = progress_at_ + kTimeToHandOver;
+  for (const std::string& machine : machines)
+    call(stripe, machine, [stripe, leader = its.leader](const RemoteMachine& it) { it.prefer(stripe, leader); });
+  return false;
+}
+
+// To erase a large stripe takes long, and must not hold up the others.
+void Rebalancer::call(std::uint32_t stripe, const std::string& machine, Request request) {
+  calls_.push_back({stripe, machine,
+                    std::async(std::launch::async, [remote = view_.call(machine), request = std::move(request)] {
+                      return detail::attempt([&] { request(remote); });
+                    })});
+}
+
+void Rebalancer::collect_outcomes() {
+  std::erase_if(calls_, [this](Call& call) {
+    if (call.outcome.wait_for(0s) != std::future_status::ready) return false;
+    const Result<> outcome = call.outcome.get();
+    Task& task = tasks_[call.stripe];
+    task.failure = outcome ? "" : outcome.error().what();
+    task.refusals = outcome.is(Errc::refused) ? task.refusals + 1 : 0;
+    if (task.refusals == kMostRefusals) outcome.value();
+    return true;
+  });
+}
+
+std::string Rebalancer::hindrances() const {
+  std::string all;
+  for (std::size_t stripe = 0; stripe < tasks_.size(); ++stripe) {
+    const std::string& why = tasks_[stripe].failure.empty() ? tasks_[stripe].waits_for : tasks_[stripe].failure;
+    if (!why.empty()) all += detail::text("; stripe ", stripe, ": ", why);
+  }
+  return all;
+}
+
+}  // namespace fablock::cli
