@@ -11,8 +11,10 @@ ClusterView::ClusterView(const std::string& url, detail::word::Secret secret) : 
   const auto answers = [](const auto& machine) { return static_cast<bool>(machine.second); };
   for (int tries = 1;; ++tries) {
     const Result<> asked = detail::attempt([&] { ask(url, Measure::yes); });
-    if (tries == kTries || (asked ? std::ranges::all_of(machines_, answers) : !asked.is(Errc::unavailable)))
-      return asked.value();
+    const bool is_final = asked ? std::ranges::all_of(machines_, answers) : !asked.is(Errc::unavailable);
+    if (!is_final && tries < kTries) continue;
+    asked.value();
+    break;
   }
 }
 
