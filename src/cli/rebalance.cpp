@@ -59,8 +59,9 @@ int rebalance(const RebalanceArguments& arguments) {
       detail::fail(Errc::unavailable, machine, " does not answer [", listing.error().what(),
                    "]. Start it, or replace it with `fablock drain ", arguments.url, " ", machine, "`");
     }
-    print(fmt::format("{} does not answer, so {}.\n", printable(machine),
-                      leaving.contains(machine) ? "its mirrors are filled from the others" : "it is left as it is"));
+    print(fmt::format(
+        "{} does not answer, so {}.\n", printable(machine),
+        leaving.contains(machine) ? "its mirrors are filled from the others" : "it is left as it is"));
     if (leaving.contains(machine)) view.give_up_on(machine);
   }
   Plan plan = make_plan(view, leaving);
@@ -87,7 +88,8 @@ Action declare(CLI::App& command, bool drains) {
                   "The secret shared with the servers (default: $FABLOCK_SECRET_FILE)")
       ->type_name("FILE");
   command.add_flag("--dry-run", arguments->dry_run, "Show the plan, and change nothing");
-  add_seconds(command, "--give-up-after", arguments->patience, "Give up if nothing gets on for so long (default: 60)");
+  add_seconds(command, "--give-up-after", arguments->patience,
+              "Give up if nothing gets on for so long (default: 60)");
   return [arguments] { return rebalance(*arguments); };
 }
 

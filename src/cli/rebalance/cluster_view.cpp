@@ -33,7 +33,8 @@ void ClusterView::ask(const std::string& url, Measure measure) {
     if (listing) aliases_[address] = listing->address;
   }
   for (const auto& [address, listing] : survey_.machines) {
-    if (listing || !machines_.contains(machine_at(address))) machines_.insert_or_assign(machine_at(address), listing);
+    if (listing || !machines_.contains(machine_at(address)))
+      machines_.insert_or_assign(machine_at(address), listing);
   }
 }
 
@@ -69,7 +70,8 @@ Number ClusterView::leader(std::uint32_t stripe) const {
   detail::server::Term term = 0;
   for (Number number = 0; number < kMirrors; ++number) {
     const Entry* const entry = find(stripe, number);
-    if (entry == nullptr || entry->status.numbers.serving == 0 || entry->status.numbers.report.term < term) continue;
+    if (entry == nullptr || entry->status.numbers.serving == 0 || entry->status.numbers.report.term < term)
+      continue;
     leader = number;
     term = entry->status.numbers.report.term;
   }
@@ -80,7 +82,8 @@ std::vector<ClusterView::Held> ClusterView::extras(std::uint32_t stripe) const {
   std::vector<Held> extras;
   for (const auto& [name, listing] : machines_) {
     const Entry* const entry = listing ? listing->find(stripe) : nullptr;
-    if (entry != nullptr && machine_of(stripe, entry->holding.mirror) != name) extras.push_back({name, entry});
+    if (entry != nullptr && machine_of(stripe, entry->holding.mirror) != name)
+      extras.push_back({name, entry});
   }
   return extras;
 }

@@ -19,10 +19,13 @@ class ClusterView {
   // It asks a few times before it takes a machine for silent.
   ClusterView(const std::string& url, detail::word::Secret secret);
 
-  // Asks again, but not the machines that give_up_on() has named. The sizes are measured only if that is wanted.
+  // Asks again, but not the machines that give_up_on() has named. The sizes are measured only if that is
+  // wanted.
   void refresh(machine::RemoteMachine::Measure measure);
   void give_up_on(const std::string& machine) { given_up_.emplace(machine, survey_.machines.at(machine)); }
-  machine::RemoteMachine call(const std::string& machine) const { return {machine, secret_, survey_.label.id}; }
+  machine::RemoteMachine call(const std::string& machine) const {
+    return {machine, secret_, survey_.label.id};
+  }
 
   std::uint32_t stripes() const { return survey_.label.spec.stripes; }
   const machine::Atlas& atlas() const { return survey_.atlas; }

@@ -17,7 +17,9 @@ std::vector<MachineUse> uses_of(const ClusterView& view, const std::set<std::str
   std::vector<MachineUse> uses;
   std::vector<std::string> remaining;
   for (const auto& [name, listing] : view.machines()) {
-    uses.push_back(leaving.contains(name) ? MachineUse::leaving : listing ? MachineUse::open : MachineUse::silent);
+    uses.push_back(leaving.contains(name) ? MachineUse::leaving
+                   : listing              ? MachineUse::open
+                                          : MachineUse::silent);
     if (uses.back() == MachineUse::open) remaining.push_back(name);
   }
   if (remaining.size() >= kMirrors) return uses;
@@ -39,8 +41,8 @@ void require_room(const Plan& plan, const ClusterView& view) {
   }
   for (const auto& [machine, bytes] : needed) {
     if (const std::uint64_t free = view.listing(machine)->free_bytes; free < bytes) {
-      detail::fail(Errc::no_space, "the mirrors for ", machine, " take ", human_bytes(bytes), ", and its disk has ",
-                   human_bytes(free), " free");
+      detail::fail(Errc::no_space, "the mirrors for ", machine, " take ", human_bytes(bytes),
+                   ", and its disk has ", human_bytes(free), " free");
     }
   }
 }
@@ -114,7 +116,8 @@ Plan make_plan(const ClusterView& view, const std::set<std::string>& leaving) {
 std::size_t Plan::moves() const {
   std::size_t moves = 0;
   for (const StripePlan& stripe : stripes) {
-    for (Number number = 0; number < kMirrors; ++number) moves += stripe.from[number] != stripe.to[number] ? 1 : 0;
+    for (Number number = 0; number < kMirrors; ++number)
+      moves += stripe.from[number] != stripe.to[number] ? 1 : 0;
   }
   return moves;
 }
@@ -144,7 +147,8 @@ std::string Plan::describe() const {
   }
   return fmt::format("{}{}\n\nThe plan has {} and {}.\n",
                      moves() == 0 ? "" : fmt::format("{}\n\n", fmt::join(align(moving), "\n")),
-                     fmt::join(align(shares), "\n"), counted(moves(), "move"), counted(new_leaders, "new leader"));
+                     fmt::join(align(shares), "\n"), counted(moves(), "move"),
+                     counted(new_leaders, "new leader"));
 }
 
 }  // namespace fablock::cli

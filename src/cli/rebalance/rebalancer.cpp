@@ -60,7 +60,8 @@ void Rebalancer::plan_again() {
   tasks_.assign(tasks_.size(), {});
   moved_ = 0;
   all_have_moved_ = false;
-  print(fmt::format("Something else moves mirrors too. The new plan has {}.\n", counted(plan_.moves(), "move")));
+  print(fmt::format("Something else moves mirrors too. The new plan has {}.\n",
+                    counted(plan_.moves(), "move")));
 }
 
 bool Rebalancer::step() {
@@ -94,8 +95,8 @@ bool Rebalancer::step() {
 std::vector<std::uint32_t> Rebalancer::most_urgent_first() const {
   const auto urgency = [this](std::uint32_t stripe) {
     const StripePlan& its = plan_.stripes[stripe];
-    const bool is_evicted =
-        std::ranges::any_of(its.from, [this](const std::string& machine) { return leaving_.contains(machine); });
+    const bool is_evicted = std::ranges::any_of(
+        its.from, [this](const std::string& machine) { return leaving_.contains(machine); });
     return std::pair(is_evicted, its.bytes_a_second);
   };
   std::vector<std::uint32_t> order(view_.stripes());
@@ -107,12 +108,14 @@ std::vector<std::uint32_t> Rebalancer::most_urgent_first() const {
 void Rebalancer::note_moves(std::uint32_t stripe) {
   const StripePlan& its = plan_.stripes[stripe];
   for (Number number = 0; number < kMirrors; ++number) {
-    const bool is_there = view_.machine_of(stripe, number) == its.to[number] && view_.is_whole(stripe, number);
-    if (its.from[number] == its.to[number] || !is_there || std::exchange(tasks_[stripe].has_moved[number], true))
+    const bool is_there =
+        view_.machine_of(stripe, number) == its.to[number] && view_.is_whole(stripe, number);
+    if (its.from[number] == its.to[number] || !is_there ||
+        std::exchange(tasks_[stripe].has_moved[number], true))
       continue;
     progress_at_ = Clock::now();
-    print(fmt::format("[{}/{}] stripe {}: mirror {} has moved from {} to {}\n", ++moved_, plan_.moves(), stripe,
-                      number, printable(its.from[number]), printable(its.to[number])));
+    print(fmt::format("[{}/{}] stripe {}: mirror {} has moved from {} to {}\n", ++moved_, plan_.moves(),
+                      stripe, number, printable(its.from[number]), printable(its.to[number])));
   }
 }
 
@@ -179,7 +182,8 @@ void Rebalancer::begin_move(std::uint32_t stripe, std::multiset<std::string>& bu
 
 void Rebalancer::start_listener(std::uint32_t stripe, Number number, const std::string& machine) {
   const ClusterView::Entry* const other = view_.find(stripe, mirror::others(number)[0]);
-  const machine::Holding holding{stripe, number, true, other != nullptr ? other->holding.preferred : mirror::kNobody};
+  const machine::Holding holding{stripe, number, true,
+                                 other != nullptr ? other->holding.preferred : mirror::kNobody};
   call(stripe, machine, [holding, addresses = view_.atlas().addresses(stripe)](const RemoteMachine& it) {
     it.start(holding, addresses);
   });
@@ -223,16 +227,18 @@ bool Rebalancer::tend_lead(std::uint32_t stripe) {
   progress_at_ = Clock::now();
   task.ask_again = progress_at_ + kTimeToHandOver;
   for (const std::string& machine : machines)
-    call(stripe, machine, [stripe, leader = its.leader](const RemoteMachine& it) { it.prefer(stripe, leader); });
+    call(stripe, machine,
+         [stripe, leader = its.leader](const RemoteMachine& it) { it.prefer(stripe, leader); });
   return false;
 }
 
 // To erase a large stripe takes long, and must not hold up the others.
 void Rebalancer::call(std::uint32_t stripe, const std::string& machine, Request request) {
-  calls_.push_back({stripe, machine,
-                    std::async(std::launch::async, [remote = view_.call(machine), request = std::move(request)] {
-                      return detail::attempt([&] { request(remote); });
-                    })});
+  calls_.push_back(
+      {stripe, machine,
+       std::async(std::launch::async, [remote = view_.call(machine), request = std::move(request)] {
+         return detail::attempt([&] { request(remote); });
+       })});
 }
 
 void Rebalancer::collect_outcomes() {
@@ -250,7 +256,8 @@ void Rebalancer::collect_outcomes() {
 std::string Rebalancer::hindrances() const {
   std::string all;
   for (std::size_t stripe = 0; stripe < tasks_.size(); ++stripe) {
-    const std::string& why = tasks_[stripe].failure.empty() ? tasks_[stripe].waits_for : tasks_[stripe].failure;
+    const std::string& why =
+        tasks_[stripe].failure.empty() ? tasks_[stripe].waits_for : tasks_[stripe].failure;
     if (!why.empty()) all += detail::text("; stripe ", stripe, ": ", why);
   }
   return all;

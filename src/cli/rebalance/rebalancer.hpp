@@ -1,7 +1,7 @@
 // Carries out a plan. It looks at the cluster again and again, and makes the calls that the plan still needs.
 //
-// No promise rests on it. A stripe decides when a listener takes over, and a machine erases only what has been
-// replaced (server/mirror/moving.cpp). So it may be killed, paused or run twice at once.
+// No promise rests on it. A stripe decides when a listener takes over, and a machine erases only what has
+// been replaced (server/mirror/moving.cpp). So it may be killed, paused or run twice at once.
 #pragma once
 
 #include <future>
