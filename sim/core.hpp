@@ -47,6 +47,7 @@ struct WorldOptions {
   std::optional<detail::Latency> stated_latency{};
   bool mixed_paths = false;                // Some processes may do so, and others not.
   std::optional<ServerOptions> servers{};  // With none, processes share the memory itself.
+  bool for_servers = false;  // The table gets the layout that `init --mirrors 3` gives, with quotas.
   Seat foreign_seats = 0;    // So many of the first seats belong to other hosts, as on real hardware.
   bool office_seats = true;  // Without them a steward is an ordinary peer, as on real hardware.
   Duration longest_yield{};  // How long another thread may keep a core that was yielded.

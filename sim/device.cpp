@@ -11,7 +11,7 @@ using detail::WordMask;
 Device::Device(Core& core, const detail::PoolSpec& spec)
     : core_(core),
       spec_(spec),
-      memory_(spec, core.chance.next(), core.options.servers.has_value()),
+      memory_(spec, core.chance.next(), core.options.servers || core.options.for_servers),
       revocations_(spec.seat_limit()),
       latest_requests_(spec.seat_limit()) {}
 

@@ -81,7 +81,8 @@ void Memory::store(Address address, std::span<const std::byte> bytes) {
 
 void Memory::discard(Address address, std::uint64_t size) {
   for (const Address end = address + size; address < end;) {
-    const std::uint64_t piece = std::min(end - address, kPageBytes - address % kPageBytes);
+    const std::uint64_t unit = sparse_ && !folders_.at(address / kFolderBytes) ? kFolderBytes : kPageBytes;
+    const std::uint64_t piece = std::min(end - address, unit - address % unit);
     if (!sparse_ && piece == kPageBytes && find(address) == nullptr) {
       place_of(address) = std::make_unique<Page>();
     } else if (!sparse_ || find(address) != nullptr) {

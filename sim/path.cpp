@@ -143,6 +143,12 @@ class SimulatedFabric final : public detail::Fabric {
     lane().before_store(address);
     lane().shim_to(Step::store).store(address, bytes);
   }
+  // The format of a region for servers discards terabytes, for which a file has holes.
+  void discard(Address address, std::uint64_t size) override {
+    if (!core_.options.for_servers || role_ != Role::administrator) return Fabric::discard(address, size);
+    fence();
+    core_.device->memory().discard(address, size);
+  }
   void flush(Address address, std::size_t size) override {
     if (has_access()) lane().shim_to(Step::write).flush(address, size);
   }

@@ -4,6 +4,7 @@
 
 #include "fablock/error.hpp"
 #include "lock/slot.hpp"
+#include "region/line_kinds.hpp"
 #include "sim/memory.hpp"
 
 namespace fablock::sim {
@@ -32,12 +33,7 @@ class OneLine final : public detail::Fabric {
 };
 
 std::string describe_domain_line(const Layout& layout, Address line) {
-  const auto stripe = static_cast<std::uint32_t>(line / layout.stripe_bytes());
-  const std::uint32_t stripes = layout.geometry().stripes;
-  const Address first = layout.domain(stripe).base;
-  const std::uint64_t bytes = layout.domain(stripe + stripes).base - first;
-  const std::uint64_t index = (line - first) / bytes * stripes + stripe;
-  const std::uint64_t at = (line - first) % bytes / kLineBytes;
+  const auto [index, at] = detail::place_in_domain(layout, line);
   constexpr std::array kNames{"record", "claim", "door", "bell"};
   if (at < kNames.size()) return fmt::format("domain {} {}", index, kNames.at(at));
   if (at < DomainLines::kFixedLines) return fmt::format("domain {} column[{}]", index, at - kNames.size());

@@ -23,10 +23,12 @@ World::~World() {
 
 void World::format(const FormatOptions& options, const detail::Protocol& protocol) {
   Process formatter(core_, Timeline::kNoProcess, Timeline::kNoProcess);
-  core_.layout = detail::plan_layout(formatter.platform(), options, protocol);
+  core_.layout = detail::plan_layout(
+      formatter.platform(), options, protocol,
+      core_.options.for_servers ? detail::LayoutKind::for_servers : detail::LayoutKind::exact);
   core_.protocol = &protocol;
   make_device(detail::pool_spec(layout(), options));
-  detail::format_table(*formatter.pool(), layout(), protocol);
+  detail::format_table(*formatter.pool(), layout(), protocol, {}, detail::quotas_of(options));
   start_servers();
 }
 

@@ -1,5 +1,7 @@
 """What a region's file keeps and forgets: erasure, and positions through a restore."""
 
+import errno
+import os
 from collections.abc import Callable
 from contextlib import ExitStack
 from pathlib import Path
@@ -25,9 +27,25 @@ def sizes_are_respected(drill: Drill) -> None:
         drill.expect("a smaller, any and a larger size", sizes, [8192, 8192, 8192, "invalid_argument"])
 
 
+def has_bytes(path: Path, word: bytes) -> bool:
+    """It passes over the holes, which are terabytes in a mirror's file."""
+    with path.open("rb", buffering=0) as file:
+        end = 0
+        while True:
+            try:
+                start = os.lseek(file.fileno(), end, os.SEEK_DATA)
+            except OSError as error:
+                if error.errno == errno.ENXIO:
+                    return False
+                raise
+            end = os.lseek(file.fileno(), start, os.SEEK_HOLE)
+            if word in os.pread(file.fileno(), end - start, start):
+                return True
+
+
 def erase(drill: Drill, region: str, disks: list[Path]) -> None:
     def stored(word: bytes) -> list[bool]:
-        return [word in disk.read_bytes() for disk in disks]
+        return [has_bytes(disk, word) for disk in disks]
 
     with fablock.Table(region) as table:
         drops: dict[bytes, Callable[[], object]] = {

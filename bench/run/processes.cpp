@@ -164,10 +164,15 @@ class Session {
     folder_ = folder;
     std::string path = folder + "/region";
     const FormatOptions options = board.plan.format_options();
-    const detail::Layout layout = detail::plan_layout(detail::system_platform(), options, locks_.for_peer(0));
+    const detail::Layout layout = detail::plan_layout(
+        detail::system_platform(), options, locks_.for_peer(0),
+        settings.mirrors > 1 ? detail::LayoutKind::for_servers : detail::LayoutKind::exact);
     detail::create_pool(
         path, detail::pool_spec(layout, options), false,
-        [&](detail::Pool& pool) { detail::format_table(pool, layout, locks_.for_peer(0)); }, options.hosts);
+        [&](detail::Pool& pool) {
+          detail::format_table(pool, layout, locks_.for_peer(0), {}, detail::quotas_of(options));
+        },
+        options.hosts);
     if (settings.mirrors > 1) {
       const detail::Medium file(path);
       detail::Label label = detail::read_label(file);

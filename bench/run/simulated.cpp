@@ -136,6 +136,7 @@ Results run_simulated(const Plan& plan) {
     options.servers = {
         .round_trip = settings.round_trip, .mirrors = settings.mirrors, .memory = !settings.durable};
   }
+  options.for_servers = settings.networked() && settings.mirrors > 1;
   sim::World world(options);
   const Locks locks(plan, [&](detail::Address address, std::uint64_t amount) {
     return world.fetch_and_add(address, amount);

@@ -94,6 +94,9 @@ uint64_t fablock_domain_size(const fablock_domain* domain);
 int fablock_domain_grow(const fablock_domain* domain, uint64_t size, int64_t timeout);
 // Copies the region as it is at one moment to a new file, for `fablock restore`.
 int fablock_back_up(const fablock_table* table, const char* path, int64_t timeout);
+// Raises each of a mirrored region's quotas to at least that. 0 leaves one as it is.
+int fablock_resize(const fablock_table* table, uint32_t peers, uint32_t domains, uint64_t size,
+                   int64_t timeout);
 // Calls `visit` for each domain, by name, until it returns false. The name lasts only for that call.
 int fablock_domain_list(const fablock_table* table, int64_t timeout,
                         bool (*visit)(void* context, const char* name, uint64_t size), void* context);

@@ -232,6 +232,13 @@ struct DomainInfo {
   std::uint64_t size = 0;
 };
 
+// A region's quotas.
+struct RegionSize {
+  std::uint32_t peers = 0;
+  std::uint32_t domains = 0;
+  std::uint64_t size = 0;  // Bytes.
+};
+
 struct BackedUp {
   std::size_t domains = 0;
   // Those whose holders kept them throughout. They are copied as a crash would have left them.
@@ -267,6 +274,9 @@ class Table {
   // Copies the region as it is at one moment to a new file, for `fablock restore`. Writers go on, but for
   // that moment, for which it takes every lock. A failure leaves no file. See docs/capacity.md.
   Result<BackedUp> back_up(const std::string& path, Deadline deadline = Deadline::never()) const;
+  // Raises each quota to at least that, while other peers run, and gives them all. Only a region that was
+  // made with `init --mirrors 3` can get more than it has. After a failure, repeat the call.
+  Result<RegionSize> resize(const RegionSize& least, Deadline deadline = Deadline::never()) const;
 
   // The present life, or the last one while the peer is rejoining.
   Identity identity() const;

@@ -164,6 +164,11 @@ class Table:
         """
         return self._peer.back_up(path, timeout)
 
+    def resize(self, *, peers: int = 0, domains: int = 0, size: int = 0,
+               timeout: float | None = None) -> dict[str, int]:
+        """Raises each of a mirrored region's quotas to at least that, and gives them all by these names."""
+        return dict(zip(("peers", "domains", "size"), self._peer.resize(peers, domains, size, timeout)))
+
     def settle(self, token: str, timeout: float | None = None) -> bool:
         """Whether the append that raised UnknownOutcome was committed. Hold none of its columns' locks."""
         return self._peer.settle(token, timeout)

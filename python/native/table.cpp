@@ -107,6 +107,15 @@ std::vector<std::string> back_up(const Table& table, py::handle file, Timeout ti
   return wait_in_line(timeout, [&](Deadline deadline) { return table.back_up(path, deadline); }).value().held;
 }
 
+std::tuple<std::uint32_t, std::uint32_t, std::uint64_t> resize(const Table& table, std::uint32_t peers,
+                                                               std::uint32_t domains, std::uint64_t size,
+                                                               Timeout timeout) {
+  const RegionSize now = wait_in_line(timeout, [&](Deadline deadline) {
+                           return table.resize({peers, domains, size}, deadline);
+                         }).value();
+  return {now.peers, now.domains, now.size};
+}
+
 void grow(const Domain& domain, std::uint64_t size, Timeout timeout) {
   wait_in_line(timeout, [&](Deadline deadline) { return domain.grow(size, deadline); }).value();
 }
@@ -207,6 +216,7 @@ void bind_table(py::module_& module) {
       .def("domains_with_limits", domains_with_limits)
       .def("remove_all", remove_all)
       .def("back_up", back_up)
+      .def("resize", resize)
       .def("sizes", list)
       .def("find", find)
       .def("remove", remove)

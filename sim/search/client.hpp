@@ -64,6 +64,7 @@ class Client {
   void grow_plain();  // Or a passing one.
   void grow_column();
   void back_up();
+  void resize();
 
   // Submissions.
   void submit();

@@ -40,6 +40,12 @@ class Image final : public detail::Pool {
         std::ranges::copy(part, &lines[line][offset]);
       });
     }
+    // A file has holes for the terabytes that a region for servers sets aside.
+    void discard(Address address, std::uint64_t size) override {
+      if (size / kLineBytes <= lines.size() || (address | size) % kLineBytes != 0)
+        return Fabric::discard(address, size);
+      std::erase_if(lines, [&](const auto& line) { return line.first - address < size; });
+    }
     void flush(Address /*address*/, std::size_t /*size*/) override {}
     void invalidate(Address /*address*/, std::size_t /*size*/) override {}
     void fence() override {}
@@ -107,6 +113,19 @@ void Client::back_up() {
   const Result<> read =
       detail::attempt([&] { judge_backup(stage_, *image.observe(), *done, known_tails, since); });
   if (!read) stage_.checker.fail(std::string("in a backup, ") + read.error().what());
+}
+
+// By about a bank, so that those who join afterwards often sit in seats that others have not heard of.
+void Client::resize() {
+  constexpr std::uint32_t kMostPeers = 160;
+  join();
+  const Table table = session()->table;
+  const Result<RegionSize> before = table.resize({});
+  if (!succeeded(before) || before->peers >= kMostPeers) return;
+  const RegionSize wanted{.peers = before->peers + 1 + static_cast<std::uint32_t>(world_.random(32))};
+  const Result<RegionSize> after = table.resize(wanted);
+  if (succeeded(after) && after->peers < wanted.peers)
+    stage_.checker.fail("the quota of peers has not risen");
 }
 
 // By a little, so that columns still fill, and many growths fit in a run.

@@ -58,9 +58,9 @@ struct SwarmOptions {
 // dataset's calls. `mailboxes` is `offers` on a network's paths, with no stewards. `sources` adds sources to
 // one of the others. `direct` is `stewards` with the offices of that back end. `outages` has guards and their
 // rows, while a stripe is out for seconds. In `names` many create at once, over a network.
-inline const std::set<std::string> kMixes{
-    "outages", "all",     "capacity", "datasets", "direct",    "helpers", "leaders", "locks",   "mailboxes",
-    "names",   "network", "offers",   "raw",      "retention", "servers", "sources", "stewards"};
+inline const std::set<std::string> kMixes{"outages", "all",   "capacity",  "datasets", "direct",  "helpers",
+                                          "leaders", "locks", "mailboxes", "names",    "network", "offers",
+                                          "quotas",  "raw",   "retention", "servers",  "sources", "stewards"};
 void search_swarms(Workers& workers, const SwarmOptions& options);
 void run_swarm(const Trial& trial, Tally& tally);
 

@@ -28,6 +28,7 @@ FormatOptions sized(const Setting& setting) {
   format.size = (format.domains + 16) * (format.peers + 512) * std::uint64_t{4} * kLineBytes * format.stripes;
   // Even their smallest parts need more.
   if (setting.offices || setting.sources != 0 || setting.retention) format.size *= 4;
+  if (setting.world.for_servers) format.size *= 16;  // No growth meets the quota.
   return format;
 }
 

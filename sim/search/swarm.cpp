@@ -128,7 +128,24 @@ Setting draw_setting_of_outages(Chance& chance, Trial trial, std::uint32_t peers
   return setting;
 }
 
+// The mix to which `quotas` adds its resizes.
+std::string base_of_quotas(std::uint64_t seed) {
+  constexpr std::array kBases{"locks", "stewards", "all", "stewards", "leaders", "capacity"};
+  return kBases.at(seed % kBases.size());
+}
+
+Setting draw_setting_of_quotas(Chance& chance, Trial trial, std::uint32_t peers) {
+  trial.scenario = base_of_quotas(trial.seed);
+  Setting setting = draw_base_setting(chance, trial, peers);
+  setting.remote = Remote::all;
+  setting.world.for_servers = true;
+  if (!setting.world.servers) setting.world.servers = {.round_trip = 8us, .sync_time = 2us};
+  setting.format.dead_after = std::max(setting.format.dead_after, 8ms);
+  return setting;
+}
+
 Setting draw_setting(Chance& chance, Trial trial, std::uint32_t peers) {
+  if (trial.scenario == "quotas") return draw_setting_of_quotas(chance, trial, peers);
   if (trial.scenario == "outages") return draw_setting_of_outages(chance, trial, peers);
   if (trial.scenario == "direct") return draw_direct_setting(chance, trial, peers);
   if (trial.scenario != "sources") return draw_base_setting(chance, trial, peers);
@@ -178,6 +195,11 @@ Script draw_acts(Chance& chance, const Setting& setting, unsigned threads, const
                 &Client::feed_source);
     for (const Act act : {&Client::list_sources, &Client::remove_source})
       acts.insert(acts.end(), one_of<std::size_t>(chance, {0, 1, 1 + others / 16}), act);
+    return acts;
+  }
+  if (mix == "quotas") {
+    Script acts = draw_acts(chance, setting, threads, base_of_quotas(setting.world.seed));
+    acts.insert(acts.end(), 1 + acts.size() / 32, &Client::resize);
     return acts;
   }
   if (mix == "outages") {

@@ -28,3 +28,10 @@ int fablock_back_up(const fablock_table* table, const char* path, int64_t timeou
   return boundary(
       [&] { return status(required(table, "table")->back_up(required(path, "path"), after(timeout))); });
 }
+
+int fablock_resize(const fablock_table* table, uint32_t peers, uint32_t domains, uint64_t size,
+                   int64_t timeout) {
+  return boundary([&] {
+    return status(required(table, "table")->resize({peers, domains, size}, after(timeout)));
+  });
+}

@@ -151,6 +151,10 @@ class Backup {
     return chosen;
   }
 
+  std::size_t index_limit() const {
+    return entries_.empty() ? 0 : std::ranges::max(entries_, {}, &DomainEntry::index).index + 1;
+  }
+
   Entries all() const {
     return those([](const DomainEntry&) { return true; });
   }
@@ -253,10 +257,10 @@ class Backup {
   // Tries every lock, holding no other, until only those that stay with one holder are left.
   std::vector<std::optional<Epoch>> find_long_holds(LockedDomains& locks, const DelegatedColumns& delegated,
                                                     Member& member) {
-    std::vector<std::optional<Epoch>> grants(layout_.geometry().domains + 1);
+    std::vector<std::optional<Epoch>> grants(index_limit());
     std::vector<std::optional<Record>> holders(grants.size());
     Duration patience{};
-    unlockable_.assign(grants.size(), 0);
+    unlockable_.assign(layout_.geometry().domains + 1, 0);
     const auto try_lock = [&](const DomainEntry& entry) {
       std::optional<Record>& holder = holders[entry.index];
       const auto holding =
@@ -424,7 +428,7 @@ class Backup {
   }
 
   Obstacle copy_delegated(const DelegatedColumns& delegated) {
-    std::vector<char> spoilt(layout_.geometry().domains + 1);
+    std::vector<char> spoilt(index_limit());
     const Entries entries = those([&](const DomainEntry& entry) { return delegated.has(entry); });
     copy_each(
         entries, [&](const DomainEntry& one) { return delegated.tail(one); },

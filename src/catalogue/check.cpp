@@ -6,6 +6,7 @@
 #include "catalogue/extent_allocator.hpp"
 #include "catalogue/offer_space.hpp"
 #include "catalogue/offices.hpp"
+#include "region/quotas.hpp"
 
 namespace fablock::detail {
 namespace {
@@ -35,6 +36,9 @@ void check_words(Change& view, DomainIndex highest, Faults& faults) {
   note_damage(faults, [&] { check_clock_floor(view.fabric(), layout); });
   note_damage(faults, [&] { default_domain_bytes(view.fabric(), layout); });
   for (std::uint32_t stripe = 0; stripe < layout.geometry().stripes; ++stripe) {
+    const Address quotas = quotas_line(layout, stripe);
+    if (layout.for_servers() && decode_quotas(layout, stripe, view.line(quotas)).damaged)
+      note_damage(faults, [&] { fail_damaged_line(quotas); });
     note_damage(faults, [&] { reserved_on(view.fabric(), layout, stripe); });
     note_damage(faults, [&] {
       const Line& line = view.line(office_space_line(layout, stripe));

@@ -1,7 +1,7 @@
+#include "catalogue/allowance.hpp"
 #include "catalogue/column_lines.hpp"
 #include "catalogue/desk_round.hpp"
 #include "catalogue/erase.hpp"
-#include "catalogue/foreign_jumps.hpp"
 #include "catalogue/gathering_fabric.hpp"
 #include "catalogue/offer_space.hpp"
 #include "catalogue/offices.hpp"
@@ -11,6 +11,7 @@
 #include "catalogue/writer.hpp"
 #include "fabric/order.hpp"
 #include "fabric/silence_limit.hpp"
+#include "lock/slot.hpp"
 
 namespace fablock::detail {
 namespace {
@@ -25,16 +26,18 @@ constexpr std::chrono::milliseconds kPatienceForAnIndex{20};
 // Behind servers every byte of a row crosses networks and disks. On memory, rows that shared a line would
 // make each writer fetch it first. See journal/dense-rows.md.
 RowFraming framing_for(const Member& member, const DomainEntry& entry) {
-  constexpr RowFraming kDense{.dense = true};
-  const bool leaves_room_for_gaps = kDense.units_in(member.layout.stripe_bytes()) <= kGapGrid / 2;
-  return member.pool.costs().network && !entry.dataset && leaves_room_for_gaps ? kDense : RowFraming{};
+  const std::uint64_t largest =
+      member.layout.for_servers() ? entry.extent.size : member.layout.stripe_bytes();
+  return {.dense = member.pool.costs().network && !entry.dataset && may_be_dense(largest)};
 }
 
 // Gives `entry` an index and an extent, from the first stripe that has both.
-std::optional<Error> place(const Member& member, Plan& plan, DomainEntry& entry,
+std::optional<Error> place(const Member& member, Plan& plan, Allowance& allowance, DomainEntry& entry,
                            std::span<const DomainIndex> avoided) {
   const Geometry& geometry = plan.change.layout().geometry();
   const std::uint64_t pages = pages_for(entry.extent.size);
+  const std::string what = "create '" + entry.name + "'";
+  std::optional<Error> over_quota = allowance.refusal_of(what, entry.extent.size);
   bool has_index = false;
   for (std::uint32_t tried = 1; tried <= geometry.stripes; ++tried) {
     const std::uint32_t stripe = (plan.root.creations + tried) % geometry.stripes;
@@ -44,18 +47,17 @@ std::optional<Error> place(const Member& member, Plan& plan, DomainEntry& entry,
     ExtentAllocator allocator(plan.change, stripe, avoided);
     plan.change.prefetch(allocator.lines());
     entry.index = allocator.next_index();
-    if (entry.index == 0) continue;
+    if (entry.index == 0 || entry.index > allowance.last_index()) continue;
+    if (over_quota) return over_quota;
     has_index = true;
     if (const ExtentAllocator::Node host = allocator.find_gap(pages)) {
       entry.extent.address = allocator.take(host, pages);
+      allowance.note_new_extent(entry.extent.size);
       ++plan.root.creations;
       return {};
     }
   }
-  if (!has_index) {
-    return Error(Errc::table_full, text("cannot create '", entry.name, "': the table has all its ",
-                                        geometry.domains, " domains"));
-  }
+  if (!has_index) return allowance.refusal_for_want_of_an_index(what);
   return Error(Errc::pool_full, text("cannot create '", entry.name, "': the pool has no free extent of ",
                                      entry.extent.size, " bytes"));
 }
@@ -173,6 +175,7 @@ class Creator {
     answers_.clear();
     limited_.clear();
     heard_ = 0;
+    allowance_.reset();
     gather(plan);
     std::unordered_map<std::string_view, DomainEntry> made;
     for (const Creation* creation : creations_) {
@@ -245,10 +248,10 @@ class Creator {
 
   std::optional<Error> add(Plan& plan, DomainEntry& entry) {
     if (heard_ == 0 && member_.pool.costs().network) look_ahead(plan);
-    if (entry.extent.size == 0)
-      entry.extent.size = default_domain_bytes(layout_, plan.change.line(kShareLine));
-    std::optional<Error> refusal = place(member_, plan, entry, busy_);
-    if (refusal && !busy_.empty()) refusal = place(member_, plan, entry, {});
+    if (!allowance_) allowance_.emplace(plan.change);
+    if (entry.extent.size == 0) entry.extent.size = allowance_->default_domain_bytes();
+    std::optional<Error> refusal = place(member_, plan, *allowance_, entry, busy_);
+    if (refusal && !busy_.empty()) refusal = place(member_, plan, *allowance_, entry, {});
     if (refusal) return refusal;
     const Address line = state_line(layout_, entry.index);
     entry.generation = entry.index > highest_
@@ -332,8 +335,10 @@ class Creator {
     for (const DomainEntry& entry : added_) {
       if (entry.index > highest_) cargoes[entry.index - highest_ - 1] = {entry.origin, entry.stamp()};
     }
+    const bool writes_slots = layout_.for_servers() && !layout_.has_blank_slots();
     GatheringFabric writes(member_.fabric);
     for (DomainIndex index = highest_ + 1; index <= highest; ++index) {
+      if (writes_slots) post_idle_slots(writes, layout_, index, member_.roster.seats());
       member_.fabric.catch_up(layout_.domain(index).record());
       post_new_office_slot(writes, locks_.office_spaces(), index);
       locks_.protocol().post_new_domain(writes, layout_, index,
@@ -394,7 +399,8 @@ class Creator {
   const DomainIndex highest_;
   const std::span<Creation* const> own_;
   const Time deadline_;
-  std::vector<Creation*> creations_;  // Its own, and then those from the desk.
+  std::vector<Creation*> creations_;    // Its own, and then those from the desk.
+  std::optional<Allowance> allowance_;  // Of the plan that is being filled.
   std::vector<Creation> answers_;
   std::vector<DomainEntry> added_;
   std::map<DomainIndex, NewLimits> limited_;  // Those of them that get limits.

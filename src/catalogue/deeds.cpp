@@ -17,7 +17,7 @@ struct Deed {
   std::uint64_t size;
   Duration::rep dead_after;
   Epoch floor;
-  std::uint64_t unused = 0;
+  std::uint32_t tool_seats, first_peers;
   std::uint64_t checksum = 0;
 };
 
@@ -38,7 +38,8 @@ std::optional<Deed> read_deed(Fabric& fabric, const Layout& layout, std::uint32_
 
 void post_deed(Fabric& fabric, const Layout& layout, std::uint32_t stripe, Epoch floor) {
   const Geometry& table = layout.geometry();
-  Deed deed{table.table_id, table.domains, table.spare_lines, table.size, table.dead_after.count(), floor};
+  Deed deed{table.table_id,           table.domains, table.spare_lines, table.size,
+            table.dead_after.count(), floor,         table.tool_seats,  table.first_peers};
   deed.checksum = checksum_of(deed, deed_line(layout, stripe));
   post_line(fabric, deed_line(layout, stripe), std::bit_cast<Line>(deed));
 }
@@ -77,6 +78,8 @@ std::optional<Geometry> later_table(Fabric& fabric, const PoolSpec& spec) {
     latest.spare_lines = static_cast<std::uint32_t>(deed.spare_lines);
     latest.size = deed.size;
     latest.dead_after = Duration(deed.dead_after);
+    latest.tool_seats = deed.tool_seats;
+    latest.first_peers = deed.first_peers;
   }
   return latest.table_id != layout.salt() ? std::optional(latest) : std::nullopt;
 }

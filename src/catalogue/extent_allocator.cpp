@@ -13,6 +13,13 @@ namespace {
 
 std::size_t class_of(std::uint64_t pages) { return std::bit_width(pages) - 1; }
 
+std::uint64_t pages_of_domains(std::span<const DomainEntry> extents) {
+  std::uint64_t pages = 0;
+  for (const DomainEntry& entry : extents)
+    pages += entry.index <= kMaxDomains ? pages_for(entry.extent.size) : 0;
+  return pages;
+}
+
 }  // namespace
 
 std::vector<Address> ExtentAllocator::lines() const {
@@ -29,6 +36,18 @@ std::vector<Address> ExtentAllocator::lines_of_gaps() {
     if (const Node node = first_in_class(size_class)) lines.push_back(line_of(node));
   }
   return lines;
+}
+
+std::uint64_t ExtentAllocator::pages_taken(Change& change) {
+  std::uint64_t pages = 0;
+  for (std::uint32_t stripe = 0; stripe < change.layout().geometry().stripes; ++stripe)
+    pages += change.get<Indices>(change.layout().ledger(stripe)).pages;
+  return pages;
+}
+
+void ExtentAllocator::count_pages(std::uint64_t added, std::uint64_t removed) {
+  if (layout_.for_servers())
+    change_.edit<Indices>(indices_line(), [&](Indices& indices) { indices.pages += added - removed; });
 }
 
 Address ExtentAllocator::class_line(std::size_t size_class) const {
@@ -143,6 +162,7 @@ void ExtentAllocator::insert(Node node, Node host, Address address, std::uint64_
   const Links old = links(host);
   const std::uint64_t skipped = (address - old.gap_address) / Layout::kPageBytes;
   resize_gap(host, skipped);
+  if (node < kOrigin) count_pages(pages, 0);
   change_.put(line_of(node),
               Links{.before = host, .after = old.after, .gap_address = address + pages * Layout::kPageBytes});
   set(host, &Links::after, node);
@@ -166,6 +186,7 @@ void ExtentAllocator::remove(const DomainEntry& entry) {
   const Links old = links(entry.index);
   require(old.before != 0, "has no place for a domain's extent");
   resize_gap(entry.index, 0);
+  count_pages(0, pages_for(entry.extent.size));
   set(old.before, &Links::after, old.after);
   set_before(old.after, old.before);
   resize_gap(old.before, links(old.before).gap_pages + pages_for(entry.extent.size) + old.gap_pages);
@@ -217,7 +238,7 @@ void ExtentAllocator::rebuild(std::span<const DomainEntry> domains, DomainIndex 
     taken.insert(entry.index);
   }
 
-  Indices indices;
+  Indices indices{.pages = layout_.for_servers() ? pages_of_domains(extents) : 0};
   while (nth_index(indices.used) <= highest) ++indices.used;
   for (std::uint64_t number = indices.used; number-- > 0;) {
     const DomainIndex index = nth_index(number);
@@ -260,6 +281,7 @@ void ExtentAllocator::audit(std::span<const DomainEntry> domains) {
   for (Node node = indices.first_free; node != 0 && known <= indices.used; node = links(node).next_free)
     ++known;
   require(known == indices.used, "has lost or shared an index");
+  require(!layout_.for_servers() || indices.pages == pages_of_domains(extents), "has miscounted its pages");
 }
 
 }  // namespace fablock::detail

@@ -29,6 +29,8 @@ class ExtentAllocator {
   std::vector<Address> lines_of_gaps();
   // Whether a deleted domain has left an index.
   bool has_freed_index() { return change_.get<Indices>(indices_line()).first_free != 0; }
+  // What the domains of all stripes take, in a region for servers. It reads only stripe 0.
+  static std::uint64_t pages_taken(Change& change);
   // The index that take() would use. 0 if the stripe has none left.
   DomainIndex next_index();
   // The extent whose gap has room. 0 if none has.
@@ -61,7 +63,8 @@ class ExtentAllocator {
   struct Indices {
     std::uint64_t used = 0;  // How many of the stripe's indices have ever had a domain.
     Node first_free = 0;
-    std::array<std::uint64_t, 5> unused{};
+    std::uint64_t pages = 0;  // Of all the stripe's domains. Only a region for servers counts them.
+    std::array<std::uint64_t, 4> unused{};
   };
 
   struct Links {
@@ -90,6 +93,7 @@ class ExtentAllocator {
   std::vector<DomainEntry> in_order(std::span<const DomainEntry> domains) const;
   void insert(Node node, Node host, Address address, std::uint64_t pages);
   void remove(const DomainEntry& entry);
+  void count_pages(std::uint64_t added, std::uint64_t removed);
   void resize_gap(Node node, std::uint64_t pages);
   void require(bool holds, std::string_view otherwise) const;
 

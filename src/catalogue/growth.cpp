@@ -1,5 +1,6 @@
 #include "catalogue/growth.hpp"
 
+#include "catalogue/allowance.hpp"
 #include "catalogue/column_lines.hpp"
 #include "catalogue/erase.hpp"
 #include "catalogue/plan.hpp"
@@ -60,10 +61,17 @@ void persist_table(Pool& pool, Fabric& fabric, const Layout& layout, DomainIndex
 void grow_domain(Member& member, const Hold& catalogue, const DomainEntry& entry, const Growth& growth) {
   std::optional<Address> address;
   const std::uint32_t stripe = member.layout.stripe_of(entry.index);
+  if (entry.framing.dense && !may_be_dense(growth.size))
+    fail(Errc::pool_full, "cannot grow '", entry.name,
+         "': a column that was made with 2 TiB or less cannot have more");
+  std::optional<Error> over_quota;
   Plan plan = make_plan(member, catalogue, {}, only_stripe(stripe), [&](Plan& attempt) {
     require_sound_entry(attempt.change, entry.index);
+    over_quota =
+        Allowance(attempt.change).refusal_of("grow '" + entry.name + "'", growth.size, entry.extent.size);
     address = ExtentAllocator(attempt.change, stripe).enlarge(entry, pages_for(growth.size), growth.may_stay);
   });
+  if (over_quota) throw Error(*over_quota);
   if (!address) {
     fail(Errc::pool_full, "cannot grow '", entry.name,
          "': ", member.layout.geometry().stripes == 1 ? "the pool" : "its stripe", " has no free extent of ",

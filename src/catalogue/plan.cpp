@@ -2,6 +2,7 @@
 
 #include "catalogue/unsettled.hpp"
 #include "fabric/silence_limit.hpp"
+#include "region/quotas.hpp"
 
 namespace fablock::detail {
 namespace {
@@ -40,6 +41,7 @@ Plan::Plan(const Member& member, DomainIndex highest, std::span<const std::strin
     for (std::uint32_t stripe = 0; stripe < member.layout.geometry().stripes; ++stripe)
       std::ranges::copy(ExtentAllocator(change, stripe).lines(), std::back_inserter(lines));
     lines.insert(lines.end(), {kRetentionBell, kShareLine});
+    if (member.layout.for_servers()) lines.push_back(quotas_line(member.layout, 0));
   }
   change.prefetch(lines);
   root = decode_root(member.layout, change.line(kRootLine));

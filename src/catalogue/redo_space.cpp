@@ -13,6 +13,7 @@ constexpr std::uint64_t kLargestShareOfStripe = 16;
 }  // namespace
 
 std::uint64_t redo_area_bytes(const Layout& layout) {
+  if (layout.for_servers()) return kMostBytes;
   const std::uint64_t bytes = std::min(kMostBytes, layout.default_extent_bytes() / kLargestShareOfStripe);
   return bytes < kLeastBytes ? 0 : bytes / kLineBytes * kLineBytes;
 }

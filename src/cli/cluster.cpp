@@ -21,6 +21,7 @@
 #include "fabric/locate.hpp"
 #include "platform/descriptor.hpp"
 #include "platform/fail.hpp"
+#include "restore/format.hpp"
 #include "restore/region_notes.hpp"
 #include "server/mirror/blank_file.hpp"
 #include "server/mirror/servers.hpp"
@@ -239,7 +240,7 @@ detail::Label find_region(const ClusterArguments& arguments) {
   const FormatOptions options{.peers = std::max(FormatOptions{}.peers, arguments.peers),
                               .dead_after = 250ms,
                               .stripes = arguments.servers};
-  Table::format(arguments.region, options).value();
+  detail::format_region(arguments.region, options, {}, /*for_servers=*/arguments.mirrors != 1U);
   const detail::Medium file(arguments.region);
   detail::Label label = detail::read_label(file);
   label.mirrored = arguments.mirrors != 1U;

@@ -56,7 +56,7 @@ OpenOptions joining_by(const RegionArguments& region, Deadline deadline) {
 Table open_as_tool(const RegionArguments& region, Deadline deadline) {
   const OpenOptions options = joining_by(region, deadline);
   return open_table(detail::system_platform(), detail::open_pool(region.path, options),
-                    detail::default_protocol(), options);
+                    detail::default_protocol(), options, /*is_tool=*/true);
 }
 
 void add_region(CLI::App& command, RegionArguments& region) {

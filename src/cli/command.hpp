@@ -35,6 +35,7 @@ Action declare_describe(CLI::App& command);
 Action declare_consumers(CLI::App& command);
 Action declare_keep(CLI::App& command);
 Action declare_grow(CLI::App& command);
+Action declare_resize(CLI::App& command);
 Action declare_rm(CLI::App& command);
 Action declare_status(CLI::App& command);
 Action declare_top(CLI::App& command);

@@ -65,7 +65,8 @@ int init(InitArguments& arguments) {
   }
   arguments.options.dead_after = std::chrono::milliseconds(arguments.dead_after_ms);
   const Result<> formatted = detail::attempt([&] {
-    detail::format_region(arguments.region, arguments.options, {read_any_table, read_jobs_of_stopped_server});
+    detail::format_region(arguments.region, arguments.options, {read_any_table, read_jobs_of_stopped_server},
+                          mirrored);
   });
   if (formatted.is(Errc::already_exists) && !arguments.options.overwrite) {
     detail::fail(Errc::already_exists, formatted.error().what(), " (--force destroys what is there)");

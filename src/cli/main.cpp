@@ -27,6 +27,7 @@ constexpr std::array kSubcommands{
     Subcommand{"consumers", "Show how far each consumer is behind", declare_consumers},
     Subcommand{"keep", "Limit the age and the size of a column's rows", declare_keep},
     Subcommand{"grow", "Make a domain larger", declare_grow},
+    Subcommand{"resize", "Raise the quotas of a mirrored region", declare_resize},
     Subcommand{"rm", "Delete a domain", declare_rm},
     Subcommand{"status", "Show holders, waiters, peers and revocations", declare_status},
     Subcommand{"top", "Show the same, live", declare_top},

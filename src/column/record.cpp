@@ -13,10 +13,11 @@ namespace {
 bool may_be_under_repair(Fabric& fabric, const Layout& layout, DomainIndex index, const Record& record,
                          Pool* pool) {
   const DomainLines lines = layout.domain(index);
-  fabric.invalidate(lines.slot(0), layout.seats() * kLineBytes);
+  const std::vector<Seat> seats = open_seats(fabric, layout, layout.stripe_of(index));
+  request_slots(fabric, lines, seats);
   fabric.fence();
   bool flagged = false;
-  for (Seat seat = 0; seat < layout.seats(); ++seat) {
+  for (const Seat seat : seats) {
     const Slot slot = load_slot(fabric, layout, index, seat, 0);
     if (slot.reports_death(record)) return true;
     flagged |= slot.repairer() || slot.inherited;

@@ -235,6 +235,8 @@ void create_pool(const std::string& region, const PoolSpec& spec, bool overwrite
   create_medium(region, spec, overwrite, {look, open, format_and_fill});
 }
 
+PoolSpec served_spec(const std::string& region) { return word::served_spec(region); }
+
 void create_backup_file(const std::string& path, const Pool& source, const std::function<void(Pool&)>& fill) {
   if (path.empty() || word::is_remote(path)) fail(Errc::invalid_argument, "a backup needs a file's path");
   const auto fail_taken = [&] { fail(Errc::already_exists, path, " exists: a backup needs a new file"); };

@@ -22,7 +22,12 @@ constexpr std::size_t kLinesPerBatch = 16'384;
 class Checker {
  public:
   Checker(const Region& region, Scope scope)
-      : region_(region), fabric_(*region.fabric), layout_(region.layout), scope_(scope) {}
+      : region_(region),
+        fabric_(*region.fabric),
+        layout_(is_unrestored_backup(*region.pool) ? region.layout
+                                                   : region.layout.seen_through(region.pool->costs())),
+        seats_(open_seats(fabric_, layout_, 0)),
+        scope_(scope) {}
 
   Verdict run() && {
     verdict_.backup = is_unrestored_backup(*region_.pool);
@@ -35,7 +40,7 @@ class Checker {
     for (const std::string& fault : check_offices(region_)) add("office", {}, fault);
     list();
     check_extents();
-    const std::size_t batch = kLinesPerBatch / (layout_.seats() + DomainLines::kFixedLines);
+    const std::size_t batch = kLinesPerBatch / (seats_.size() + DomainLines::kFixedLines);
     in_batches(entries_.size(), batch, [&](std::size_t first, std::size_t count) {
       check_domains(std::span(entries_).subspan(first, count));
     });
@@ -90,7 +95,7 @@ class Checker {
     std::vector<DomainIndex> indices;
     for (const DomainEntry& entry : entries) indices.push_back(entry.index);
     const std::vector<Census> censuses = take_census(
-        fabric_, layout_, indices, every_seat(layout_), [](Seat) { return Life{0}; }, Depth::every_slot);
+        fabric_, layout_, indices, seats_, [](Seat) { return Life{0}; }, Depth::every_slot);
     std::vector<RecordedColumn> columns;
     for (std::size_t i = 0; i < entries.size(); ++i) {
       if (check_lock(entries[i], censuses[i])) columns.push_back({&entries[i], censuses[i].record.cargo});
@@ -153,7 +158,8 @@ class Checker {
 
   const Region& region_;
   Fabric& fabric_;
-  const Layout& layout_;
+  const Layout layout_;
+  const std::vector<Seat> seats_;
   const Scope scope_;
   std::vector<DomainEntry> entries_;  // By index.
   std::vector<const DomainEntry*> long_columns_;

@@ -34,8 +34,8 @@ std::string_view name(Backend backend) { return backend == Backend::direct ? "di
 
 void summarize(Report& report) {
   std::ranges::sort(report.domains, comes_first);
-  std::vector<std::size_t> holds(report.geometry.seats);
-  std::vector<std::size_t> waits(report.geometry.seats);
+  std::vector<std::size_t> holds(kMaxPeers);
+  std::vector<std::size_t> waits(kMaxPeers);
   Totals& totals = report.totals;
   totals.damaged = report.catalogue_faults.size();
   for (const DomainReport& domain : report.domains) {

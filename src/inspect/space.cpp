@@ -1,8 +1,10 @@
 #include "inspect/space.hpp"
 
 #include "catalogue/erase.hpp"
+#include "catalogue/extent_allocator.hpp"
 #include "catalogue/offer_space.hpp"
 #include "catalogue/offices.hpp"
+#include "region/quotas.hpp"
 
 namespace fablock::inspect {
 
@@ -26,6 +28,13 @@ Space measure_space(const Region& region, std::span<const DomainEntry> entries) 
     space.free_bytes += gap;
     space.largest_free_bytes = std::max(space.largest_free_bytes, gap);
     end = std::max(end, range.end);
+  }
+  if (layout.for_servers()) {
+    std::uint64_t left = read_quotas(*region.fabric, layout).size;
+    for (const DomainEntry& entry : entries)
+      left -= std::min(left, pages_for(entry.extent.size) * Layout::kPageBytes);
+    space.free_bytes = std::min(space.free_bytes, left);
+    space.largest_free_bytes = std::min(space.largest_free_bytes, left);
   }
   return space;
 }

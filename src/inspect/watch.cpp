@@ -6,6 +6,7 @@
 #include "catalogue/offer_space.hpp"
 #include "inspect/batches.hpp"
 #include "inspect/columns.hpp"
+#include "region/quotas.hpp"
 
 namespace fablock::inspect {
 namespace {
@@ -16,10 +17,7 @@ Time now() { return Time::clock::now(); }
 
 }  // namespace
 
-Watch::Watch(const Region& region)
-    : region_(region), pulses_(region.layout.seats()), readings_(region.layout.geometry().domains + 1) {
-  report();
-}
+Watch::Watch(const Region& region) : region_(region), pulses_(region.layout.seats()) { report(); }
 
 void Watch::listen(Duration length) {
   const Time end = now() + length;
@@ -50,9 +48,12 @@ void Watch::hear() {
 
 Report Watch::report() {
   const Time previous = std::exchange(reported_at_, now());
-  Report report{.geometry = region_.layout.geometry(),
-                .backend = region_.pool->spec().backend,
-                .sampled = reported_at_ - previous};
+  Geometry geometry = region_.layout.geometry();
+  const Quotas quotas = read_quotas(*region_.fabric, region_.layout);
+  std::tie(geometry.seats, geometry.domains, geometry.size) =
+      std::tie(quotas.peers, quotas.domains, quotas.size);
+  Report report{
+      .geometry = geometry, .backend = region_.pool->spec().backend, .sampled = reported_at_ - previous};
   seats_ = view_seats(region_);
   hear();
   add_seats(report);

@@ -1,6 +1,8 @@
 // Looks at a region over time, since rates and silences can only be had by sampling.
 #pragma once
 
+#include <unordered_map>
+
 #include "inspect/report.hpp"
 #include "lock/census.hpp"
 
@@ -42,8 +44,8 @@ class Watch {
 
   const Region& region_;
   std::vector<SeatView> seats_;
-  std::vector<Pulse> pulses_;      // By seat.
-  std::vector<Reading> readings_;  // By domain index.
+  std::vector<Pulse> pulses_;  // By seat.
+  std::unordered_map<DomainIndex, Reading> readings_;
   std::vector<OfficeReport> offices_;
   Time offices_at_{};
   Time heard_at_{};

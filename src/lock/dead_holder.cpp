@@ -16,7 +16,7 @@ namespace {
 struct Inquest {
   Fabric& fabric;
   Pool& pool;
-  const Layout& layout;
+  const Layout layout;
   DomainIndex index;
   const Record& record;
   DomainLines lines = layout.domain(index);
@@ -49,7 +49,7 @@ struct Inquest {
 
   // A revoked life's slot is final only once its revocation has been seen, so it is read again.
   bool only_the_dead_got_in() const {
-    const std::vector<Seat> seats = every_seat(layout);
+    const std::vector<Seat> seats = open_seats(fabric, layout, layout.stripe_of(index));
     fetch(seats);
     const auto first =
         std::ranges::find_if(seats, [&](Seat seat) { return slot_of(seat).may_hold(seat, record); });
@@ -68,7 +68,7 @@ struct Inquest {
     if (!is_revoked(last_comer, seen.life)) return false;
 
     // That life may have withdrawn just before its end.
-    if (!record.owned) seats = every_seat(layout);
+    if (!record.owned) seats = open_seats(fabric, layout, layout.stripe_of(index));
     fetch(seats);
     return std::ranges::all_of(seats, [&](Seat seat) {
       const Slot slot = slot_of(seat);
@@ -97,7 +97,7 @@ struct Inquest {
 bool holder_is_dead(Fabric& fabric, Pool& pool, const Layout& layout, DomainIndex index,
                     const Record& record) {
   const Result<bool> dead = attempt([&] {
-    return Inquest{fabric, pool, layout, index, record}.finds_a_death();
+    return Inquest{fabric, pool, layout.seen_through(pool.costs()), index, record}.finds_a_death();
   });
   return !dead.is(Errc::corrupt) && !dead.is(Errc::unavailable) && dead.value();
 }

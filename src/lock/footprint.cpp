@@ -108,11 +108,15 @@ bool worth_reading_footprints(const Member& member, std::size_t seats, std::size
   return Tuning(member.pool.costs()).reads_first(seats * OfficeMap::kFootprintLines, lines);
 }
 
+bool repairs_read_every_slot(const Member& member) {
+  const std::uint32_t quota = member.roster.seats() - member.layout.seats_beyond_quota();
+  return Tuning(member.pool.costs()).reads_every_slot(quota, member.roster.live_count());
+}
+
 Footprints footprints_for_repairs(Member& member, DomainIndex index, std::size_t repairs) {
   if (repairs <= 1) return {};
-  const Tuning tuning(member.pool.costs());
-  const bool all = tuning.reads_every_slot(member.layout.seats(), member.roster.live_count());
-  const std::vector<Seat> seats = all ? every_seat(member.layout) : member.roster.present_seats();
+  const std::vector<Seat> seats =
+      repairs_read_every_slot(member) ? first_seats(member.roster.seats()) : member.roster.present_seats();
   if (!worth_reading_footprints(member, seats.size(), repairs * seats.size())) return {};
   return {member, member.layout.stripe_of(index), seats};
 }

@@ -44,6 +44,8 @@ bool worth_reading_footprints(const Member& member, std::size_t seats, std::size
 // Those of every seat that so many repairs on that domain's stripe would read, if that is worth a read of its
 // own.
 Footprints footprints_for_repairs(Member& member, DomainIndex index, std::size_t repairs);
+// Whether they read the slots of all open seats, and not only of those on the roster.
+bool repairs_read_every_slot(const Member& member);
 
 // One life's own. Thread-safe.
 class FootprintWriter {

@@ -109,15 +109,12 @@ class HandoverProtocol final : public Protocol {
 
 }  // namespace
 
-// Slots are written too, so that zeros in one are damage and never "idle". The claim may stay garbage, since
-// the first caller overwrites it unseen.
+// The claim may stay garbage, since the first caller overwrites it unseen.
 void post_lines_of_free_lock(Fabric& fabric, const Layout& layout, DomainIndex index, const Record& record) {
   const DomainLines lines = layout.domain(index);
   post_word(fabric, lines.door(), Sign::open_door(record).word());
   post_line(fabric, lines.bell(), Bell().line());
-  for (Seat seat = 0; seat < layout.seats(); ++seat) {
-    Cell(lines.slot(seat), layout.salt()).post_first(fabric, pack(Slot{}));
-  }
+  if (!layout.for_servers()) post_idle_slots(fabric, layout, index, layout.seats());
 }
 
 const Protocol& default_protocol() {

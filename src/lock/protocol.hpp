@@ -159,7 +159,7 @@ class Protocol {
 
 // The library's own lock.
 const Protocol& default_protocol();
-// What its post_new_domain() writes beside the record.
+// What its post_new_domain() writes beside the record. In a region for servers it leaves the slots alone.
 void post_lines_of_free_lock(Fabric& fabric, const Layout& layout, DomainIndex index, const Record& record);
 
 }  // namespace fablock::detail

@@ -98,9 +98,25 @@ inline void request_slots(Fabric& fabric, const DomainLines& lines, std::span<co
   }
 }
 
+// Whether the slot has never been written, and so is idle. Most slots of a region for servers are so.
+inline bool is_blank_slot(const Layout& layout, const Cell& cell, const Line& line) {
+  return layout.has_blank_slots() && cell.is_blank(line);
+}
+
+inline bool loads_blank_slot(Fabric& fabric, const Layout& layout, const Cell& cell) {
+  return layout.has_blank_slots() && cell.is_blank(load_line(fabric, cell.address()));
+}
+
+// So that damage to one never passes for "idle". Only a server's clients may leave them blank (G2).
+inline void post_idle_slots(Fabric& fabric, const Layout& layout, DomainIndex index, std::uint32_t seats) {
+  for (Seat seat = 0; seat < seats; ++seat)
+    Cell(layout.domain(index).slot(seat), layout.salt()).post_first(fabric, pack(Slot{}));
+}
+
 // The seat's lives up to `swept` are known to hold nothing.
 inline Slot load_slot(Fabric& fabric, const Layout& layout, DomainIndex index, Seat seat, Life swept) {
   Cell cell(layout.domain(index).slot(seat), layout.salt(), Cell::Kind::slot);
+  if (loads_blank_slot(fabric, layout, cell)) return {};
   auto slot = unpack<Slot>(cell.load(fabric));
   if (cell.torn()) {
     slot.torn = !cell.torn_by_an_odd_write();  // See DomainView::rehearse_slot().

@@ -171,11 +171,11 @@ void Heartbeat::answer(std::uint64_t bell, Time asked_at) {
     // Joiners never put off the news of a death. Only another death does.
     Time& not_before = is_routine(bell) ? next_reading_ : next_urgent_reading_;
     const bool network = member_.pool.costs().network;
-    const std::uint32_t readings = member_.roster.live_count() * member_.layout.seats();
+    const std::uint32_t readings = member_.roster.live_count() * member_.roster.seats();
     // Over a network a crowd takes turns, or the server's link would be theirs for the whole of a reclaim.
     // The beats of its quiet peers are far enough apart.
     const Duration turn = network && next_reading_ != Time::min() && announced_ < kQuietInterval
-                              ? readings * kUrgentPauseOverANetwork * member_.seat / member_.layout.seats()
+                              ? readings * kUrgentPauseOverANetwork * member_.seat / member_.roster.seats()
                               : Duration{};
     ring_seen_at_ = std::min(ring_seen_at_, asked_at);
     if (asked_at < std::max(not_before, ring_seen_at_ + turn - beat_interval(Duration::max()))) return;
@@ -185,7 +185,7 @@ void Heartbeat::answer(std::uint64_t bell, Time asked_at) {
     member_.hush.expect();
     member_.bell_heard_ = bell_answered_ = bell;
     member_.revoked_when_heard_ = member_.roster.lives_revoked();
-    const Duration pause = member_.roster.live_count() * member_.layout.seats() * kPauseBetweenReadings;
+    const Duration pause = member_.roster.live_count() * member_.roster.seats() * kPauseBetweenReadings;
     not_before = asked_at + (network ? readings * kUrgentPauseOverANetwork : pause);
     const int longer =
         (strain_grace_ > Duration::zero() ? kLongerUnderStrain : 1) * (network ? kLongerOverANetwork : 1);

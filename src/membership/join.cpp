@@ -14,6 +14,7 @@
 #include "platform/fail.hpp"
 #include "platform/job.hpp"
 #include "region/header.hpp"
+#include "region/quotas.hpp"
 
 namespace fablock::detail {
 namespace {
@@ -70,9 +71,9 @@ struct Vacancy {
   bool operator==(const Vacancy& other) const { return life == other.life && door == other.door; }
 };
 
-std::vector<Vacancy> read_vacancies(const Applicant& applicant, Fabric& observer) {
-  const auto revocations = read_sound_revocations(applicant.pool, 0, applicant.layout.seats());
-  const std::vector<Door> doors = read_doors(observer, applicant.layout, every_seat(applicant.layout));
+std::vector<Vacancy> read_vacancies(const Applicant& applicant, Fabric& observer, std::uint32_t seats) {
+  const auto revocations = read_sound_revocations(applicant.pool, 0, seats);
+  const std::vector<Door> doors = read_doors(observer, applicant.layout, first_seats(seats));
   std::vector<Vacancy> vacancies;
   for (Seat seat = 0; seat < revocations.size(); ++seat) {
     const std::optional<Revocation>& ended = revocations[seat];
@@ -144,6 +145,35 @@ std::unique_ptr<Member> try_seats(const Applicant& applicant, Fabric& observer, 
   return nullptr;
 }
 
+// The seats that an applicant may take now. Those of the tools follow those of the peers.
+struct Admission {
+  std::uint32_t peers, seats, open_seats, domains;
+};
+
+Admission read_admission(const Applicant& applicant, Fabric& observer) {
+  const Layout& layout = applicant.layout;
+  request_quotas(observer, layout);
+  const std::uint32_t open = read_open_seats(observer, layout, 0);
+  const Quotas quotas = load_quotas(observer, layout);
+  const std::uint32_t peers = std::min(quotas.peers, open);
+  const std::uint32_t spare = applicant.is_tool ? layout.geometry().tool_seats : 0;
+  return {peers, std::min(peers + spare, open), open, quotas.domains};
+}
+
+// Each joiner has an order of its own, so that two who collide once do not go on colliding.
+std::vector<Seat> free_seats(std::span<const Vacancy> vacancies, std::uint32_t peers, Seat first,
+                             std::uint64_t draw) {
+  auto stride = static_cast<std::uint32_t>(draw % peers);
+  while (std::gcd(stride, peers) != 1) ++stride;
+  std::vector<Seat> seats;
+  for (std::uint32_t i = 0; i < vacancies.size(); ++i) {
+    const Seat seat = i < peers ? (first + i * stride) % peers : i;
+    const Vacancy& vacancy = vacancies[seat];
+    if (vacancy.life && (vacancy.door != vacancy.life || vacancy.needs_mending())) seats.push_back(seat);
+  }
+  return seats;
+}
+
 std::vector<SeatedLife> taken_seats(std::span<const Vacancy> vacancies) {
   std::vector<SeatedLife> taken;
   for (Seat seat = 0; seat < vacancies.size(); ++seat) {
@@ -188,33 +218,32 @@ std::unique_ptr<Member> contend(const Applicant& applicant, std::unique_ptr<Fabr
 
 std::unique_ptr<Member> take_seat(Applicant applicant, Seat first, const std::function<bool()>& keep_trying) {
   Platform& platform = applicant.platform;
-  const std::uint32_t seats = applicant.layout.seats();
   const auto observer = applicant.pool.observe();
   observer->expedite();  // So that it does not take a server's slow disk for everybody's silence.
   Evictor evictor(platform, applicant.pool, applicant.layout, *observer, applicant.who);
-  // Each joiner has an order of its own, so that two who collide once do not go on colliding.
-  auto stride = static_cast<std::uint32_t>(platform.random() % seats);
-  while (std::gcd(stride, seats) != 1) ++stride;
+  const std::uint64_t draw = platform.random();
+  Admission admission{};
   do {
-    const std::vector<Vacancy> vacancies = read_vacancies(applicant, *observer);
+    admission = read_admission(applicant, *observer);
+    const std::vector<Vacancy> vacancies = read_vacancies(applicant, *observer, admission.seats);
     applicant.peers_seen = static_cast<std::uint32_t>(std::ranges::count_if(vacancies, &Vacancy::taken));
-    std::vector<Seat> candidates;
-    for (std::uint32_t i = 0; i < seats; ++i) {
-      const Seat seat = (first + i * stride) % seats;
-      const Vacancy& vacancy = vacancies[seat];
-      if (!vacancy.life || (vacancy.door == vacancy.life && !vacancy.needs_mending())) continue;
-      candidates.push_back(seat);
+    const std::vector<Seat> candidates = free_seats(vacancies, admission.peers, first, draw);
+    if (auto member = try_seats(applicant, *observer, candidates, vacancies)) {
+      member->roster.note_open_seats(admission.open_seats);
+      member->domains_at_join = admission.domains;
+      return member;
     }
-    if (auto member = try_seats(applicant, *observer, candidates, vacancies)) return member;
-    const std::vector<Vacancy> afterwards = read_vacancies(applicant, *observer);
+    const std::vector<Vacancy> afterwards = read_vacancies(applicant, *observer, admission.seats);
     if (!std::ranges::equal(afterwards, vacancies, {}, &Vacancy::life, &Vacancy::life)) continue;
     const std::vector<SeatedLife> taken = taken_seats(afterwards);
-    if (evictor.look(taken).size() == taken.size() && afterwards == vacancies) {
-      fail(Errc::no_seat, "none of the region's ", seats, " seats is free for this process");
+    if (evictor.look(taken).size() == taken.size() && afterwards == vacancies &&
+        read_admission(applicant, *observer).seats == admission.seats) {
+      fail(Errc::no_seat, "none of the region's ", admission.peers, " seats is free for this process",
+           remedy_for_quota(applicant.layout, "--peers"));
     }
     platform.sleep_until(platform.now() + with_jitter(platform, evictor.interval()));
   } while (keep_trying());
-  fail(Errc::no_seat, "none of the region's ", seats, " seats came free in time");
+  fail(Errc::no_seat, "none of the region's ", admission.peers, " seats came free in time");
 }
 
 }  // namespace fablock::detail

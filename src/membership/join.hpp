@@ -14,6 +14,7 @@ struct Applicant {
   std::chrono::milliseconds lease{};  // None means the region's.
   std::uint32_t peers_seen = 0;
   bool migrator = false;
+  bool is_tool = false;  // It may also take a seat that is kept for the tools.
 };
 
 // Wins the next life of some seat, trying `first` first, and rings for it. It waits for no other peer. Fails

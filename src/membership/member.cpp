@@ -3,6 +3,7 @@
 #include "fabric/access.hpp"
 #include "fabric/silence_limit.hpp"
 #include "membership/seats.hpp"
+#include "region/quotas.hpp"
 
 namespace fablock::detail {
 
@@ -12,13 +13,13 @@ Member::Member(Platform& platform, Pool& pool, const Layout& layout, std::unique
                Seat seat, Life life, milliseconds lease)
     : platform(platform),
       pool(pool),
-      layout(layout),
+      layout(layout.seen_through(pool.costs())),
       attachment(std::move(attachment)),
       fabric(*this->attachment),
       seat(seat),
       life(life),
       lease(lease > Duration::zero() ? lease : std::chrono::ceil<milliseconds>(layout.geometry().dead_after)),
-      roster(platform, pool) {}
+      roster(platform, pool, layout.first_open_seats()) {}
 
 void Member::request_roster_bell() { request_line(fabric, Layout::roster_bell()); }
 
@@ -59,7 +60,7 @@ bool Member::in_a_crowd() const {
 }
 
 Duration Member::longest_lease() const {
-  std::vector<Seat> live = every_seat(layout);
+  std::vector<Seat> live = first_seats(roster.seats());
   std::erase_if(live, [&](Seat other) { return other == seat || !roster.state(other).live(); });
   Duration longest{};
   for (const Beat& beat : read_beats(fabric, layout, live))
@@ -68,9 +69,24 @@ Duration Member::longest_lease() const {
 }
 
 void Member::read_roster() {
-  const std::vector<SeatState> states = read_seats(fabric, pool, layout);
+  const std::vector<SeatState> states = read_seats(fabric, pool, layout, roster.seats());
+  roster.note_open_seats(states.size());
   for (Seat other = 0; other < states.size(); ++other) roster.update(other, states[other]);
   roster.changed.raise();
+}
+
+std::uint32_t Member::learn_open_seats(std::uint32_t stripe) {
+  const std::uint32_t open = load_open_seats(fabric, layout, stripe);
+  roster.note_open_seats(open);
+  return open;
+}
+
+std::uint32_t Member::recent_open_seats(std::uint32_t stripe) {
+  const Time now = platform.now();
+  if (now < banks_read_at_.load() + notice()) return roster.seats();
+  roster.note_open_seats(read_open_seats(fabric, layout, stripe));
+  banks_read_at_ = now;
+  return roster.seats();
 }
 
 // It passes over the seats that it thinks live. So one that turns out revoked may have a new life unheard of.
@@ -78,11 +94,15 @@ void Member::meet_joiners(std::uint64_t bell) {
   const std::uint64_t lives_revoked = roster.lives_revoked();
   if (!has_rung(bell, bell_heard_) && revoked_when_heard_ == lives_revoked) return;
   secure_roster_bell(fabric);
-  std::vector<Seat> empty = every_seat(layout);
+  const std::uint32_t known = roster.seats();
+  std::vector<Seat> empty = first_seats(known);
   std::erase_if(empty, [&](Seat other) { return roster.state(other).live(); });
+  request_banks(fabric, layout, 0);
   const std::vector<Life> lives = read_newest_lives(fabric, layout, empty);
+  const bool has_more_seats = learn_open_seats(0) > known;  // [roster-banks]
+  if (has_more_seats) read_roster();
   bool met = false;
-  for (std::size_t i = 0; i < empty.size(); ++i) {
+  for (std::size_t i = 0; i < empty.size() && !has_more_seats; ++i) {
     const Life revoked = roster.state(empty[i]).revoked;
     if (lives[i] <= revoked) continue;
     met = true;

@@ -69,6 +69,10 @@ class Member {
   Duration longest_lease() const;
   // Reads every seat, whether or not the bell has rung.
   void read_roster();
+  // After request_banks() and a fence: how many seats that stripe shows as open. The roster learns it too.
+  std::uint32_t learn_open_seats(std::uint32_t stripe);
+  // As they were within the notice. It needs no stripe but that one.
+  std::uint32_t recent_open_seats(std::uint32_t stripe);
 
   Platform& platform;
   Pool& pool;
@@ -80,7 +84,8 @@ class Member {
   const std::chrono::milliseconds lease;
   const std::vector<JobLock> job_locks = platform.job_locks();
   std::uint32_t peers_at_join = 0;
-  bool runs_a_job = false;  // It is a `fablock run`.
+  std::uint32_t domains_at_join = layout.geometry().domains;  // Their quota.
+  bool runs_a_job = false;                                    // It is a `fablock run`.
   QueuedThreads queued_threads;
   Lookout lookout;
   MetFlags met_flags;
@@ -108,7 +113,7 @@ class Member {
 
   std::atomic<std::uint64_t> bell_heard_{0};  // The roster has every peer that rang up to this.
   std::atomic<std::uint64_t> revoked_when_heard_{0};
-  std::atomic<Time> heard_at_{Time::min()};
+  std::atomic<Time> heard_at_{Time::min()}, banks_read_at_{Time::min()};
   std::atomic<Time> last_beat_began_{Time::min()};
   std::atomic<Time> last_sound_beat_began_{Time::min()};  // It needed no stripe that it had lost.
 };

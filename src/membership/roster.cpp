@@ -5,8 +5,18 @@
 
 namespace fablock::detail {
 
-Roster::Roster(Platform& platform, Pool& pool)
-    : changed(platform), platform_(platform), pool_(pool), seats_(pool.spec().seats) {}
+Roster::Roster(Platform& platform, Pool& pool, std::uint32_t open_seats)
+    : changed(platform),
+      platform_(platform),
+      pool_(pool),
+      seats_(pool.spec().seats),
+      open_seats_(std::min(open_seats, pool.spec().seats)) {}
+
+void Roster::note_open_seats(std::uint32_t seats) {
+  if (seats <= open_seats_) return;
+  const std::lock_guard lock(updating_);
+  if (seats > open_seats_) open_seats_ = seats;
+}
 
 SeatState Roster::state(Seat seat) const {
   // In the opposite order to update(), so that the three stay ordered.
@@ -17,7 +27,7 @@ SeatState Roster::state(Seat seat) const {
 }
 
 std::optional<Seat> Roster::next_live(Seat first) const {
-  for (Seat seat = first; seat < seats_.size(); ++seat) {
+  for (Seat seat = first; seat < open_seats_; ++seat) {
     if (state(seat).live()) return seat;
   }
   return std::nullopt;
@@ -25,7 +35,7 @@ std::optional<Seat> Roster::next_live(Seat first) const {
 
 std::vector<Seat> Roster::present_seats() const {
   std::vector<Seat> present;
-  for (Seat seat = 0; seat < seats_.size(); ++seat) {
+  for (Seat seat = 0; seat < open_seats_; ++seat) {
     if (state(seat).present()) present.push_back(seat);
   }
   return present;
@@ -70,6 +80,7 @@ void Roster::note_absence(SeatedLife who, Absence absence) {
 void Roster::update(Seat seat, const SeatState& seen) {
   if (seen.revoked > seen.swept && !known_revoked(seat, seen.revoked)) last_death_at_ = platform_.now();
   const std::lock_guard lock(updating_);
+  if (seat >= open_seats_) open_seats_ = seat + 1;
   const SeatState before = state(seat);
   if (seen.revoked > before.revoked) lives_revoked_ += seen.revoked - before.revoked;
   if (seen.swept > before.swept) lives_swept_ += seen.swept - before.swept;

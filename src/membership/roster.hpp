@@ -37,7 +37,11 @@ enum class Absence : std::uint8_t {
 
 class Roster {
  public:
-  Roster(Platform& platform, Pool& pool);
+  Roster(Platform& platform, Pool& pool, std::uint32_t open_seats = kMaxPeers);
+
+  // How many seats it knows to be open. It knows of nobody in a later one. See region/quotas.hpp.
+  std::uint32_t seats() const { return open_seats_; }
+  void note_open_seats(std::uint32_t seats);
 
   SeatState state(Seat seat) const;
   // The lowest live seat from `first` on.
@@ -81,6 +85,7 @@ class Roster {
   Platform& platform_;
   Pool& pool_;
   std::vector<Entry> seats_;
+  std::atomic<std::uint32_t> open_seats_;
   std::atomic<std::uint32_t> live_count_{0};
   std::atomic<std::uint64_t> lives_revoked_{0}, lives_swept_{0};
   std::atomic<Time> last_death_at_{Time::min()};

@@ -9,6 +9,7 @@
 #include "fabric/job_line.hpp"
 #include "membership/revocations.hpp"
 #include "region/checked_word.hpp"
+#include "region/quotas.hpp"
 
 namespace fablock::detail {
 namespace {
@@ -233,26 +234,34 @@ void ring_roster_bell(Platform& platform, Fabric& fabric, News news) {
 
 bool is_routine(std::uint64_t bell) { return (bell & kRoutine) != 0; }
 
-std::vector<Seat> every_seat(const Layout& layout) {
-  std::vector<Seat> seats(layout.seats());
+std::vector<Seat> first_seats(std::uint32_t count) {
+  std::vector<Seat> seats(count);
   std::iota(seats.begin(), seats.end(), 0);
   return seats;
+}
+
+std::vector<Seat> open_seats(Fabric& fabric, const Layout& layout, std::uint32_t stripe) {
+  return first_seats(read_open_seats(fabric, layout, stripe));
 }
 
 std::vector<Life> read_newest_lives(Fabric& fabric, const Layout& layout, std::span<const Seat> seats) {
   return read_each(fabric, layout, seats, &SeatLines::beat, load_newest_life);
 }
 
-std::vector<SeatState> read_seats(Fabric& fabric, Pool& pool, const Layout& layout) {
-  for (Seat seat = 0; seat < layout.seats(); ++seat) {
+std::vector<SeatState> read_seats(Fabric& fabric, Pool& pool, const Layout& layout, std::uint32_t count) {
+  count = std::min(count, layout.seats());
+  request_banks(fabric, layout, 0);
+  for (Seat seat = 0; seat < count; ++seat) {
     request_life(fabric, Layout::seat(seat).beat(), kLife);
     request_life(fabric, Layout::seat(seat).swept(), 0);
   }
   fabric.fence();
   fabric.dispatch();
-  const std::vector<std::optional<Revocation>> revocations = read_sound_revocations(pool, 0, layout.seats());
-  std::vector<SeatState> states(layout.seats());
-  for (Seat seat = 0; seat < layout.seats(); ++seat) {
+  const std::vector<std::optional<Revocation>> revocations = read_sound_revocations(pool, 0, count);
+  if (const std::uint32_t open = load_open_seats(fabric, layout, 0); open > count)
+    return read_seats(fabric, pool, layout, open);
+  std::vector<SeatState> states(count);
+  for (Seat seat = 0; seat < count; ++seat) {
     const Life newest = load_newest_life(fabric, layout, seat);
     const Revocation revocation = revocations[seat].value_or(Revocation{});
     SeatState& state = states[seat];

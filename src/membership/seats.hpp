@@ -104,9 +104,14 @@ inline bool has_rung(std::uint64_t bell, std::uint64_t last_heard) { return bell
 // (I8).
 inline void secure_roster_bell(Fabric& fabric) { fabric.secure(Layout::roster_bell()); }
 
-std::vector<Seat> every_seat(const Layout& layout);
+std::vector<Seat> first_seats(std::uint32_t count);
+inline std::vector<Seat> every_seat(const Layout& layout) { return first_seats(layout.seats()); }
+// Those in which a peer can have used that stripe by now.
+std::vector<Seat> open_seats(Fabric& fabric, const Layout& layout, std::uint32_t stripe);
 // The last life to beat in each seat, or kRetiredLife where damage leaves that unknown.
 std::vector<Life> read_newest_lives(Fabric& fabric, const Layout& layout, std::span<const Seat> seats);
-std::vector<SeatState> read_seats(Fabric& fabric, Pool& pool, const Layout& layout);
+// Of the first `count` seats, and of any further ones that are open.
+std::vector<SeatState> read_seats(Fabric& fabric, Pool& pool, const Layout& layout,
+                                  std::uint32_t count = kMaxPeers);
 
 }  // namespace fablock::detail

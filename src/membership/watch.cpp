@@ -27,7 +27,7 @@ void spread_revocations(Member& member, const std::vector<SeatedLife>& lives) {
 
 std::vector<Seat> SilenceWatch::next_seats() const {
   std::vector<Seat> seats;
-  const std::uint32_t count = member_.layout.seats();
+  const std::uint32_t count = member_.roster.seats();
   for (std::uint32_t step = 1; step < count && seats.size() < width_; ++step) {
     const Seat seat = (member_.seat + step) % count;
     if (member_.roster.state(seat).live()) seats.push_back(seat);

@@ -7,7 +7,7 @@ namespace fablock::detail {
 Seat sweeper_of(const Member& member, Seat dead) {
   const Roster& roster = member.roster;
   if (roster.live_count() == 1) return member.seat;
-  const std::uint32_t seats = member.layout.seats();
+  const std::uint32_t seats = roster.seats();
   const SeatState state = roster.state(dead);
   Seat first = dead;
   if (state.peer_needs_sweep())

@@ -83,7 +83,7 @@ Domains begin_pass(Member& member, Part part, std::span<const Seat> dead) {
   record.request(member.fabric);
   member.fabric.fence();
   member.fabric.dispatch();
-  member.roster.ask_about(0, member.layout.seats() - 1);
+  member.roster.ask_about(0, member.roster.seats() - 1);
   // If the count is damaged, every domain is tried; those never made then read as damaged, and are skipped.
   const auto catalogue = attempt([&] { return unpack<Record>(record.load(member.fabric)); });
   const std::uint64_t last =

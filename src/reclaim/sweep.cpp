@@ -136,7 +136,7 @@ void Sweep::ask_for_news() {
   if (now >= leading_until_ || now < asked_at_ + kBetweenQuestions) return;
   asked_at_ = now;
   const ScopedDeadline bounded(member_.fabric, now + patience::kSweep);
-  member_.roster.ask_about(0, member_.layout.seats() - 1);
+  member_.roster.ask_about(0, member_.roster.seats() - 1);
 }
 
 // A releaser that stalled may have granted to the victim after every sweep had passed.

@@ -19,15 +19,16 @@ constexpr std::uint32_t kDomainsInAPart = 16384;
 constexpr int kMostThreadsInAPart = 4;
 
 // Domains are dealt to parts as they are to stripes, so no part spans two stripes.
-std::uint32_t part_count(const Geometry& geometry) {
-  return geometry.stripes * ((geometry.domains - 1) / geometry.stripes / kDomainsInAPart + 1);
+std::uint32_t part_count(const Member& member) {
+  const std::uint32_t stripes = member.layout.geometry().stripes;
+  return stripes * ((member.domains_at_join - 1) / stripes / kDomainsInAPart + 1);
 }
 
 }  // namespace
 
 Sweeper::Sweeper(LockTable& locks, Settled settled)
     : locks_(locks), member_(locks.member()), settled_(std::move(settled)) {
-  const std::uint32_t count = part_count(member_.layout.geometry());
+  const std::uint32_t count = part_count(member_);
   for (std::uint32_t number = 0; number < count; ++number) parts_.emplace_back(member_, Part{number, count});
   try {
     threads_.reserve(count + 1);

@@ -56,6 +56,10 @@ class Cell {
   // too. That need not make it torn().
   bool has_a_stray_tag() const;
 
+  // Whether no write of this cell has left that line. It is for a line that cannot have been damaged, and
+  // that was not read while it changed.
+  bool is_blank(const Line& line) const;
+
   Address address() const { return address_; }
   // What the next write stores, for a caller that makes that write itself.
   const Line& next(const Payload& payload, Parity parity = Parity::any);

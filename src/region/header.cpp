@@ -19,7 +19,7 @@ std::uint32_t high(std::uint64_t word) { return static_cast<std::uint32_t>(word 
 
 // Unreleased builds of one version do not migrate each other's regions. Whoever changes what is stored
 // raises this number, so that they refuse them.
-constexpr std::uint64_t kDraft = 8;
+constexpr std::uint64_t kDraft = 9;
 
 // Keeps out a build whose layout differs although its version number does not.
 std::uint32_t fingerprint() {
@@ -75,14 +75,19 @@ Format format_of(const Line& line) {
   fail(Errc::bad_region, "the region's header is damaged, or its layout fingerprint is not this build's");
 }
 
+// These share the high half of the word that has the stripes. Before format 6 it had only the spare lines.
+constexpr unsigned kToolSeatsAt = 14, kFirstPeersAt = 21;
+
 Geometry decode(const Line& line) {
   return {.table_id = line[kTableId],
           .seats = low(line[kCounts]),
           .domains = high(line[kCounts]),
           .stripes = low(line[kShape]),
-          .spare_lines = high(line[kShape]),
+          .spare_lines = high(line[kShape]) % (1U << kToolSeatsAt),
           .size = line[kSize],
-          .dead_after = Duration(line[kDeadAfter])};
+          .dead_after = Duration(line[kDeadAfter]),
+          .tool_seats = high(line[kShape]) % (1U << kFirstPeersAt) >> kToolSeatsAt,
+          .first_peers = high(line[kShape]) >> kFirstPeersAt};
 }
 
 }  // namespace
@@ -130,7 +135,8 @@ void write_header(Fabric& fabric, const Geometry& geometry, Format format) {
   line[kVersion] = version_word(format);
   line[kTableId] = geometry.table_id;
   line[kCounts] = pair(geometry.seats, geometry.domains);
-  line[kShape] = pair(geometry.stripes, geometry.spare_lines);
+  line[kShape] = pair(geometry.stripes, geometry.spare_lines | geometry.tool_seats << kToolSeatsAt |
+                                            geometry.first_peers << kFirstPeersAt);
   line[kSize] = geometry.size;
   line[kDeadAfter] = geometry.dead_after.count();
   line[kChecksum] = checksum(line);

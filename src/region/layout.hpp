@@ -18,9 +18,15 @@ struct Geometry {
   std::uint32_t spare_lines = 0;  // Extra zeroed lines a domain, for a lock protocol that needs them.
   std::uint64_t size = 0;
   Duration dead_after{};
+  std::uint32_t tool_seats = 0;  // So many seats, after those of the peers, are kept for the tools.
+  // Not 0 in a region for servers, where it is the first quota of peers. See region/quotas.hpp.
+  std::uint32_t first_peers = 0;
 
   bool operator==(const Geometry&) const = default;
 };
+
+// Fails with Errc::invalid_argument, naming the limit.
+const Geometry& require_in_range(const Geometry& geometry);
 
 // The lines of one seat.
 struct SeatLines {
@@ -39,6 +45,7 @@ struct DomainLines {
   static constexpr std::size_t kColumnLines = 2;
   static constexpr std::size_t kFixedLines = 4 + kColumnLines;
   Address base;
+  Address slots;
   std::uint32_t seats;
 
   Address record() const { return base; }
@@ -46,7 +53,7 @@ struct DomainLines {
   Address door() const { return base + 2 * kLineBytes; }
   Address bell() const { return base + 3 * kLineBytes; }
   Address column(std::size_t line) const { return base + (4 + line) * kLineBytes; }
-  Address slot(Seat seat) const { return base + (kFixedLines + seat) * kLineBytes; }
+  Address slot(Seat seat) const { return slots + seat * kLineBytes; }
   Address spare(std::size_t line) const { return slot(seats) + line * kLineBytes; }
 };
 
@@ -63,6 +70,7 @@ class Layout {
   static constexpr std::size_t kCatalogueLines = 64;
   static constexpr std::size_t kEntryLines = 3;
   static constexpr std::size_t kLedgerLines = 7;
+  static constexpr std::uint32_t kSeatsInABank = 16;
 
   // Fails with Errc::invalid_argument, naming the limit, if the geometry is out of range or does not fit.
   explicit Layout(const Geometry& geometry);
@@ -72,6 +80,22 @@ class Layout {
   std::uint64_t salt() const { return geometry_.table_id; }
   std::uint64_t stripe_bytes() const { return stripe_bytes_; }
   std::uint64_t table_bytes() const { return table_bytes_; }
+
+  // Such a region has the largest layout, and quotas that can rise.
+  bool for_servers() const { return geometry_.first_peers != 0; }
+  // The seats that are open once it has that quota of peers, and those that are open from the start.
+  std::uint32_t seats_to_open_for(std::uint32_t peers) const;
+  std::uint32_t first_open_seats() const { return seats_to_open_for(geometry_.first_peers); }
+  // At most so many of the open seats are beyond the quota of peers.
+  std::uint32_t seats_beyond_quota() const { return for_servers() ? kSeatsInABank : geometry_.tool_seats; }
+  // Whether a slot that was never written is idle. If not, it is damaged.
+  bool has_blank_slots() const { return has_blank_slots_; }
+  // Only a server can tell such a slot from one that damage has overwritten (G2).
+  Layout seen_through(const Costs& costs) const {
+    Layout seen = *this;
+    seen.has_blank_slots_ = for_servers() && costs.network;  // [blank-by-server]
+    return seen;
+  }
 
   // Stripe 0 starts with these. Formatting zeroes them from roster_bell() up to entry(0).
   static Address header() { return 0; }
@@ -87,7 +111,9 @@ class Layout {
 
   std::uint32_t stripe_of(DomainIndex index) const { return index % geometry_.stripes; }
   DomainLines domain(DomainIndex index) const {
-    return {stripe_of(index) * stripe_bytes_ + domains_at_ + index / geometry_.stripes * domain_bytes_,
+    const Address stripe = stripe_of(index) * stripe_bytes_;
+    const std::uint64_t place = index / geometry_.stripes;
+    return {stripe + domains_at_ + place * domain_stride_, stripe + slots_at_ + place * slots_stride_,
             seats()};
   }
   // The catalogue's lock has no column, so these lines of it are spare.
@@ -105,8 +131,10 @@ class Layout {
   std::size_t bucket_lines_;
   std::uint64_t stripe_bytes_;
   std::uint64_t domains_at_;
-  std::uint64_t domain_bytes_;
+  // In a region for servers the slots lie apart, so that ten domains' other lines share a page.
+  std::uint64_t domain_stride_, slots_at_, slots_stride_;
   std::uint64_t table_bytes_;
+  bool has_blank_slots_ = for_servers();
 };
 
 }  // namespace fablock::detail

@@ -5,15 +5,12 @@ namespace {
 
 using enum LineKind;
 
-LineKind kind_in_domain(const Layout& layout, std::uint32_t stripe, Address offset) {
+LineKind kind_in_domain(const Layout& layout, Address address) {
   constexpr auto kFixed = std::to_array({record, claim, door, bell, column, column});
   static_assert(kFixed.size() == DomainLines::kFixedLines);
-  const Geometry& geometry = layout.geometry();
-  const std::uint64_t lines = DomainLines::kFixedLines + geometry.seats + geometry.spare_lines;
-  const std::uint64_t line = offset / kLineBytes % lines;
-  const std::uint64_t index = offset / kLineBytes / lines * geometry.stripes + stripe;
-  if (index > geometry.domains) return unused;
-  if (line >= kFixed.size()) return line < kFixed.size() + geometry.seats ? slot : spare;
+  const auto [index, line] = place_in_domain(layout, address);
+  if (index > layout.geometry().domains) return unused;
+  if (line >= kFixed.size()) return line < kFixed.size() + layout.seats() ? slot : spare;
   return index == kCatalogueIndex && kFixed.at(line) == column ? unused : kFixed.at(line);
 }
 
@@ -25,12 +22,22 @@ LineKind kind_in_seat(Address offset) {
 
 }  // namespace
 
-LineKind kind_of(const Layout& layout, Address line) {
+PlaceInDomain place_in_domain(const Layout& layout, Address line) {
   const auto stripe = static_cast<std::uint32_t>(line / layout.stripe_bytes());
+  const std::uint32_t stripes = layout.geometry().stripes;
+  const DomainLines first = layout.domain(stripe), second = layout.domain(stripe + stripes);
+  const bool lies_apart = layout.for_servers() && line >= first.slots;
+  const Address offset = line - (lies_apart ? first.slots : first.base);
+  const std::uint64_t stride = lies_apart ? second.slots - first.slots : second.base - first.base;
+  return {offset / stride * stripes + stripe,
+          offset % stride / kLineBytes + (lies_apart ? DomainLines::kFixedLines : 0)};
+}
+
+LineKind kind_of(const Layout& layout, Address line) {
   const Address offset = line % layout.stripe_bytes();
   if (line == layout.baton()) return baton;
   if (offset >= layout.table_bytes()) return data;
-  if (offset >= layout.domain(0).base) return kind_in_domain(layout, stripe, offset - layout.domain(0).base);
+  if (offset >= layout.domain(0).base) return kind_in_domain(layout, line);
   if (offset >= Layout::catalogue(0) && offset < Layout::seat(0).base) return catalogue;
   if (line >= layout.entry(layout.geometry().domains + 1)) return unused;
   if (line >= layout.entry(0)) return entry;

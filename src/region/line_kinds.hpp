@@ -33,6 +33,12 @@ enum class LineKind : std::uint8_t {
 
 inline constexpr std::size_t kLineKinds = static_cast<std::size_t>(LineKind::unused) + 1;
 
+// Whose a line of the domains' part of a table is. Its slots are counted after its fixed lines.
+struct PlaceInDomain {
+  std::uint64_t index, line;
+};
+PlaceInDomain place_in_domain(const Layout& layout, Address line);
+
 LineKind kind_of(const Layout& layout, Address line);
 std::string_view name(LineKind kind);
 

@@ -3,6 +3,7 @@
 #include "catalogue/erase.hpp"
 #include "catalogue/offices.hpp"
 #include "column/source_table.hpp"
+#include "region/quotas.hpp"
 #include "restore/mend.hpp"
 #include "retention/retention.hpp"
 
@@ -47,11 +48,11 @@ void mend_annex(Pool& pool, const Ring& ring, Losses& losses) {
 void erase_unowned_annexes(Pool& pool, Fabric& fabric, const Layout& layout,
                            std::span<const DomainIndex> owned) {
   const std::uint32_t stripes = layout.geometry().stripes;
+  const DomainIndex last = read_quotas(fabric, layout).domains;
   for (std::uint32_t stripe = 0; stripe < stripes; ++stripe) {
     const OfficeSpace space = read_office_space(fabric, layout, stripe);
     AddressRange run{};
-    for (DomainIndex index = stripe == 0 ? stripes : stripe; index <= layout.geometry().domains;
-         index += stripes) {
+    for (DomainIndex index = stripe == 0 ? stripes : stripe; index <= last; index += stripes) {
       if (std::ranges::binary_search(owned, index)) {
         erase(pool, fabric, std::exchange(run, {}));
       } else if (const Extent annex = annex_in(layout, space, index).whole; annex.size != 0) {

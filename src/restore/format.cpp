@@ -105,12 +105,26 @@ Floors past_vanished_table(const std::string& region, const FormatOptions& optio
   return past_lost_writes(*left, options.epochs_above);
 }
 
+// The shape of a served pool cannot change, so a table that replaces another there must be of its kind.
+Layout layout_for(const std::string& region, const FormatOptions& options, bool for_servers) {
+  const auto plan = [&](LayoutKind kind) {
+    return plan_layout(system_platform(), options, default_protocol(), kind);
+  };
+  if (is_url(region) && options.overwrite) {
+    const Layout wide = plan(LayoutKind::for_servers);
+    const PoolSpec served = served_spec(region);
+    if (served.seats == wide.seats() && served.table_bytes == wide.table_bytes()) return wide;
+  }
+  return plan(for_servers ? LayoutKind::for_servers : LayoutKind::exact);
+}
+
 }  // namespace
 
 OldTable read_old_table(const std::string& region) { return table_in(*open_pool(region, {}, ToReplace())); }
 
-void format_region(const std::string& region, const FormatOptions& options, const OldReader& read_old) {
-  const Layout layout = plan_layout(system_platform(), options, default_protocol());
+void format_region(const std::string& region, const FormatOptions& options, const OldReader& read_old,
+                   bool for_servers) {
+  const Layout layout = layout_for(region, options, for_servers);
   NoteFiles notes(region);
   Floors floors = past_live_table({}, options.epochs_above);
   std::uint64_t replaced = 0;
@@ -152,7 +166,7 @@ void format_region(const std::string& region, const FormatOptions& options, cons
     const bool past_a_restore = floors.epoch >= kLeastRestoredEpoch;
     note_table_in(pool, layout.salt(),
                   past_a_restore ? RestoredTo{floors.epoch, floors.position} : RestoredTo{});
-    format_table(pool, layout, default_protocol(), floors);
+    format_table(pool, layout, default_protocol(), floors, quotas_of(options));
     end_old_jobs(jobs_of_stopped_server);
     if (!is_url(region)) return;
     const std::unique_ptr<Fabric> fabric = pool.administer();

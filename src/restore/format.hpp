@@ -22,7 +22,8 @@ struct OldReader {
   std::function<std::vector<OldJob>(const std::string&)> jobs_of_stopped_server{};
 };
 
-// Table::format(), for a caller that may have other ways.
-void format_region(const std::string& region, const FormatOptions& options, const OldReader& read_old = {});
+// Table::format(), for a caller that may have other ways. Servers that run keep their kind of layout.
+void format_region(const std::string& region, const FormatOptions& options, const OldReader& read_old = {},
+                   bool for_servers = false);
 
 }  // namespace fablock::detail

@@ -3,6 +3,7 @@
 #include "lock/protocol.hpp"
 #include "lock/signs.hpp"
 #include "lock/slot.hpp"
+#include "region/quotas.hpp"
 #include "restore/mend.hpp"
 
 namespace fablock::detail {
@@ -71,10 +72,11 @@ void put_record(Fabric& fabric, const Layout& layout, DomainIndex index, const R
 
 // Leaves out those that are damaged.
 std::vector<std::pair<Seat, Slot>> read_slots(Fabric& fabric, const Layout& layout, DomainIndex index) {
-  fabric.invalidate(layout.domain(index).slot(0), layout.seats() * kLineBytes);
+  const std::uint32_t seats = read_open_seats(fabric, layout, layout.stripe_of(index));
+  fabric.invalidate(layout.domain(index).slot(0), seats * kLineBytes);
   fabric.fence();
   std::vector<std::pair<Seat, Slot>> slots;
-  for (Seat seat = 0; seat < layout.seats(); ++seat)
+  for (Seat seat = 0; seat < seats; ++seat)
     is_intact([&] { slots.emplace_back(seat, load_slot(fabric, layout, index, seat, /*swept=*/0)); });
   return slots;
 }
@@ -116,6 +118,8 @@ void replace_delegated_record(Fabric& fabric, const Layout& layout, DomainIndex 
 void reset_lock(Fabric& fabric, const Layout& layout, DomainIndex index, Epoch epoch, const Cargo& cargo) {
   replace_record(fabric, layout, index, epoch, cargo);
   post_lines_of_free_lock(fabric, layout, index, free_and_dirty(epoch, cargo));
+  if (layout.for_servers())
+    post_idle_slots(fabric, layout, index, read_open_seats(fabric, layout, layout.stripe_of(index)));
 }
 
 }  // namespace fablock::detail

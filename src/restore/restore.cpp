@@ -28,6 +28,7 @@
 #include "migrate/preview.hpp"
 #include "reclaim/baton.hpp"
 #include "region/header.hpp"
+#include "region/quotas.hpp"
 #include "restore/annexes.hpp"
 #include "restore/entries.hpp"
 #include "restore/margins.hpp"
@@ -160,6 +161,7 @@ class Restorer {
 
   // Afterwards every domain's lines can be read, and say what was made of them.
   void make_lines_sound() {
+    mend_quotas(*fabric_, layout_, salvage_.highest);
     if (std::ranges::any_of(columns_, &RestoredColumn::hides_anothers_bytes)) {
       pass([&](RestoredColumn& column) {
         if (column.hides_anothers_bytes()) column.write_deliveries();
@@ -213,7 +215,7 @@ class Restorer {
 
   std::vector<Bounds> bounds_by_index() const {
     const Position floor = read_root(*fabric_, layout_).position_floor;
-    std::vector<Bounds> bounds(layout_.geometry().domains + 1, {floor, floor});
+    std::vector<Bounds> bounds(read_quotas(*fabric_, layout_).domains + 1, {floor, floor});
     for (const auto& [index, state, tail] : salvage_.vacant) {
       if (tail > floor) bounds[index] = {tail, tail};
     }

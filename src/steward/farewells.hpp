@@ -22,12 +22,12 @@ class Farewells {
   void add_to(AccessBatch& batch);
 
  private:
-  void read_revocations();
+  void read_revocations(std::uint32_t seats);
 
   Term& term_;
   std::vector<Revocation> revocations_;
   std::vector<std::atomic<Life>> revoked_;
-  std::vector<Life> written_;
+  std::vector<Life> written_;  // For each seat that was open at the last farewell.
   std::atomic<bool> owed_{false};
   Signal stop_{term_.platform()};
   std::unique_ptr<Activity> thread_;

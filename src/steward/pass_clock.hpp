@@ -10,7 +10,7 @@ namespace fablock::detail {
 
 class PassClock {
  public:
-  explicit PassClock(Seat seats) : arrivals_(seats) {}
+  void serve_seats(std::uint32_t seats) { arrivals_.resize(seats); }
 
   void note_arrival(Seat sender, const ParcelCover& parcel, Time now) { arrival_of(sender, parcel) = now; }
   void note_judged(Seat sender, const ParcelCover& parcel, Time now) {

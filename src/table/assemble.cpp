@@ -1,9 +1,11 @@
 #include "table/assemble.hpp"
 
+#include "catalogue/allowance.hpp"
 #include "catalogue/rebuild.hpp"
 #include "fabric/access.hpp"
 #include "fabric/locate.hpp"
 #include "lock/office/drain.hpp"
+#include "lock/slot.hpp"
 #include "reclaim/baton.hpp"
 #include "region/header.hpp"
 #include "table/open_domain.hpp"
@@ -22,17 +24,39 @@ bool drain_offices(Member& member, Seat seat, Life life) {
   return true;
 }
 
+// A fifth of the layout is set aside for the table, the offices and the like. Past 15 TiB the servers' own
+// state would take the file beyond what ext4 allows.
+Geometry widened_for_servers(const Geometry& asked, const Protocol& protocol) {
+  constexpr std::uint64_t kLeastBytes = std::uint64_t{8} << 40, kMostPaddedBytes = std::uint64_t{15} << 40;
+  constexpr std::uint32_t kToolSeats = 2;
+  require_in_range(asked);
+  if (asked.size / Layout::kPageBytes < asked.domains) {
+    fail(Errc::invalid_argument, "a region for ", asked.domains, " domains needs at least ",
+         asked.domains * Layout::kPageBytes, " bytes, not ", asked.size);
+  }
+  Geometry wide = asked;
+  wide.first_peers = asked.seats;
+  wide.seats = kMaxPeers;
+  wide.tool_seats = kToolSeats;
+  wide.domains = kMaxDomains;
+  wide.spare_lines = protocol.spare_lines(kMaxPeers);
+  wide.size = std::max(asked.size, std::clamp(asked.size + asked.size / 4, kLeastBytes, kMostPaddedBytes));
+  return wide;
+}
+
 }  // namespace
 
-Layout plan_layout(Platform& platform, const FormatOptions& options, const Protocol& protocol) {
+Layout plan_layout(Platform& platform, const FormatOptions& options, const Protocol& protocol,
+                   LayoutKind kind) {
   constexpr std::chrono::milliseconds kTooLong = std::chrono::years(100);  // Any more would overflow.
-  return Layout({.table_id = platform.random(),
-                 .seats = options.peers,
-                 .domains = options.domains,
-                 .stripes = options.stripes,
-                 .spare_lines = protocol.spare_lines(std::min(options.peers, kMaxPeers)),
-                 .size = options.size,
-                 .dead_after = std::clamp(options.dead_after, -kTooLong, kTooLong)});
+  const Geometry asked{.table_id = platform.random(),
+                       .seats = options.peers,
+                       .domains = options.domains,
+                       .stripes = options.stripes,
+                       .spare_lines = protocol.spare_lines(std::min(options.peers, kMaxPeers)),
+                       .size = options.size,
+                       .dead_after = std::clamp(options.dead_after, -kTooLong, kTooLong)};
+  return Layout(kind == LayoutKind::for_servers ? widened_for_servers(asked, protocol) : asked);
 }
 
 PoolSpec pool_spec(const Layout& layout, const FormatOptions& options) {
@@ -44,7 +68,8 @@ PoolSpec pool_spec(const Layout& layout, const FormatOptions& options) {
           .table_bytes = layout.table_bytes()};
 }
 
-void format_table(Pool& pool, const Layout& layout, const Protocol& protocol, const Floors& floors) {
+void format_table(Pool& pool, const Layout& layout, const Protocol& protocol, const Floors& floors,
+                  std::optional<Quotas> quotas) {
   const std::unique_ptr<Fabric> fabric = pool.administer();
   erase_header(*fabric);
   for (Address line = Layout::roster_bell(); line < layout.entry(0); line += kLineBytes)
@@ -53,14 +78,20 @@ void format_table(Pool& pool, const Layout& layout, const Protocol& protocol, co
   post_new_baton(*fabric, layout);
   format_catalogue(*fabric, layout, floors);
   protocol.post_new_domain(*fabric, layout, kCatalogueIndex, {});
+  if (layout.for_servers()) {
+    const Geometry& geometry = layout.geometry();
+    const Quotas asked = quotas.value_or(Quotas{geometry.first_peers, geometry.domains, geometry.size});
+    format_quotas(*fabric, layout, first_quotas(*fabric, layout, asked));
+    post_idle_slots(*fabric, layout, kCatalogueIndex, layout.first_open_seats());
+  }
   fabric->complete();
   write_header(*fabric, layout.geometry());
 }
 
 Table open_table(Platform& platform, std::shared_ptr<Pool> pool, const Protocol& protocol,
-                 const OpenOptions& options) {
+                 const OpenOptions& options, bool is_tool) {
   refuse_copy(*pool);  // A joiner that finds no seat ends the jobs of those who are silent in it.
-  return Access::table(Peer::join(platform, std::move(pool), protocol, options, drain_offices));
+  return Access::table(Peer::join(platform, std::move(pool), protocol, options, drain_offices, is_tool));
 }
 
 Table open_table(Platform& platform, const std::string& region, OpenOptions options) {

@@ -9,6 +9,7 @@
 #include "platform/memory.hpp"
 #include "reclaim/sweeper.hpp"
 #include "region/header.hpp"
+#include "region/quotas.hpp"
 #include "table/fence.hpp"
 #include "table/in_the_way.hpp"
 #include "table/link_watch.hpp"
@@ -72,7 +73,7 @@ Peer::Peer(Platform& platform, std::shared_ptr<Pool> pool, const Protocol& proto
 }
 
 std::shared_ptr<Peer> Peer::join(Platform& platform, std::shared_ptr<Pool> pool, const Protocol& protocol,
-                                 const OpenOptions& options, Settled settled) {
+                                 const OpenOptions& options, Settled settled, bool is_tool) {
   std::shared_ptr<Peer> peer =
       Maker(platform).own(new Peer(platform, std::move(pool), protocol, options, std::move(settled)));
   std::shared_ptr<Peer> handle(peer.get(), [peer](Peer* /*closed*/) mutable {
@@ -84,6 +85,7 @@ std::shared_ptr<Peer> Peer::join(Platform& platform, std::shared_ptr<Pool> pool,
     peer.reset();
   });
   peer->handle_ = handle;
+  peer->is_tool_ = is_tool;
   peer->keeper_ = platform.start_thread("fablock-beat", [self = peer.get()] { self->keep(); });
   Result<std::shared_ptr<Tenure>> first = attempt([&] { return peer->tenure(peer->join_by_); });
   while (first.is(Errc::revoked) && options.rejoin)
@@ -288,13 +290,19 @@ void Peer::live_one_life() {
     present_pool_->resume();
   }
   const Identity last = identity();
-  const Seat first = last.life != 0 ? last.seat : static_cast<Seat>(platform_.random() % layout_.seats());
+  const Seat first =
+      last.life != 0 ? last.seat : static_cast<Seat>(platform_.random() % highest_quotas(layout_).peers);
   const Occupant me{.process = platform_.process(), .host = host_, .lifeline = platform_.lifeline()};
   Assistant assistant(platform_);  // It starts before anybody can miss a beat, and ends after.
-  const auto tenure = std::make_shared<Tenure>(
-      present_pool_,
-      take_seat({platform_, *present_pool_, layout_, me, lease_}, first, [&] { return !leaving_; }),
-      protocol_);
+  const auto tenure = std::make_shared<Tenure>(present_pool_,
+                                               take_seat({.platform = platform_,
+                                                          .pool = *present_pool_,
+                                                          .layout = layout_,
+                                                          .who = me,
+                                                          .lease = lease_,
+                                                          .is_tool = is_tool_},
+                                                         first, [&] { return !leaving_; }),
+                                               protocol_);
   between_tries_.reset();
   const Result<> served = attempt_in_memory([&] {
     tenure->guards = LifeGuards::make(*this, tenure);

@@ -37,7 +37,7 @@ class Peer : public std::enable_shared_from_this<Peer> {
   // Migrates the region if need be, joins, and starts the threads that beat, sweep and rejoin. No life is
   // marked as swept by this peer until `settled` allows.
   static std::shared_ptr<Peer> join(Platform& platform, std::shared_ptr<Pool> pool, const Protocol& protocol,
-                                    const OpenOptions& options, Settled settled = {});
+                                    const OpenOptions& options, Settled settled = {}, bool is_tool = false);
   ~Peer();
   // For a process that is about to end while it still has handles. The life ends as if it had died, and no
   // other follows. False unless it is known to be fenced.
@@ -144,6 +144,7 @@ class Peer : public std::enable_shared_from_this<Peer> {
   const std::string host_;
   const Layout layout_;
   const bool rejoin_;
+  bool is_tool_ = false;  // See Applicant.
   const Time join_by_;
   const std::shared_ptr<ProcessGuards> process_guards_;
 

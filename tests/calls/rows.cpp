@@ -138,6 +138,7 @@ Calls calls_of_tables() {
       {"Table::remove", kChanges, CALL(my.table.remove("events", by))},
       {"Table::remove_all", kChanges, CALL(my.table.remove_all(Texts{"events", "audit"}, by))},
       {"Table::back_up", kGivesUp, CALL(my.table.back_up(my.folder->file("copy"), by)), make_folder},
+      {"Table::resize", kReads, CALL(my.table.resize({.peers = 1}, by))},
       {"Domain::lock", kReads, CALL(kept(my, my.plain.lock(by)))},
       {"Domain::lock (stop)", kReads, CALL(kept(my, my.plain.lock(std::stop_source().get_token(), by)))},
       {"Domain::try_lock", kGivesUp, CALL(kept(my, my.plain.try_lock()))},

@@ -26,6 +26,7 @@ SIZELESS = {
     "init": {"--hosts", "--mirrors"},
     "serve": {"--mirror", "--cluster", "--moved", "--unmirrored"},  # A server knows pages, and no domains.
     "cluster": {"--servers", "--mirrors"},  # They are for a new region.
+    "resize": {"--peers", "--domains", "--size", "--wait"},  # It writes a few lines of each stripe.
     "self-test": {"--first", "--second", "--rounds", "--wait", "--json"},  # It uses a few lines of memory.
 }
 

@@ -32,7 +32,8 @@ Cluster::Cluster(const ClusterOptions& options)
       checker(world, {.peers = options.seats,
                       .domains = options.domains,
                       .dead_after = options.dead_after,
-                      .profile = options.profile}) {
+                      .profile = options.profile,
+                      .stripes = options.stripes}) {
   world.on_mark([this](sim::Process&, std::string_view branch, std::uint64_t subject) {
     const bool about_a_seat = branch.starts_with("join.") || branch.starts_with("sweep.fin");
     if (about_a_seat || subject == kDomainIndex) ++marks_[std::string(branch)];

@@ -67,6 +67,7 @@ struct ClusterOptions {
   std::chrono::milliseconds dead_after = 60s;
   Profile profile = Profile::serial;
   sim::WorldOptions world{};
+  std::uint32_t stripes = 1;
 };
 
 class Cluster {

@@ -42,6 +42,7 @@ SEARCHES = [
     "swarm --runs 200 --peers 3 --calls 3000 --mix network",
     "swarm --runs 30 --calls 500 --mix servers",
     "swarm --runs 40 --calls 60 --mix outages",
+    "swarm --runs 48 --calls 400 --mix quotas",
     "swarm --runs 2 --peers 64 --calls 2000",
     "swarm --runs 1 --peers 256 --calls 1000",
 ]

@@ -25,6 +25,10 @@ std::shared_ptr<Pool> open_pool(Platform& platform, Network& network, const std:
   return std::make_shared<WordPool>(platform, network, region, secret, /*restoring=*/false);
 }
 
+PoolSpec served_spec(const std::string& region) {
+  return WordPool(system_platform(), system_network(), region, read_secret({}), /*restoring=*/true).spec();
+}
+
 void create_pool(const std::string& region, const PoolSpec& spec, bool overwrite,
                  const std::function<void(Pool&)>& fill) {
   WordPool pool(system_platform(), system_network(), region, read_secret({}), /*restoring=*/true);

@@ -20,6 +20,7 @@ std::shared_ptr<Pool> open_pool_to_replace(const std::string& region, const Open
 std::shared_ptr<Pool> open_pool(Platform& platform, Network& network, const std::string& region,
                                 const Secret& secret);
 
+PoolSpec served_spec(const std::string& region);
 // Formats a served region again, which cannot change its shape.
 void create_pool(const std::string& region, const PoolSpec& spec, bool overwrite,
                  const std::function<void(Pool&)>& fill);

@@ -3,6 +3,7 @@
 #include <bit>
 
 #include "platform/hash.hpp"
+#include "region/quotas.hpp"
 
 namespace fablock::detail {
 namespace {
@@ -23,7 +24,7 @@ std::uint64_t round_up(std::uint64_t bytes, std::uint64_t unit) { return (bytes 
 }  // namespace
 
 OfficeMap::OfficeMap(const Layout& layout, const OfficeSpace& space, const Costs& costs, std::uint32_t shard)
-    : layout_(layout),
+    : layout_(layout.seen_through(costs)),
       space_(space),
       id_{static_cast<std::uint32_t>(space.start / layout.stripe_bytes())},
       shards_(costs.network || costs.remote_peers ? 1 : space.offices),
@@ -73,9 +74,11 @@ std::uint64_t OfficeMap::bytes_of(const Layout& layout, const OfficeSpace& space
 
 // A region has fewer offices rather than rings that are not ample.
 std::optional<OfficeSpace> OfficeMap::largest_within(const Layout& layout, std::uint64_t bytes) {
-  OfficeSpace space{
-      .ring_bytes = std::min(kMostRingBytes, std::bit_floor(kMostBytesOfAllRings / layout.seats())),
-      .offices = std::clamp(std::bit_floor(layout.seats() / kSeatsForEachOffice), 1U, kMaxShards)};
+  const std::uint32_t peers =
+      layout.for_servers() ? layout.geometry().first_peers : highest_quotas(layout).peers;
+  const std::uint32_t most_offices = layout.for_servers() ? 1 : kMaxShards;
+  OfficeSpace space{.ring_bytes = std::min(kMostRingBytes, std::bit_floor(kMostBytesOfAllRings / peers)),
+                    .offices = std::clamp(std::bit_floor(peers / kSeatsForEachOffice), 1U, most_offices)};
   while (bytes_of(layout, space) > bytes) {
     if (space.ring_bytes == kLeastRingBytes) return std::nullopt;
     const bool fewer = space.offices > 1 && space.ring_bytes <= kAmpleRingBytes;

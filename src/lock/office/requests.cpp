@@ -25,11 +25,11 @@ void RequestWriter::add(AccessBatch& batch, const OfficeMap& map, Seat asker, Do
   batch.write_volatile(map.request_bell(), std::as_bytes(std::span(ring)));
 }
 
-void RequestReader::add_poll(AccessBatch& batch) {
+void RequestReader::add_poll(AccessBatch& batch, std::uint32_t open_seats) {
   bell_read_ = batch.read_volatile(map_.request_bell(), sizeof(bell_));
   if (!rung_) return;
   batch.fence();
-  lines_read_ = batch.read_volatile(map_.requests(0), map_.seats() * kLineBytes);
+  lines_read_ = batch.read_volatile(map_.requests(0), std::min(open_seats, map_.seats()) * kLineBytes);
 }
 
 std::vector<DomainIndex> RequestReader::see_poll(AccessBatch& batch) {
@@ -37,9 +37,9 @@ std::vector<DomainIndex> RequestReader::see_poll(AccessBatch& batch) {
   std::memcpy(&bell_, batch.result(bell_read_).data(), sizeof(bell_));
   if (!std::exchange(rung_, bell_ != before)) return {};
   const bool first = lines_.empty();
-  lines_.resize(map_.seats());
+  lines_.resize(lines_read_.size / kLineBytes);
   std::vector<DomainIndex> asked;
-  for (Seat asker = 0; asker < map_.seats(); ++asker) {
+  for (Seat asker = 0; asker < lines_.size(); ++asker) {
     const Line line = line_of(batch, lines_read_, asker);
     const Line old = std::exchange(lines_[asker], line);
     for (std::size_t word = 0; word < line.size() && !first; ++word) {

@@ -27,7 +27,7 @@ class RequestReader {
   explicit RequestReader(const OfficeMap& map) : map_(map) {}
 
   // Adds volatile reads: of one word, unless the bell has rung. Only one batch at a time may have them.
-  void add_poll(AccessBatch& batch);
+  void add_poll(AccessBatch& batch, std::uint32_t open_seats = kMaxPeers);
   // Once that batch is done: the columns that have been asked for since the last poll.
   std::vector<DomainIndex> see_poll(AccessBatch& batch);
   // Whether the bell has rung, so that the next poll should come at once.

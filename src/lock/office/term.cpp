@@ -5,6 +5,7 @@
 #include "lock/office/term_flags.hpp"
 #include "lock/office/term_heartbeat.hpp"
 #include "membership/member.hpp"
+#include "region/quotas.hpp"
 
 namespace fablock::detail {
 namespace {
@@ -97,7 +98,7 @@ std::unique_ptr<Term> Term::take_alone(Candidate& candidate, const OfficeMap& ma
 bool Term::win(const TermOptions& options) {
   OfficeFlags flags(platform(), pool(), fabric(), map_);
   if (!has_own_life() && !flags.read_rivals(holder()).empty()) return false;
-  if (has_own_life()) heartbeat_ = start_heartbeat(platform(), fabric(), map_, holder(), options);
+  if (has_own_life()) heartbeat_ = start_heartbeat(*this, options);
   fabric().catch_up(map_.term());
   raised_ = true;
   all_landed_ = false;
@@ -118,8 +119,10 @@ bool Term::win(const TermOptions& options) {
 bool Term::confirm(std::span<const Seat> damaged) {
   request_line(fabric(), map_.term());
   request_line(fabric(), flag_line(map_, holder().seat));
+  request_banks(fabric(), layout(), map_.stripe());
   fabric().fence();
   previous_ = load_term(fabric(), map_);
+  note_open_seats(load_open_seats(fabric(), layout(), map_.stripe()));
   if (load_flag(fabric(), map_, holder().seat) != holder().life) return false;
   for (const Seat seat : damaged) post_flag(fabric(), map_, seat, 0);
   return true;

@@ -69,6 +69,9 @@ class Term {
   const TermLine& line() const { return line_; }
   // The term before. If it is open, it was cut short.
   const TermLine& previous() const { return previous_; }
+  // How many seats its holder knows to be open. Any thread may ask.
+  std::uint32_t open_seats() const { return open_seats_; }
+  void note_open_seats(std::uint32_t seats) { open_seats_ = std::max(seats, open_seats()); }
 
  private:
   friend class Candidacy;
@@ -90,6 +93,7 @@ class Term {
   const OfficeMap map_;
   const std::shared_ptr<RepairLife> repair_life_;
   TermLine line_, previous_;
+  std::atomic<std::uint32_t> open_seats_{layout().first_open_seats()};
   bool entered_ = true, raised_ = false;
   bool all_landed_ = true;  // False from the raising of the flag until its lowering is confirmed.
   std::unique_ptr<Activity> heartbeat_;

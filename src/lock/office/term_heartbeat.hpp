@@ -15,7 +15,6 @@ inline std::chrono::milliseconds steward_lease(Rank rank) {
 inline constexpr std::chrono::milliseconds kLongestStewardGrace{220};
 
 // It beats on a thread of its own, by volatile writes, so neither a long pass nor a stalled disk silences it.
-std::unique_ptr<Activity> start_heartbeat(Platform& platform, Fabric& fabric, const OfficeMap& map,
-                                          SeatedLife steward, const TermOptions& options);
+std::unique_ptr<Activity> start_heartbeat(const Term& term, const TermOptions& options);
 
 }  // namespace fablock::detail

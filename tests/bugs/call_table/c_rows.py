@@ -28,6 +28,7 @@ C = {
                 given="c.close(globals().pop('other', None))", errors="Unavailable"),
     "close": Row("c.close(other)", given=OTHER_TABLE),
     "back_up": Row("c.back_up(table, BACKUP, T)", "backup"),
+    "resize": Row("c.resize(table, 1, 1, 1, T)"),
     "domain_open": Row("c.domain_open(table, 'new', SIZE, T)", "new"),
     "domain_open_all": Row("c.domain_open_all(table, words('new', 'plain'), 2, SIZE, T)", "new",
                            may_land=True),

@@ -35,6 +35,7 @@ PYTHON = {
     "Table.remove": Row("table.remove('spare', T)", "spare"),
     "Table.remove_all": Row("table.remove_all(['spare', 'absent'], T)", "spare"),
     "Table.back_up": Row("table.back_up(BACKUP, T)", "backup"),
+    "Table.resize": Row("table.resize(peers=1, timeout=T)"),
     "Table.settle": Row("assert table.settle(token, T)",
                         given="token = table.column('spare').append(b'row').token"),
     "Table.flush": Row("sent = events.submit(ROW, T); table.flush(T)", "events"),
