@@ -15,14 +15,15 @@ unsigned threads_for_clients(const ServerOptions& options, std::uint32_t stripes
 ServerProcess::ServerProcess(const ServerOptions& options, std::uint32_t most_stripes)
     : options_(options),
       secret_(options.secret()),
-      commons_(std::make_shared<server::Commons>(most_stripes)),
+      most_stripes_(most_stripes),
       reception_(
           secret_,
           [this](server::tcp::socket& socket) {
             return secret_ ? Intent::write : server::local_access(socket, *file_);
           },
           threads_for_clients(options, most_stripes),
-          std::min(most_stripes, 2 * threads_for_clients(options, most_stripes))) {}
+          std::min(most_stripes, 2 * threads_for_clients(options, most_stripes))),
+      commons_(std::make_shared<server::Commons>(most_stripes)) {}
 
 std::string ServerProcess::bind(const std::string& address, std::optional<std::uint32_t> stripe) {
   const server::tcp::endpoint found = server::resolve(address);
@@ -36,6 +37,7 @@ std::string ServerProcess::bind(const std::string& address, std::optional<std::u
          "a lone server cannot tell when its whole disk has gone back, so listening on ", address,
          " needs mirrors (fablock init --mirrors 3), or --unmirrored to take that risk");
   }
+  if (!stripe && most_stripes_ > 1) reception_.bundle_links();
   return text(reception_.bind(found, stripe));
 }
 

@@ -26,9 +26,10 @@ class ServerProcess {
  private:
   const ServerOptions options_;
   const Secret secret_;
-  const std::shared_ptr<server::Commons> commons_;
+  const std::uint32_t most_stripes_;
   std::optional<Medium> file_;
   server::Reception reception_;
+  const std::shared_ptr<server::Commons> commons_;  // Its threads may hold the reception's sockets.
 };
 
 }  // namespace fablock::detail::word

@@ -56,6 +56,7 @@ enum class Verb : std::uint8_t {
   relaxed_run,  // Accesses, with the operations of a relaxed run -> the bytes of the reads, end to end
   // It needs no attach, and is for a whole machine. server/machine/calls.hpp has the rest.
   machine,
+  bundle,  // The connection carries the links of many mirrors from here on. See server/io/bundle.hpp.
 };
 
 // Where the message after Verb::mirror has the number of its stripe.

@@ -20,7 +20,7 @@ Intent local_access(asio::ip::tcp::socket& socket, const Medium& file) {
 word::Bytes as_readers(word::View message) {
   word::Reader reader(message);
   const auto verb = reader.take<word::Verb>();
-  if (verb == word::Verb::mirror)
+  if (verb == word::Verb::mirror || verb == word::Verb::bundle)
     fail(Errc::refused, "a user who may only read its file cannot be a mirror, nor can a read-only key");
   if (verb == word::Verb::machine && !reader.rest().empty() &&
       reader.take<std::uint8_t>() != word::kListMirrors)

@@ -118,8 +118,9 @@ void Reception::spread_over(unsigned threads) {
     threads_in_use_ = 1;
     while (threads_in_use_ < threads && can_take_sockets(threads_.for_clients(threads_in_use_)))
       ++threads_in_use_;
-    for (const auto& [id, caller] : callers_)
-      caller.channel->move_to(threads_.scattered(id, threads_in_use_));
+    for (const auto& [id, caller] : callers_) {
+      if (!caller.bundle) caller.channel->move_to(threads_.scattered(id, threads_in_use_));
+    }
     switchboard_.post_to_all([count = threads_in_use_](Sockets& sockets) { sockets.spread_over(count); });
   });
 }
@@ -204,6 +205,9 @@ void Reception::hear(ConnectionId id) {
   if (!message) return;
   caller.messages.emplace_back(message->begin(), message->end());
   if (caller.messages.size() == 1 && word::is_trunk_hello(*message)) return begin_trunk(id, caller);
+  if (caller.messages.size() == 1 && has_verb(*message, Verb::bundle) &&
+      switchboard_.find(Switchboard::kDesk))
+    return begin_bundle(id, caller);
   // A mirror names its stripe in its second message.
   if (caller.messages.size() == 1 && has_verb(*message, Verb::mirror) &&
       switchboard_.find(Switchboard::kDesk))
@@ -222,6 +226,14 @@ void Reception::begin_trunk(ConnectionId id, Caller& caller) {
   strangers_.erase(id);
   caller.trunk = std::make_shared<Trunk>(caller.channel, switchboard_, caller.door->entrance);
   caller.trunk->begin();
+}
+
+void Reception::begin_bundle(ConnectionId id, Caller& caller) {
+  strangers_.erase(id);
+  asio::io_context& context = threads_.next_for_mirrors();
+  caller.channel->move_to(context);
+  caller.bundle = std::make_shared<Bundle>(caller.channel, context, &switchboard_);
+  caller.bundle->begin([this, id] { post([this, id] { close(id); }); });
 }
 
 // A lone server's stripe refuses those that have come to the wrong address, and so does a mirror that has an
@@ -251,6 +263,7 @@ void Reception::close(ConnectionId id) {
   if (!taken) return;
   taken.mapped().channel->close();
   if (taken.mapped().trunk) taken.mapped().trunk->end();
+  if (taken.mapped().bundle) taken.mapped().bundle->end(broken(asio::error::eof));
 }
 
 void Reception::close_if(const std::function<bool(const Caller&)>& is_unwanted) {
@@ -278,6 +291,7 @@ void Reception::keep_following_keys(std::uint64_t changes) {
       post([this, changes, latest = secret_.changes()] {
         if (latest != changes) {
           close_if([this](const Caller& caller) { return caller.channel->has_lost_its_key(secret_); });
+          bundles_.drop_removed_keys();
           switchboard_.post_to_all(&Sockets::drop_removed_keys);
         }
         keep_following_keys(latest);

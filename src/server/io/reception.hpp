@@ -12,6 +12,7 @@
 #include <list>
 #include <map>
 
+#include "server/io/bundle.hpp"
 #include "server/io/socket_threads.hpp"
 #include "server/io/steward_door.hpp"
 #include "server/io/thread_count.hpp"
@@ -37,6 +38,8 @@ class Reception {
   tcp::endpoint bind(const tcp::endpoint& address, std::optional<std::uint32_t> stripe = std::nullopt);
   // Before open() too. It takes the server's end of its steward's door.
   void open_door(int door);
+  // Before any stripe starts: its mirrors are to call the others on bundles, which no earlier release takes.
+  void bundle_links() { uses_bundles_ = true; }
   // Callers wait in the kernel's queue until then.
   void open();
 
@@ -44,6 +47,7 @@ class Reception {
   const word::Secret& secret() const { return secret_; }
   const Channel::Screen& screen() const { return screen_; }
   SocketThreads& threads() { return threads_; }
+  Bundles* bundles() { return uses_bundles_ ? &bundles_ : nullptr; }
   Switchboard& switchboard() { return switchboard_; }
   // Moves the clients' connections to so many threads. It does that by itself as the load changes.
   void spread_over(unsigned threads);
@@ -58,6 +62,7 @@ class Reception {
     const Door* door;
     std::vector<Bytes> messages{};
     std::shared_ptr<Trunk> trunk{};
+    std::shared_ptr<Bundle> bundle{};
   };
   struct WaitingLane {
     std::shared_ptr<OldLane> lane;
@@ -78,6 +83,7 @@ class Reception {
   void take_in_lanes();
   void hear(ConnectionId id);
   void begin_trunk(ConnectionId id, Caller& caller);
+  void begin_bundle(ConnectionId id, Caller& caller);
   PortHandle port_for(const Caller& caller) const;
   void close(ConnectionId id);
 
@@ -91,11 +97,13 @@ class Reception {
   const Channel::Screen screen_;
   SocketThreads threads_;
   Switchboard switchboard_;
+  Bundles bundles_{threads_, secret_, screen_};
+  bool uses_bundles_ = false;
   std::list<Door> doors_;
   std::optional<StewardDoor> steward_door_;
 
   // Only for the reception's thread.
-  std::map<ConnectionId, Caller> callers_;  // Strangers and trunks.
+  std::map<ConnectionId, Caller> callers_;  // Strangers, trunks and bundles.
   std::map<ConnectionId, Time> strangers_;
   std::deque<WaitingLane> waiting_lanes_;
   ConnectionId last_id_ = 0;

@@ -35,6 +35,7 @@ class Sockets : public Network {
   // These are for the reception and its trunks. `messages` have been taken from the channel already.
   void take_over(const std::shared_ptr<Channel>& channel, const std::vector<Bytes>& messages);
   void attend(const std::shared_ptr<Lane>& lane);
+  void attend(const std::shared_ptr<BundledLink>& link);
   void spread_over(unsigned threads);
   void note_shortage() { listener_->on_shortage(); }
   void drop_removed_keys();
