@@ -125,6 +125,7 @@ void Machine::run(Assignment assignment) {
                             .era = [] { return std::chrono::system_clock::now().time_since_epoch() / 1ms; },
                             .machine_times = std::bind_front(&mirror::MachineGauge::read, &gauge_, stripe),
                             .other_leads = [this, stripe] { return leads_.count_beside(stripe); },
+                            .has_neighbours = !place_.stripe && label_.spec.stripes > 1,
                             .report = options.report,
                             .on_lead =
                                 [this, stripe](Term term) {
