@@ -44,7 +44,16 @@ Machine::Machine(const word::ServerOptions& options, const mirror::Place& place,
 
   desk_.emplace(process_->reception(), label_, static_cast<Desk::Owner&>(*this));
   process_->guard_by_file();
-  for (const auto& [stripe, assignment] : roster_.held) run(assignment);
+  // Each waits for several syncs. The first may have to give them all their areas.
+  std::vector<std::future<void>> starts;
+  for (const auto& [stripe, assignment] : roster_.held) {
+    if (stripe == roster_.held.begin()->first) {
+      run(assignment);
+    } else {
+      starts.push_back(std::async(&Machine::run, this, assignment));
+    }
+  }
+  for (std::future<void>& start : starts) start.get();
   process_->open();
   watcher_ = start_system_thread("fablock-machine", [this] { keep_watch(); });
 }
@@ -157,9 +166,13 @@ void Machine::leave() {
 
 Result<> Machine::stop() {
   end_changes();
+  std::vector<std::future<Result<>>> stops;
+  stops.reserve(running_.size());
+  for (const auto& [stripe, held] : running_)
+    stops.push_back(std::async(&word::StripeServer::stop, &held->server()));
   Result<> outcome;
-  for (const auto& [stripe, held] : running_) {
-    if (Result<> stopped = held->server().stop(); outcome) outcome = std::move(stopped);
+  for (std::future<Result<>>& stop : stops) {
+    if (Result<> stopped = stop.get(); outcome) outcome = std::move(stopped);
   }
   return outcome;
 }
