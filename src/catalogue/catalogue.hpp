@@ -65,6 +65,8 @@ void require_no_dataset(const DomainEntry& entry);
 
 // These fail with Errc::corrupt if a damaged entry may be the one asked for.
 std::optional<DomainEntry> find_domain(Fabric& fabric, const Layout& layout, std::string_view name);
+// Whether each name may have a domain. They share their round trips.
+std::vector<bool> may_exist(Fabric& fabric, const Layout& layout, std::span<const std::string> names);
 std::optional<DomainEntry> domain_at(Fabric& fabric, const Layout& layout, DomainIndex index);
 // Where the domain is now. Empty once it has been deleted.
 std::optional<Extent> current_extent(Fabric& fabric, const Layout& layout, const DomainEntry& entry);

@@ -1,6 +1,7 @@
 #include "catalogue/erase.hpp"
 #include "catalogue/offer_space.hpp"
 #include "catalogue/offices.hpp"
+#include "catalogue/packs.hpp"
 #include "catalogue/plan.hpp"
 #include "catalogue/redo_space.hpp"
 
@@ -37,6 +38,8 @@ void persist(const Member& member, std::span<Deletion* const> deletions) {
 // over.
 void write(const Member& member, Change& change, std::span<Deletion* const> deletions) {
   const Layout& layout = member.layout;
+  for (const Deletion* deletion : deletions)
+    withdraw_pack(change, deletion->entry.index);  // [deletion-withdraws-pack]
   for (Deletion* deletion : deletions) {
     const DomainEntry& entry = deletion->entry;
     deletion->begun = true;
@@ -67,12 +70,15 @@ void write(const Member& member, Change& change, std::span<Deletion* const> dele
 void delete_domains(LockTable& locks, Hold& catalogue, std::span<Deletion* const> deletions) {
   Member& member = locks.member();
   std::vector<std::string_view> names;
+  std::vector<Address> digests;
   Stripes stripes = 0;
   for (const Deletion* deletion : deletions) {
     names.push_back(deletion->entry.name);
+    if (has_packs(member.layout)) digests.push_back(digest_line(member.layout, deletion->entry.index));
     stripes |= only_stripe(member.layout.stripe_of(deletion->entry.index));
   }
   Plan plan = make_plan(member, catalogue, names, stripes, [&](Plan& attempt) {
+    attempt.change.request(digests);
     Chain::prefetch(attempt.change, names);
     prefetch_free_lists(member, attempt, deletions.size());
     for (Deletion* deletion : deletions) plan_deletion(attempt, *deletion);

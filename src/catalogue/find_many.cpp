@@ -1,71 +1,133 @@
 #include "catalogue/find_many.hpp"
 
-#include <unordered_map>
-
-#include "catalogue/lines.hpp"
+#include "catalogue/scan.hpp"
+#include "catalogue/writer.hpp"
+#include "platform/hash.hpp"
+#include "platform/interruption.hpp"
+#include "platform/memory.hpp"
 
 namespace fablock::detail {
 namespace {
 
 // Fewer names than this are found in their chains in a few round trips.
-constexpr std::size_t kFewestNames = 256;
-// The scattered reads of one name's chain cost a server and a client as much as this many entries in order.
-constexpr std::size_t kEntriesWorthAName = 16;
-constexpr DomainIndex kEntriesPerRead = 1024;
+constexpr std::size_t kManyNames = 256;
+// The scattered reads of one name's chain cost a server and a client as much as this many entries in order,
+// or in packs.
+constexpr std::size_t kEntriesWorthAName = 16, kPackedEntriesWorthAName = 64;
+constexpr PackNumber kPacksPerRead = 128;
+// Their entries are two megabytes.
+constexpr std::size_t kPacksPerScan = 16;
+// A pack that lacks fewer is left as it is.
+constexpr DomainIndex kWorthAPack = 32;
+constexpr std::chrono::seconds kPatienceOfACreator{1};
 
-// The state and the name. Every opener asks one server, whose link is the limit, so the third line is left
-// out.
-using EntryLines = std::array<Line, 2>;
+// The names that are wanted, in a hash table that takes one allocation.
+class Wanted {
+ public:
+  Wanted(std::span<const std::string> names, std::span<std::optional<DomainEntry>> found)
+      : names_(names), found_(found), slots_(std::bit_ceil(2 * names.size()), kEmpty) {
+    for (std::size_t place = 0; place < names.size(); ++place) {
+      std::size_t& slot = slot_of(names[place]);
+      if (slot != kEmpty) repeats_.emplace_back(place, slot);
+      slot = std::min(slot, place);
+    }
+    missing_ = names.size() - repeats_.size();
+  }
 
-// Says whether no change of the catalogue was under way at any time during the read.
-bool read_entries(Fabric& fabric, const Layout& layout, DomainIndex first, std::span<EntryLines> into) {
-  std::array<Line, 2> roots{};
-  const Copy before{kRootLine, std::as_writable_bytes(std::span(roots.front()))};
-  std::vector<Copy> entries;
-  entries.reserve(into.size());
-  for (EntryLines& lines : into)
-    entries.push_back({state_line(layout, first++), std::as_writable_bytes(std::span(lines))});
-  const Copy after{kRootLine, std::as_writable_bytes(std::span(roots.back()))};
-  fabric.read_in_order(std::array{Copies(&before, 1), Copies(entries), Copies(&after, 1)});
-  const Result<Root> root = attempt([&] { return decode_root(layout, roots.front()); });
-  return root && !root->changing() && roots.front() == roots.back();
-}
+  std::size_t missing() const { return missing_; }
 
-// Until an entry is live, its other words may be those of a creation that failed. So they come from `later`.
-std::optional<DomainEntry> steady_entry(const Layout& layout, DomainIndex index, const EntryLines& earlier,
-                                        const EntryLines& later) {
-  auto entry = attempt([&]() -> std::optional<DomainEntry> {
-    const EntryState state = decode_state(layout, index, earlier[0]);
-    if (!state.live || state.moved || earlier[0] != later[0]) return std::nullopt;
-    return decode_entry(layout, index, later[0], later[1]);
-  });
-  return entry ? *std::move(entry) : std::nullopt;
-}
+  void offer(const DomainEntry& entry) {
+    const std::size_t place = slot_of(entry.name);
+    if (place == kEmpty || found_[place]) return;
+    found_[place] = entry;
+    --missing_;
+  }
+
+  void answer_repeats() {
+    for (const auto& [place, first] : repeats_) found_[place] = found_[first];
+  }
+
+ private:
+  static constexpr std::size_t kEmpty = ~std::size_t{0};
+
+  std::size_t& slot_of(std::string_view name) {
+    for (std::size_t at = hash(std::span(name));; ++at) {
+      std::size_t& slot = slots_[at & (slots_.size() - 1)];
+      if (slot == kEmpty || names_[slot] == name) return slot;
+    }
+  }
+
+  std::span<const std::string> names_;
+  std::span<std::optional<DomainEntry>> found_;
+  std::vector<std::size_t> slots_;                            // Places among the names.
+  std::vector<std::pair<std::size_t, std::size_t>> repeats_;  // A place, and the first of that name.
+  std::size_t missing_ = 0;
+};
 
 }  // namespace
 
-std::vector<std::optional<DomainEntry>> find_many(Fabric& fabric, const Layout& layout,
-                                                  std::span<const std::string> names) {
-  std::vector<std::optional<DomainEntry>> found(names.size());
-  if (names.size() < kFewestNames) return found;
-  const Result<DomainIndex> highest = attempt([&] { return highest_index(fabric, layout); });
-  if (highest.is(Errc::corrupt) || *highest > names.size() * kEntriesWorthAName) return found;
+FoundDomains find_many(const Member& member, std::span<const std::string> names) {
+  FoundDomains found{std::vector<std::optional<DomainEntry>>(names.size())};
+  if (names.size() < kManyNames || !member.pool.costs().network) return found;
+  const Result<DomainIndex> highest = attempt([&] { return highest_index(member.fabric, member.layout); });
+  if (highest.is(Errc::corrupt) || *highest == 0 || *highest > names.size() * kPackedEntriesWorthAName)
+    return found;
 
-  std::unordered_map<std::string_view, std::size_t> missing(names.size());
-  for (std::size_t i = 0; i < names.size(); ++i) missing.emplace(names[i], i);
-  std::vector<EntryLines> earlier, later;
-  for (DomainIndex first = 1; first <= *highest && !missing.empty(); first += kEntriesPerRead) {
-    earlier.resize(std::min(kEntriesPerRead, *highest + 1 - first));
-    const bool stood_still = read_entries(fabric, layout, first, earlier);
-    later.resize(stood_still ? 0 : earlier.size());
-    if (!stood_still) read_entries(fabric, layout, first, later);
-    for (DomainIndex i = 0; i < earlier.size(); ++i) {
-      auto entry = steady_entry(layout, first + i, earlier[i], stood_still ? earlier[i] : later[i]);
-      if (const auto wanted = entry ? missing.extract(entry->name) : decltype(missing)::node_type())
-        found[wanted.mapped()] = std::move(entry);
-    }
+  Wanted wanted(names, found.entries);
+  const auto offer = [&](const DomainEntry& entry) { wanted.offer(entry); };
+  const PackNumber end = pack_of(*highest) + 1;
+  std::vector<DomainIndex> packed;
+  while (packed.size() < end && wanted.missing() != 0) {
+    const auto first = static_cast<PackNumber>(packed.size());
+    std::ranges::copy(read_packs(member, first, std::min(first + kPacksPerRead, end), offer),
+                      std::back_inserter(packed));
   }
+
+  // A pack that has all its indices can lack nothing.
+  std::vector<PackNumber> lacking;
+  std::size_t entries = 0;
+  for (PackNumber pack = 0; pack < packed.size(); ++pack) {
+    const DomainIndex indices = std::min(kPackEntries, *highest + 1 - first_index_of(pack));
+    if (packed[pack] >= indices) continue;
+    lacking.push_back(pack);
+    entries += indices;
+  }
+  if (entries > wanted.missing() * kEntriesWorthAName) lacking.clear();
+  for (std::span rest(lacking); !rest.empty() && wanted.missing() != 0;) {
+    const std::span some = rest.first(std::min(rest.size(), kPacksPerScan));
+    std::map<PackNumber, DomainIndex> live;
+    for (const DomainEntry& entry : scan_entries(member.fabric, member.layout, some, *highest)) {
+      offer(entry);
+      if (++live[pack_of(entry.index)] == packed[pack_of(entry.index)] + kWorthAPack)
+        found.stale_packs.insert(pack_of(entry.index));
+    }
+    rest = rest.subspan(some.size());
+  }
+  wanted.answer_repeats();
   return found;
+}
+
+// Each hold is short, so that creators do not wait long.
+void renew_packs(LockTable& locks, std::set<PackNumber> packs, std::span<const DomainIndex> created,
+                 Time deadline) {
+  const Member& member = locks.member();
+  if (!has_packs(member.layout) || !member.pool.costs().network) return;
+  // Many may open at once, and one of them is enough. A creator has just had the lock.
+  const bool has_created = created.size() >= kManyNames;
+  const Duration patience = has_created ? kPatienceOfACreator : Duration{};
+  std::ignore = attempt_in_memory([&] {
+    for (const DomainIndex index : created.first(has_created ? created.size() : 0))
+      packs.insert(pack_of(index));
+    const std::vector<PackNumber> numbers(packs.begin(), packs.end());
+    for (std::span rest(numbers); !rest.empty() && !member.platform.expired(std::min(deadline, kFarOff));) {
+      const std::span some = rest.first(std::min(rest.size(), kPacksPerScan));
+      std::vector<Pack> made;
+      with_catalogue(locks, std::min(deadline, member.platform.now() + patience),
+                     [&](Hold& hold) { made = make_packs(member, some, tail_of(hold.grant().cargo)); });
+      write_packs(member, made);
+      rest = rest.subspan(some.size());
+    }
+  });
 }
 
 }  // namespace fablock::detail

@@ -1,13 +1,25 @@
-// Looks many names up at once over a network, by reading the entries in order.
+// Looks many names up at once over a network, by reading the packs, or else the entries in order.
 #pragma once
 
-#include "catalogue/catalogue.hpp"
+#include <set>
+
+#include "catalogue/packs.hpp"
+#include "lock/lock_table.hpp"
 
 namespace fablock::detail {
 
+struct FoundDomains {
+  std::vector<std::optional<DomainEntry>> entries;  // For each name.
+  std::set<PackNumber> stale_packs{};               // Those that lacked many of their entries.
+};
+
 // It only saves time, so the caller must look for the missing names in their chains. It leaves out a domain
-// that is changing or damaged, and finds none if the names are too few to be worth every entry.
-std::vector<std::optional<DomainEntry>> find_many(Fabric& fabric, const Layout& layout,
-                                                  std::span<const std::string> names);
+// that is changing or damaged, and finds none on memory, or if the names are too few to be worth every entry.
+FoundDomains find_many(const Member& member, std::span<const std::string> names);
+
+// For later callers, it makes those packs anew, and those of the indices that a call has created if they are
+// many. It hardly waits for the catalogue's lock, and never fails.
+void renew_packs(LockTable& locks, std::set<PackNumber> packs, std::span<const DomainIndex> created,
+                 Time deadline);
 
 }  // namespace fablock::detail

@@ -3,6 +3,7 @@
 #include "catalogue/allowance.hpp"
 #include "catalogue/column_lines.hpp"
 #include "catalogue/erase.hpp"
+#include "catalogue/packs.hpp"
 #include "catalogue/plan.hpp"
 #include "catalogue/unsettled.hpp"
 
@@ -81,6 +82,7 @@ void grow_domain(Member& member, const Hold& catalogue, const DomainEntry& entry
   grown.extent = {*address, growth.size};
   Result<> copied;
   while_changing(member.fabric, member.layout, plan.root, [&] {
+    withdraw_pack(plan.change, entry.index);  // [growth-withdraws-pack]
     stage(plan.change, grown);
     write_state(plan.change, entry, /*moved=*/false, /*erasing=*/true);
     copied = prepare_or_leave_unsettled(member, plan.root, only_stripe(stripe), [&] { growth.copy(grown); });

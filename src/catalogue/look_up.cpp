@@ -134,6 +134,13 @@ std::optional<DomainEntry> search_every_entry(Fabric& fabric, const Layout& layo
   return {};
 }
 
+// An entry is live before it is in its chain, and its creator may have died in between. So a miss counts only
+// if no change was under way when the walk began.
+bool misses_count(const Layout& layout, const Line& root_line) {
+  const Result<Root> root = attempt([&] { return decode_root(layout, root_line); });
+  return !root.is(Errc::corrupt) && !root->changing();
+}
+
 }  // namespace
 
 void list_batch(Fabric& fabric, const Layout& layout, DomainIndex first, DomainIndex end,
@@ -162,15 +169,20 @@ void list_batch(Fabric& fabric, const Layout& layout, DomainIndex first, DomainI
   }
 }
 
-// An entry is live before it is in its chain, and its creator may have died in between. So a miss counts only
-// if no change was under way when the walk began.
 std::optional<DomainEntry> find_domain(Fabric& fabric, const Layout& layout, std::string_view name) {
   check_name(name);
   const LateLine root_line = fabric.read_later(kRootLine);
   if (auto found = find_in_chains(fabric, layout, std::array{std::string(name)}).front()) return found;
-  const Result<Root> root = attempt([&] { return decode_root(layout, root_line()); });
-  const bool chained = !root.is(Errc::corrupt) && !root->changing();
-  return chained ? std::nullopt : search_every_entry(fabric, layout, name);
+  return misses_count(layout, root_line()) ? std::nullopt : search_every_entry(fabric, layout, name);
+}
+
+std::vector<bool> may_exist(Fabric& fabric, const Layout& layout, std::span<const std::string> names) {
+  const LateLine root_line = fabric.read_later(kRootLine);
+  const auto found = attempt([&] { return find_in_chains(fabric, layout, names); });
+  std::vector<bool> may(names.size(), true);
+  if (found.is(Errc::corrupt) || !misses_count(layout, root_line())) return may;
+  for (std::size_t i = 0; i < names.size(); ++i) may[i] = (*found)[i].has_value();
+  return may;
 }
 
 std::vector<std::optional<DomainEntry>> find_in_chains(Fabric& fabric, const Layout& layout,

@@ -6,6 +6,7 @@
 #include "catalogue/growth.hpp"
 #include "catalogue/offer_space.hpp"
 #include "catalogue/offices.hpp"
+#include "catalogue/packs.hpp"
 #include "catalogue/redo_space.hpp"
 #include "catalogue/truncation.hpp"
 
@@ -55,6 +56,8 @@ void plan_free_lists(Change& change, std::span<const DomainEntry> entries, Domai
 std::vector<DomainEntry> plan_rebuilding(Change& change, DomainIndex highest) {
   std::vector<DomainEntry> entries = live_entries(change, highest);
   rebuild_chains(change, entries, highest);
+  for (DomainIndex first = 1; first <= highest && has_packs(change.layout()); first += kPackEntries)
+    clear_digest(change.edit_line(digest_line(change.layout(), first)));  // [rebuilding-withdraws-packs]
   plan_free_lists(change, entries, highest);
   return entries;
 }
