@@ -173,7 +173,7 @@ TEST_P(Machines, LetGoOfMirrorsThatWereReplacedWhileTheyWereDownAndCanTakeThemAg
   EXPECT_TRUE(eventually([&] { return stripes_at(0) == std::vector{1U} && stored_bytes() == 0; }));
   settle();
   move(0, 0, 3, 0);
-  EXPECT_GT(listing(0).find(0)->stored_bytes, 1 << 20);
+  EXPECT_TRUE(eventually([&] { return listing(0).find(0)->stored_bytes > 1 << 20; }));
   stop(0);
   start(0);
   settle();

@@ -1,5 +1,6 @@
 // What a machine knows of its cluster. It is all hints, on which only speed rests: a client checks the region
 // and the position of whatever it finds, and the mirrors of a stripe decide among themselves who they are.
+// A machine lets go of a mirror on a hint only if the mirror takes no part, and agrees that it is replaced.
 //
 // Atlases merge in any order, so machines simply tell each other of every change.
 #pragma once

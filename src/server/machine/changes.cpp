@@ -233,6 +233,11 @@ std::optional<mirror::Start> Machine::heir_of(std::uint32_t stripe) const {
   const Assignment& own = roster_.held.at(stripe);
   const Whereabouts& known = roster_.atlas.stripes[stripe][own.holding.mirror];
   if (own.holding.listens || !known.placed || known.address == own.address()) return std::nullopt;
+  // No hint stops a mirror that takes part, or one whose history may be another than the hint's.
+  const mirror::Report report = running_.at(stripe)->latest().status.numbers.report;
+  const bool shares_history = report.remains.index == 0 || mirror::era_of(report.term) == known.era;
+  if (!running_.at(stripe)->is_replaced() && (report.standing != Standing::starting || !shares_history))
+    return std::nullopt;
   return mirror::Start{.moves = known.moves, .place = place_of(known.address)};
 }
 

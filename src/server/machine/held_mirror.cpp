@@ -48,8 +48,13 @@ std::future<void> HeldMirror::look(RemoteMachine::Measure measure) {
   std::future<void> result = done->get_future();
   server_->post([this, done, measure] {
     note_status();
-    if (measure == RemoteMachine::Measure::no || !mirror_->replica().has_log()) return done->set_value();
-    mirror_->replica().store().measure([this, done](std::optional<Size> size) {
+    if (measure == RemoteMachine::Measure::no || looked_ < next_measure_ || !mirror_->replica().has_log())
+ return done->set_value();
+    next_measure_ = Time::max();
+    mirror_->replica().store().measure([this, done, began = looked_](std::optional<Size> size) {
+      // It holds up checkpoints, so however often callers ask, it gets only a small part of the time.
+      const Time now = std::chrono::steady_clock::now();
+      next_measure_ = now + 20 * (now - began);
       if (const std::lock_guard lock(mutex_); size)
         latest_.stored_bytes = (size->in_file + size->to_come) * kPageBytes;
       done->set_value();

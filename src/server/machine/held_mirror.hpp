@@ -39,6 +39,7 @@ class HeldMirror {
   std::uint64_t logged_bytes_ = 0;  // Since the last look.
   Time looked_ = std::chrono::steady_clock::now();
   double bytes_a_second_ = 0;
+  Time next_measure_{};
 
   std::optional<word::StripeServer> server_;
 };
