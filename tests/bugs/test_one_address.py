@@ -1,6 +1,7 @@
 """Machines that serve all of their stripes on one address, and machines from which a stripe has left."""
 import json
 import signal
+import subprocess
 
 import pytest
 
@@ -76,6 +77,26 @@ def test_machines_serve_exactly_the_mirrors_at_their_address(scene):
     assert [seen[address]["mirrors"] for address in addresses] == [[0, 1], [0, 1], [0], [1]]
     append_to_all(scene, url, "row")
     assert_all_have(scene, f"tcp://{addresses[3]}", "row")
+
+
+def test_rollback_is_refused_through_any_machine(scene):
+    cluster = Machines(scene).init().start().settle()
+    append_to_all(scene, cluster.url, "kept")
+    cluster.stop()
+    snapshot = scene.folder / "snapshot"
+    snapshot.mkdir()
+    subprocess.run(["cp", "--sparse=always", *cluster.files, snapshot], check=True)
+    cluster.start().settle()
+    append_to_all(scene, cluster.url, "lost")
+    cluster.stop()
+
+    # New machines have no marks, so only a client can tell.
+    for number, file in enumerate(cluster.files):
+        cluster.files[number] = snapshot / file.name
+    cluster.addresses = [[new_address(scene) for _ in range(3)]]
+    cluster.start(options=["--moved"]).settle()
+    status, said = scene.attempt("cat", f"tcp://{cluster.addresses[0][1]}", COLUMNS[0])
+    assert status == 77 and "confirmed writes are missing" in said, said
 
 
 @pytest.mark.parametrize("was_running", [True, False])

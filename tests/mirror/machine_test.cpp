@@ -225,6 +225,20 @@ TEST_P(Machines, RefuseWrongCallsAndLoseNothing) {
   append(open(url()));
 }
 
+using MachinesWithKeys = Machines;
+
+TEST_P(MachinesWithKeys, ShowAReaderWhatTheyHoldAndChangeNothingForIt) {
+  const word::Key key = word::Key::named("reader", {1, 2, 3}, /*read_only=*/true);
+  const std::string keys = word::key_file_of({secret().own_key(), key});
+  std::ofstream(secret_file_) << keys;
+  const RemoteMachine reader(addresses_[0], key, region_);
+  EXPECT_EQ(reader.list(60s).mirrors.size(), kStripes);
+  EXPECT_TRUE(detail::attempt([&] { reader.prefer(0, 1); }).is(Errc::refused));
+  EXPECT_TRUE(detail::attempt([&] { reader.tell({}); }).is(Errc::refused));
+  EXPECT_EQ(listing(0).find(0)->holding.preferred, mirror::kNobody);
+}
+
+INSTANTIATE_TEST_SUITE_P(With, MachinesWithKeys, testing::Values(true));
 INSTANTIATE_TEST_SUITE_P(With, Machines, testing::Bool(),
                          [](const auto& info) { return info.param ? "a_secret" : "no_secret"; });
 
