@@ -24,7 +24,7 @@ SIZELESS = {
     "run": {"--pid-namespace", "--allow-sudo"},  # They only say how the command is started.
     "key": {"--read-only"},  # It opens no region.
     "init": {"--hosts", "--mirrors"},
-    "serve": {"--mirror", "--cluster", "--moved", "--unmirrored"},  # A server knows pages, and no domains.
+    "serve": {"--mirror", "--cluster", "--join", "--moved", "--unmirrored"},  # It knows pages, and no domains.
     "cluster": {"--servers", "--mirrors"},  # They are for a new region.
     "resize": {"--peers", "--domains", "--size", "--wait"},  # It writes a few lines of each stripe.
     "self-test": {"--first", "--second", "--rounds", "--wait", "--json"},  # It uses a few lines of memory.

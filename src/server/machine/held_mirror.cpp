@@ -49,7 +49,7 @@ std::future<void> HeldMirror::look(RemoteMachine::Measure measure) {
   server_->post([this, done, measure] {
     note_status();
     if (measure == RemoteMachine::Measure::no || looked_ < next_measure_ || !mirror_->replica().has_log())
- return done->set_value();
+      return done->set_value();
     next_measure_ = Time::max();
     mirror_->replica().store().measure([this, done, began = looked_](std::optional<Size> size) {
       // It holds up checkpoints, so however often callers ask, it gets only a small part of the time.
