@@ -204,7 +204,8 @@ class Scene {
         fmt::print("{:8.1f}    record: {}, seat {}, tail +{}\n", in_ms(world_.now() - began_), state,
                    record.seat, tail_of(record.cargo) - tail_of(last.cargo));
       }
-      if (is_a_pass && record != last && left != detail::kNever) note("away", std::exchange(left, detail::kNever));
+      if (is_a_pass && record != last && left != detail::kNever)
+        note("away", std::exchange(left, detail::kNever));
       last = record;
     });
   }

@@ -114,6 +114,14 @@ Extent annex_extent(const Layout& layout, const OfficeSpace& space, DomainIndex 
           place.size - bytes_for_refusals(place)};
 }
 
+Extent retention_part_of(const Extent& annex) {
+  constexpr std::uint64_t kShare = 4, kLeastBytes = 5 * kLineBytes, kMostBytes = 64 << 10;
+  if (annex.size == 0) return {};
+  const std::uint64_t size =
+      std::clamp(annex.size / kShare / kLineBytes * kLineBytes, kLeastBytes, kMostBytes);
+  return {annex.address + annex.size - size, size};
+}
+
 Extent refusal_lines(const Layout& layout, const OfficeSpace& space, DomainIndex index) {
   const Extent annex = annex_extent(layout, space, index);
   return {annex.address + annex.size,

@@ -12,6 +12,8 @@ Extent office_extent(Fabric& fabric, const Layout& layout, std::uint32_t stripe)
 // The size is 0 if the index has no annex.
 Extent annex_extent(const Layout& layout, const OfficeSpace& space, DomainIndex index);
 Extent annex_extent(Fabric& fabric, const Layout& layout, DomainIndex index);
+// The part of an annex that has its retention. It begins with the line of limits.
+Extent retention_part_of(const Extent& annex);
 // They follow the annex. See table/refusal_counts.hpp.
 Extent refusal_lines(const Layout& layout, const OfficeSpace& space, DomainIndex index);
 // For a deletion, and so it may run beside peers. A fence finishes it.

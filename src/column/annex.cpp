@@ -8,8 +8,6 @@
 namespace fablock::detail {
 namespace {
 
-constexpr std::uint64_t kLeastRetentionBytes = 5 * kLineBytes, kMostRetentionBytes = 64 << 10;
-constexpr std::uint64_t kShareOfRetention = 4;
 constexpr std::uint64_t kMostAddedColumnBytes = 16 << 10, kShareOfAddedColumns = 16;
 
 // Every word of the annex's first line. The last is inverted once the column has been given limits.
@@ -20,14 +18,13 @@ std::uint64_t label_of(const Ring& ring) {
 
 Annex parts_of(const Extent& whole) {
   if (whole.size == 0) return {};
-  const std::uint64_t retention = std::clamp(whole.size / kShareOfRetention / kLineBytes * kLineBytes,
-                                             kLeastRetentionBytes, kMostRetentionBytes);
+  const Extent retention = retention_part_of(whole);
   const std::uint64_t added = std::min(
       whole.size / kShareOfAddedColumns / (2 * kLineBytes) * (2 * kLineBytes), kMostAddedColumnBytes);
   return {.whole = whole,
-          .sources = {whole.address + kLineBytes, whole.size - kLineBytes - added - retention},
-          .added_columns = {whole.address + whole.size - retention - added, added},
-          .retention = {whole.address + whole.size - retention, retention}};
+          .sources = {whole.address + kLineBytes, whole.size - kLineBytes - added - retention.size},
+          .added_columns = {whole.address + whole.size - retention.size - added, added},
+          .retention = retention};
 }
 
 // A steward reads these of every annex, and a full disk may refuse to read a page that nobody has written.

@@ -165,11 +165,18 @@ bool follow_in_every_column(std::span<Guard> guards, Guard& decider, bool unlock
   const auto order = std::span(all).first(guards.size());
   std::ranges::sort(order, {},
                     [&](Guard* guard) { return std::pair(stripes_after(decider, *guard), guard); });
+  // Only the decider's next write must come after these, so one stripe's do not wait for another's.
+  const std::shared_ptr<Holding> holding = Access::shared_holding(decider);
+  Fabric& fabric = holding->fabric();
+  Stripes written = 0;
   bool kept = true;
   for (Guard* guard : order) {
     if (guard == &decider) continue;
     if (!post_decision(*guard, unlock)) kept = false;
+    written |= fabric.followed();
+    fabric.follow(0);
   }
+  fabric.follow(written);  // [follow-before-end]
   return kept;
 }
 

@@ -40,7 +40,9 @@ class Owner {
       : ring{holding.fabric(), holding.tenure().member->layout, holding.entry(),
              &holding.tenure().member->pool},
         memory(holding.attachment.get<ColumnMemory>()),
-        holding_(holding) {}
+        holding_(holding) {
+    if (holding.owners_lines.found_in != 0) take_in_owners_lines();
+  }
 
   const Grant& grant() const { return holding_.hold().grant(); }
   Position tail() const { return tail_of(grant().cargo); }
@@ -132,6 +134,7 @@ class Owner {
   ColumnMemory& memory;
 
  private:
+  void take_in_owners_lines();
   void abandon_store(const Error& error, Position at, Position end);
   // It fails if no drop could make room for them.
   Position end_of_rows(Position at, std::uint64_t units);

@@ -7,6 +7,21 @@
 
 namespace fablock::detail {
 
+// They spare a borrower the reads that its first row would need. Damage is left for those reads to report.
+void Owner::take_in_owners_lines() {
+  OwnersLines& lines = holding_.owners_lines;
+  lines.found_in = 0;
+  const Result<HeadLine> line =
+      attempt([&] { return decode_head_line(ring.layout, ring.entry, lines.found[0]); });
+  if (!line) return;
+  if (line->head <= tail() && tail() - line->head <= ring.capacity())
+    memory.known_head = std::max(memory.known_head, line->head);
+  if (holding_.kept_lines != 0 || !line->has_annex || lines.found[1] == Line{}) return;
+  const auto policy = RetentionLines(ring.layout, ring.entry, annex()).decode_policy(lines.found[1]);
+  if (policy) holding_.peer().timekeeping.start();
+  holding_.kept_lines = policy.value_or(RetentionPolicy{}).kept_lines(ring.framing());
+}
+
 std::uint64_t Owner::read_kept_lines() {
   const bool had_limit = holding_.kept_lines != 0 && holding_.kept_lines != kNoLimit;
   const auto lines = had_limit ? RetentionLines(ring.layout, ring.entry, annex()) : retention_lines(ring);

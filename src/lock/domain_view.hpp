@@ -155,6 +155,8 @@ class DomainView {
   std::uint32_t seats_ahead(Seat cursor) const;
   // Requests the slots of up to `count` turns, and returns where the cursor would stand after them.
   Seat request_turns(Seat cursor, int count) const;
+  // The same for so many seats, whoever sits there. It is one access, and does not wait for the roster.
+  Seat request_range_of_slots(Seat cursor, std::uint32_t count) const;
 
   // Whether an unswept life may be its holder, by the roster alone.
   bool may_be_dead(const Record& record) const;

@@ -22,14 +22,14 @@ class HandoverLock final : public DomainLock {
 
   void commit(Cargo cargo) override;
   void post_commit(Cargo cargo) override;
-  void request_bell() override { view_.request_bell(); }
+  void request_bell() override;
   bool wanted() override;
   std::optional<Duration> at_rest() const override { return view_.at_rest(); }
   bool met_the_office() const override { return view_.met_the_office(); }
 
   void release(const Grant& outcome) override;
   bool resumes_release() const override { return true; }
-  void post_release(const Grant& outcome) override { unlock(outcome, /*has_bell=*/true); }
+  void post_release(const Grant& outcome) override;
   Epoch unrecorded_hold() const override { return unrecorded_.load(std::memory_order_relaxed); }
   void vouch(Epoch held) const override { view_.write_claim(Sign::inside(held, view_.me())); }
   void urge(Epoch holder_epoch) override { urged_ = holder_epoch; }
@@ -46,12 +46,25 @@ class HandoverLock final : public DomainLock {
     Time behind_since{};      // The present holder.
     Epoch lost = 0;           // The last epoch that it has given up on entering without a grant.
     Seat obstacle = kNoSeat;  // Whom to ask first why the record stands still.
-    Seat turns_end = 0;       // The slots after this seat's, up to here, came with the last look.
-    Epoch hurried = 0;        // The last epoch after the office's for which it has skipped its patience.
+    // The slots between these two, and the office's, came with the last look. The second is 0 if none did.
+    Seat turns_begin = 0, turns_end = 0;
+    bool expects_office = false;
+    OwnersLines* owners_lines = nullptr;
+    bool has_owners_lines = false;  // They came with the last look.
+    Epoch hurried = 0;  // The last epoch after the office's for which it has skipped its patience.
     AskingPace asking{};
+    Record asked_at{};  // As it stood at the last request to the office.
+  };
+  // What the slots from the cursor on showed, during this hold.
+  struct Turns {
+    Time read_at;
+    std::optional<Heir> waiter;  // The first.
+    Seat end;                    // Just past that one, or past the last slot that was read.
+    std::optional<OfficeWait> office;
   };
   struct Tenancy {
     Time since{};
+    std::optional<Turns> turns{};
     bool released = false;
   };
   struct Succession {
@@ -78,6 +91,11 @@ class HandoverLock final : public DomainLock {
   void see(const Record& record);
   bool try_enter(bool look_first = true);
   bool dash();
+  bool is_among_loans() const;
+  void request_turns_ahead(Seat from, int count);
+  void request_owners_lines();
+  void see_owners_lines();
+  void see_turns_ahead();
   bool announce(const Pace& pace, const Call& call);
   void drop_lost_claim();
   void withdraw();
@@ -99,8 +117,9 @@ class HandoverLock final : public DomainLock {
   void post_own_record(Epoch epoch, Cargo cargo);
   void unlock(const Grant& outcome, bool has_bell);
   Succession choose_heir(Cargo cargo, bool has_bell);
-  std::optional<OfficeWait> office_waiting_for(Cargo cargo) const;
-  Succession share_turns(const OfficeWait& office, Seat began_at, Seat end);
+  std::optional<Succession> choose_without_reading(Cargo cargo);
+  Turns load_turns(Seat end, bool heeds_office);
+  Succession share_turns(const Turns& turns, Seat began_at);
   bool cursor_rests();
   Seat read_turns(bool new_round, bool heeds_office);
   std::optional<Heir> move_cursor(Seat end);

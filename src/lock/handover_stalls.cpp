@@ -14,8 +14,10 @@ bool HandoverLock::ask_office(const Call& call) {
   const bool again = attempt_.asking.begun();
   if (!attempt_.asking.due(view_.now(), member_.pool.costs().access) || call.office == nullptr) return true;
   const DomainIndex index = view_.index();
-  call.office->request(index);                    // [office-request]
-  if (again) call.office->stand_in({&index, 1});  // [office-stand-in]
+  // A steward that has moved the record since is alive, and in a crowd the look at it would delay a loan.
+  const bool is_at_work = std::exchange(attempt_.asked_at, record_) != record_ && member_.in_a_crowd();
+  call.office->request(index);                                   // [office-request]
+  if (again && !is_at_work) call.office->stand_in({&index, 1});  // [office-stand-in]
   return true;
 }
 

@@ -128,6 +128,10 @@ class LockTable {
   // For a caller that is about to lock several columns. Their offices let go of them all at once, so it does
   // not hold the first while it borrows the others. It waits for nothing.
   void ask_for(std::span<const DomainIndex> columns);
+  // Whether this life sends rows to that stripe's steward, which is then likely to have its columns.
+  void note_sending(std::uint32_t stripe, bool sends) {
+    sends ? sends_to_ |= only_stripe(stripe) : sends_to_ &= ~only_stripe(stripe);
+  }
   // Empty if the deadline passes.
   std::optional<Hold> acquire(LocalLock& local, Time deadline);
   // See DomainLock. If the visit has a grant, the caller must make a Hold of it. Behind one of this peer's
@@ -186,6 +190,7 @@ class LockTable {
   const std::unique_ptr<OfficeDrain> office_drain_;
   std::atomic<Epoch> floor_{0};
   std::atomic<bool> has_floor_{false};
+  std::atomic<Stripes> sends_to_{0};
   std::mutex mutex_;
   std::unordered_map<DomainIndex, LocalLock> locks_;
   std::vector<Owed> owed_;

@@ -30,14 +30,24 @@ enum class Manner {
   look,   // It never announces itself, so it holds up nobody. With no time it has one try, and no repair.
 };
 
+// Lines that only a domain's owner writes, and that most owners need. A borrower reads them in the round trip
+// that lets it in, since a steward's rows wait for as long as it holds the column.
+struct OwnersLines {
+  std::array<Address, 2> addresses{};  // 0 stands for none.
+  std::array<Line, 2> found{};
+  Epoch found_in = 0;  // The grant that began with them.
+};
+
 struct Call {
   Manner manner = Manner::wait;
   Time deadline = kNever;
   const std::atomic<bool>* cancel = nullptr;  // Once set, it acts as the deadline.
   // If the record has neither stamp, the lock may be another domain's by now, and the caller does not wait.
   std::optional<std::array<std::uint32_t, 2>> stamps{};
-  Epoch floor = 0;                // A grant below it skips to it.
-  OfficeAsker* office = nullptr;  // Without one it can only wait for an office to let go.
+  Epoch floor = 0;                  // A grant below it skips to it.
+  OfficeAsker* office = nullptr;    // Without one it can only wait for an office to let go.
+  bool steward_is_at_work = false;  // This life sends rows to the domain's stripe.
+  OwnersLines* owners_lines = nullptr;
   // Asked when a grant has passed the caller. It leaves if its rows need not wait for the lock after all.
   std::function<bool()> has_another_way{};
   // For a caller that keeps its place in a queue that moves. At each grant it gives a new deadline.

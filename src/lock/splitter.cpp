@@ -44,7 +44,7 @@ bool Splitter::wins(const Record& free, Request request, bool look_first) {
 
 // Not knowing the record, the slot cannot name an epoch, and the door is shut whoever is inside. The record
 // is read before that, so that the write which opened the door for it cannot come after (I1).
-std::optional<Record> Splitter::dash(Request request) {
+std::optional<Record> Splitter::dash(Request request, const std::function<void()>& request_more) {
   view_.change_slot([&](Slot& slot) {
     slot.request = request;
     slot.entry = Entry::dashing;
@@ -56,6 +56,7 @@ std::optional<Record> Splitter::dash(Request request) {
   view_.write_door(Sign::blank());  // Open for no record.
   view_.request_claim();
   view_.request_bell();
+  request_more();
   view_.fence();
 
   const std::optional<Record> met = view_.look_at_record(record());

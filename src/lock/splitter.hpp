@@ -23,8 +23,9 @@ class Splitter {
   // Writes the claim before the record is read, so that the record and the door can come in one batch.
   void claim_unseen(Epoch guess);
   // Takes every step without waiting for an answer, which over a network is one round trip. Returns the
-  // record that it met, unless that was in the middle of a write. It also fetches the bell.
-  std::optional<Record> dash(Request request);
+  // record that it met, unless that was in the middle of a write. It also fetches the bell, and whatever
+  // `request_more` asks for.
+  std::optional<Record> dash(Request request, const std::function<void()>& request_more);
   // Whether it has won, and no favourite is in the way.
   bool admits(const Record& free);
 

@@ -26,9 +26,13 @@ class Tuning {
   // How many slots the cursor may pass in one release, and how many come with each look of a waiter.
   int cursor_stride() const { return network() ? 64 : 1; }
   int slots_with_a_look() const { return network() ? 8 : 0; }
+  // The same for a borrower's dash. Whoever it finds there is spared a turn of the office.
+  static constexpr int kSlotsWithALoan = 256;
 
   // What was read on entry is good for a release that comes within this time.
   Duration prompt_hold() const { return costs_.access / 2; }
+  // The same for a borrower, whose next read would keep all of the column's rows waiting.
+  Duration prompt_loan() const { return 4 * costs_.access; }
   // After this, a waiter may well have given up or died since it rang.
   Duration long_hold() const { return 40 * costs_.access; }
 

@@ -6,7 +6,7 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr Duration kLeastPatience = 1ms, kMostPatience = 200ms;
-constexpr int kHoldsToWaitFor = 2;
+constexpr int kHoldsToWaitFor = 4;
 // A turn is this long only if a sender that has been bounced does not come back.
 constexpr Duration kLeastTimeForATurn = 50ms;
 // A column that no run has wanted for so long is left to its lockers.
@@ -21,6 +21,14 @@ void Loans::note_pace(Duration time_to_send_again) {
   patience_ = std::clamp(2 * time_to_send_again, kLeastPatience, kMostPatience);
 }
 
+// A sender that has just begun to bind its rows may be about to unlock, on whichever stripe.
+void Loans::note_bound_row(Seat sender, Time now) {
+  BoundRows& bound = bound_[sender];
+  if (std::exchange(bound.last, now) >= now - patience_) return;
+  bound.first = now;
+  if (std::ranges::count(newly_bound_, sender) == 0) newly_bound_.push_back(sender);
+}
+
 Loan& Loans::note_out(DomainIndex index, Time now) {
   Loan& loan = loans_[index];
   if (loan.out_since == kNever) loan.out_since = loan.moved_at = loan.wanted_at = now;
@@ -29,7 +37,7 @@ Loan& Loans::note_out(DomainIndex index, Time now) {
 
 void Loans::note_back(Loan& loan, bool has_waiters, Time now) const {
   if (loan.out_since != kNever)
-    loan.was_long = now - std::exchange(loan.out_since, kNever) > 2 * kHoldsToWaitFor * patience_;
+    loan.was_long = now - std::exchange(loan.out_since, kNever) > kHoldsToWaitFor * patience_;
   loan.turn_ends = now + std::max(patience_, kLeastTimeForATurn);
   loan.is_asked_for |= has_waiters;
   const SeatSet skipped = std::exchange(loan.hurried, {}) & ~loan.passed_over;
@@ -37,6 +45,7 @@ void Loans::note_back(Loan& loan, bool has_waiters, Time now) const {
   loan.passed_over |= skipped;
 }
 
+// A turn that waits for bounced senders is long and commits few rows, so it makes a queue of lockers longer.
 bool Loans::is_worth_waiting(const Loan& loan, Time now) const {
   if (!loan.is_expected || loan.was_long) return false;
   return loan.out_since == kNever ||
@@ -53,7 +62,7 @@ Loans::Step Loans::next_step(Loan& loan, Time now, bool may_lend) {
   const bool is_out = loan.out_since != kNever;
   const bool is_wanted = now < loan.wanted_at + kWantedFor;
   const bool may_wait_for_rows =
-      is_out && loan.borrower < kMaxPeers && bound_row_at_[loan.borrower] >= loan.out_since;
+      is_out && loan.borrower < kMaxPeers && bound_[loan.borrower].last >= loan.out_since;
   if (may_wait_for_rows) borrowers_.set(loan.borrower);  // [borrower-bounces]
   if (is_out && is_wanted) return Step::take;
   if (!is_out && now < loan.turn_ends && loan.unserved.any()) {  // [turn-lasts]
@@ -71,6 +80,11 @@ void Loans::review(Time now, bool may_lend, const std::function<void(DomainIndex
   reviewed_at_ = now;
   in_the_way_.reset();
   borrowers_.reset();
+  std::erase_if(newly_bound_, [&](Seat sender) {
+    return now >
+           std::min(bound_[sender].first + kHoldsToWaitFor * patience_, bound_[sender].last + patience_);
+  });
+  for (const Seat sender : newly_bound_) borrowers_.set(sender);
   for (auto entry = loans_.begin(); entry != loans_.end();) {
     const Step step = next_step(entry->second, now, may_lend);
     if (step != Step::none) act(entry->first, step);

@@ -38,6 +38,7 @@ class Loans {
 
   // The result lasts until review() ends the loan.
   Loan& note_out(DomainIndex index, Time now);
+  Loan& note_request(DomainIndex index) { return loans_[index]; }
   void note_back(Loan& loan, bool has_waiters, Time now) const;
   // Whether a parcel should wait for a column that is out.
   bool is_worth_waiting(const Loan& loan, Time now) const;
@@ -46,7 +47,7 @@ class Loans {
   bool holds_up_a_locker(Seat sender) const { return in_the_way_[sender] || is_borrowing(sender); }
   bool is_borrowing(Seat sender) const { return borrowers_[sender]; }
   // It has sent a row that is bound to a guard. No other borrower's unlock waits for any.
-  void note_bound_row(Seat sender, Time now) { bound_row_at_[sender] = now; }
+  void note_bound_row(Seat sender, Time now);
   // Whether some sender is about to come back with a run that has bounced.
   bool awaits_senders() const;
 
@@ -56,10 +57,16 @@ class Loans {
   void clear() { loans_.clear(), in_the_way_.reset(), borrowers_.reset(); }
 
  private:
+  // Of one sender, with no long pause between them.
+  struct BoundRows {
+    Time first = Time::min(), last = Time::min();
+  };
+
   Step next_step(Loan& loan, Time now, bool may_lend);
 
   std::map<DomainIndex, Loan> loans_;
-  std::vector<Time> bound_row_at_ = std::vector(kMaxPeers, Time::min());
+  std::vector<BoundRows> bound_{kMaxPeers};
+  std::vector<Seat> newly_bound_;
   SeatSet in_the_way_, borrowers_;
   Time reviewed_at_{};
   Duration patience_ = std::chrono::milliseconds(1);

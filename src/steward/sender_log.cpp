@@ -12,10 +12,12 @@ void SenderLog::open() {
   }
   inherited_ = true;
   write_opening(member_.life);
+  locks_.note_sending(map_.stripe(), true);
 }
 
 // An opening that stays for longer only makes others wait, so no answer is awaited.
 void SenderLog::close() {
+  locks_.note_sending(map_.stripe(), false);
   post_life_line(member_.fabric, map_, map_.opening(member_.seat), 0);
   member_.fabric.fence();
   member_.fabric.dispatch();

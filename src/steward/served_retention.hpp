@@ -18,6 +18,7 @@
 
 #include "column/retention_lines.hpp"
 #include "fabric/batch_stream.hpp"
+#include "lock/office/records.hpp"
 #include "lock/office/term.hpp"
 #include "steward/parcel.hpp"
 #include "steward/row_starts.hpp"
@@ -33,6 +34,8 @@ class ServedRetention {
  public:
   explicit ServedRetention(Term& term);
 
+  // As OfficeHooks'.
+  std::vector<Address> lines_for_adoption(DomainIndex index, const ColumnLines& lines) const;
   // For a column that has just been taken.
   void move_in(ServedColumn& column, const DomainEntry& entry);
   // Comes before the office may let go of it.
@@ -92,7 +95,9 @@ class ServedRetention {
   void post_questions();
   void add_probes(Question& question);
   void see_answer(const Question& question);
-  void see_policy(const Question& question, const RetentionPolicy& policy);
+  // The lines are those of the policy, of the timekeeper's word, and the first of the sources.
+  void see_lines(const Shared& column, const Line& policy, const Line& expiry, const Line& sources);
+  void see_policy(const Shared& column, const RetentionPolicy& policy, const Line& sources);
 
   Platform& platform_;
   Pool& pool_;

@@ -1,6 +1,7 @@
 #include "submit/joint_locks.hpp"
 
 #include <algorithm>
+#include <mutex>
 #include <numeric>
 
 #include "lock/office/map.hpp"
@@ -16,6 +17,8 @@ namespace {
 constexpr int kAccessesOfPatience = 32;
 // Out of order it waits so many times as long, unless it sees that the holder wants one of its columns.
 constexpr int kPatiencesForAQueue = 16;
+constexpr int kLooksInAPatience = 4;
+constexpr std::size_t kMostHelpers = 7;
 constexpr double kClearlyMore = 1.3;
 constexpr std::uint64_t kBytesOfABusyColumn = 1 << 20;  // Fewer say nothing.
 
@@ -59,6 +62,31 @@ class SideWatch {
 
 }  // namespace
 
+// What the task and its helpers have so far.
+struct JointLocks::Taken {
+  explicit Taken(std::size_t columns) : guards(columns) {}
+
+  // The first failure ends the others' waits.
+  void note(const Result<>& outcome) {
+    if (outcome) return;
+    if (const std::lock_guard lock(mutex); !error) error = outcome.error();
+    request_stop(failed);
+  }
+  std::vector<DomainIndex> indices() {
+    const std::lock_guard lock(mutex);
+    std::vector<DomainIndex> held;
+    for (const Guard& guard : guards) {
+      if (const Holding* const holding = Access::holding(guard)) held.push_back(holding->entry().index);
+    }
+    return held;
+  }
+
+  std::mutex mutex;
+  std::vector<Guard> guards;
+  std::optional<Error> error;
+  std::stop_source failed;
+};
+
 JointLocks::JointLocks(std::vector<Domain> domains)
     : domains_(std::move(domains)),
       peer_(Access::open(domains_.front())->peer()),
@@ -69,17 +97,17 @@ JointLocks::JointLocks(std::vector<Domain> domains)
 }
 
 Result<std::vector<Guard>> JointLocks::take(const Lock& lock, LockTable& table) {
-  if (!obstacle_) ask_offices(table, order_);
   if (!std::exchange(has_begun_, true)) {
-    const auto places = attempt_in_memory([&] { return busiest_last(table.member()); });
-    if (places && !places->empty()) return take_one_by_one(*places, lock, table);
+    const auto order = attempt_in_memory([&] { return busiest_last(table.member()); });
+    if (order && !order->places.empty()) return take_busiest_last(*order, lock, table);
   }
+  if (!obstacle_) ask_offices(table, order_);
   return obstacle_ ? take_obstacle_first(*obstacle_, lock, table) : take_in_order(lock, table);
 }
 
 // It goes by the bytes that each column has had. Only one that clearly has the most is moved to the end, and
 // so on with the rest, so that tasks seldom disagree.
-std::vector<std::size_t> JointLocks::busiest_last(Member& member) const {
+JointLocks::Order JointLocks::busiest_last(Member& member) const {
   if (!member.pool.costs().network || member.roster.live_count() < kCrowd) return {};
   const ScopedDeadline bounded(member.fabric, peer_.platform().now() + patience_);
   const auto office = [&](DomainIndex index) {
@@ -92,10 +120,13 @@ std::vector<std::size_t> JointLocks::busiest_last(Member& member) const {
   }
   member.fabric.fence();
   std::vector<double> bytes;
+  std::vector<bool> has_a_locker;
   for (const Domain& domain : domains_) {
     const DomainEntry& entry = Access::open(domain)->entry();
     Cell cell(member.layout.domain(entry.index).record(), member.layout.salt());
-    const Position tail = std::max(tail_of(unpack<Record>(cell.load(member.fabric)).cargo), entry.origin);
+    const auto record = unpack<Record>(cell.load(member.fabric));
+    const Position tail = std::max(tail_of(record.cargo), entry.origin);
+    has_a_locker.push_back(record.lent() || (record.owned && !record.delegated()));
     bytes.push_back(static_cast<double>(
         std::max<std::uint64_t>(entry.framing.bytes(tail - entry.origin), kBytesOfABusyColumn)));
   }
@@ -111,29 +142,54 @@ std::vector<std::size_t> JointLocks::busiest_last(Member& member) const {
   const DomainIndex last = index(places.back());
   const OfficeMap map = office(last).value();
   const bool has_a_steward = load_line(member.fabric, map.slot(last)) != map.clear_slot(last);
-  if (!has_a_steward || std::ranges::is_sorted(places, {}, index)) places.clear();
-  return places;
+  if (!has_a_steward || alike == places.size()) return {};
+  // Tasks that want the same columns would meet in circles.
+  has_a_locker[places.back()] = false;
+  return {places, std::ranges::count(has_a_locker, true) == 0};
 }
 
-Result<std::vector<Guard>> JointLocks::take_one_by_one(std::span<const std::size_t> places, const Lock& lock,
-                                                       LockTable& table) {
-  std::vector<Guard> guards(domains_.size());
-  std::vector<DomainIndex> held;
-  for (const std::size_t place : places) {
-    const DomainIndex wanted = index_of(domains_[place]);
-    const Time since = peer_.platform().now();
-    const SideWatch watch(peer_.platform(), patience_, [&, held] {
-      return peer_.platform().now() >= since + patience_ && holder_wants(table, wanted, held);
-    });
-    Result<std::vector<Guard>> taken = lock({&domains_[place], 1}, kPatiencesForAQueue * patience_, nullptr);
-    if (taken.is(Errc::cancelled) && watch.has_seen()) return Error(Errc::timeout, taken.error().what());
-    if (!taken) return taken;
-    guards[place] = std::move(taken->front());
-    if (&Access::holding(guards[place])->tenure() != &Access::holding(guards[places.front()])->tenure())
-      return new_life();
-    held.push_back(wanted);
+Result<std::vector<Guard>> JointLocks::take_busiest_last(const Order& order, const Lock& lock,
+                                                         LockTable& table) {
+  Taken taken(domains_.size());
+  std::atomic<std::size_t> next = 0;
+  const auto take_up_to = [&](std::size_t end) {
+    const Interruption interruption(taken.failed.get_token(), "the row gives way");
+    for (std::size_t rank = 0; !taken.failed.stop_requested() && (rank = next++) < end;)
+      taken.note(attempt_in_memory([&] { take_out_of_order(order.places[rank], lock, table, taken); }));
+  };
+  const std::size_t last = order.places.size() - 1;
+  {
+    std::array<std::unique_ptr<Activity>, kMostHelpers> helpers;
+    for (std::size_t helper = 0; order.side_by_side && helper < std::min(last - 1, kMostHelpers); ++helper) {
+      std::ignore = attempt_in_memory(
+          [&] { helpers[helper] = peer_.platform().start_task(std::bind_front(take_up_to, last)); });
+    }
+    take_up_to(last);
   }
-  return guards;
+  next = last;
+  take_up_to(last + 1);
+  if (taken.error) return *taken.error;
+  const auto life_of = [](const Guard& guard) { return &Access::holding(guard)->tenure(); };
+  if (std::ranges::count(taken.guards, life_of(taken.guards.front()), life_of) != std::ssize(taken.guards))
+    return new_life();
+  return std::move(taken.guards);
+}
+
+// It fails with Errc::timeout if the holder wants one of the columns that the task has.
+void JointLocks::take_out_of_order(std::size_t place, const Lock& lock, LockTable& table,
+                                   Taken& taken) const {
+  const DomainIndex wanted = index_of(domains_[place]);
+  const Duration between_looks = std::max(patience_ / kLooksInAPatience, Interruption::kPeriod);
+  const Time since = peer_.platform().now();
+  const SideWatch watch(peer_.platform(), between_looks, [&] {
+    if (peer_.platform().now() < since + between_looks) return false;
+    const auto held = attempt_in_memory([&] { return taken.indices(); });
+    return held && !held->empty() && holder_wants(table, wanted, *held);
+  });
+  Result<std::vector<Guard>> guards = lock({&domains_[place], 1}, kPatiencesForAQueue * patience_, nullptr);
+  if (guards.is(Errc::cancelled) && watch.has_seen()) fail(Errc::timeout, guards.error().what());
+  const std::lock_guard noting(taken.mutex);
+  taken.guards[place] = std::move(guards.value().front());
 }
 
 Result<std::vector<Guard>> JointLocks::take_in_order(const Lock& lock, LockTable& table) {

@@ -3,7 +3,8 @@
 // does not wait long for one column while it holds another, until it has seen a peer do just that.
 //
 // Each column that a steward holds takes several round trips to borrow, and a busy one must not be kept for
-// all of those. So in a crowd the task first tries another order, with the busiest last.
+// all of those. So in a crowd the task first tries another order: the others side by side, and then the
+// busiest.
 #pragma once
 
 #include <functional>
@@ -38,10 +39,15 @@ class JointLocks {
     Time met_at, gave_way_at;
   };
 
-  // Places in `domains_`. It is empty if the usual order will do.
-  std::vector<std::size_t> busiest_last(Member& member) const;
-  Result<std::vector<Guard>> take_one_by_one(std::span<const std::size_t> places, const Lock& lock,
-                                             LockTable& table);
+  struct Order {
+    std::vector<std::size_t> places;  // In `domains_`. It is empty if the usual order will do.
+    bool side_by_side = false;        // All but the last.
+  };
+  struct Taken;
+
+  Order busiest_last(Member& member) const;
+  Result<std::vector<Guard>> take_busiest_last(const Order& order, const Lock& lock, LockTable& table);
+  void take_out_of_order(std::size_t place, const Lock& lock, LockTable& table, Taken& taken) const;
   Result<std::vector<Guard>> take_in_order(const Lock& lock, LockTable& table);
   Result<std::vector<Guard>> take_obstacle_first(Obstacle obstacle, const Lock& lock, LockTable& table);
   Result<std::vector<Guard>> wait_in_order(const Lock& lock, LockTable& table, Progress& progress);

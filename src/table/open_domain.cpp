@@ -3,6 +3,7 @@
 #include <limits>
 
 #include "catalogue/clock_floor.hpp"
+#include "catalogue/offices.hpp"
 #include "fabric/access.hpp"
 #include "lock/office/term_heartbeat.hpp"
 #include "table/holder.hpp"
@@ -54,6 +55,7 @@ Visit Holding::visit(const Call& call) {
 Visit Holding::visit_unless_deleted(Call call) {
   if (gone) fail_deleted();
   call.stamps = {entry_.stamp(), entry_.growing_stamp()};
+  call.owners_lines = &owners_lines;
   const Visit first = tenure_->locks.visit(local_, call);
   if (!first.record || !call.is_stranger(*first.record)) return first;
   const Result<bool> deleted = attempt([&] {
@@ -69,6 +71,7 @@ Visit Holding::visit_unless_deleted(Call call) {
 // False if it has given the lock back, because a silent server cannot say whether the domain exists.
 bool Holding::keep(Hold hold, Time deadline) {
   const Grant grant = hold.grant();
+  const bool has_owners_lines = std::exchange(owners_lines.found_in, 0) == grant.epoch;
   const Result<bool> alive = attempt([&] { return exists(grant, deadline); });
   if (!alive || !*alive) {
     hold.release_by(grant, deadline);
@@ -81,6 +84,10 @@ bool Holding::keep(Hold hold, Time deadline) {
   // A dead writer's phase would keep readers with no lock out for the whole of this hold.
   if (phase_of(grant.cargo) == Phase::writing && !may_await_a_row(grant.cargo))
     hold.post_commit(with_phase(grant.cargo, Phase::none));
+  if (has_owners_lines) {
+    head_at_open = owners_lines.found[0];
+    head_is_current_in = owners_lines.found_in = grant.epoch;
+  }
   hushes_at_grant_.store(tenure_->member->hush.heard(), std::memory_order_relaxed);
   hold_.emplace(std::move(hold));
   return true;
@@ -132,7 +139,17 @@ bool Holding::exists(const Grant& grant, Time deadline) {
   return true;
 }
 
-void Holding::note_annex(const Line& head) { kept_lines = may_have_annex(head) ? 0 : kNoLimit; }
+void Holding::note_annex(const Line& head) {
+  kept_lines = may_have_annex(head) ? 0 : kNoLimit;
+  Member& member = *tenure_->member;
+  if (!member.pool.costs().network) return;
+  owners_lines.addresses[0] = head_line(member.layout, entry_.index);
+  if (kept_lines == kNoLimit || owners_lines.addresses[1] != 0) return;
+  const auto space =
+      attempt([&] { return member.office_spaces.on(fabric(), member.layout.stripe_of(entry_.index)); });
+  if (space.is(Errc::corrupt) || !space.value()) return;
+  owners_lines.addresses[1] = retention_part_of(annex_extent(member.layout, *space, entry_.index)).address;
+}
 
 bool Holding::find_extent() {
   const std::optional<Extent> extent = current_extent(fabric(), tenure_->member->layout, entry_);
@@ -273,6 +290,7 @@ void Holding::give_back(Time deadline) {
 Hold Holding::take_hold() {
   Hold hold = std::move(*hold_);
   hold_.reset();
+  owners_lines.found_in = 0;
   chore = nullptr;
   return hold;
 }

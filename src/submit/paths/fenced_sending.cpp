@@ -8,7 +8,14 @@
 namespace fablock::detail {
 
 void FencedSending::begin_packing(Tenure& tenure, Time now) {
+  constexpr std::chrono::milliseconds kBriefHold{10};
   now_ = now;
+  if (now >= aged_at_) old_guards_ = ageing_guards_;
+  if (old_guards_ == ageing_guards_ && tenure.guards->next_number() != old_guards_) {
+    ageing_guards_ = tenure.guards->next_number();
+    aged_at_ = now + kBriefHold;
+  }
+  if (!tenure.member->in_a_crowd()) old_guards_ = ageing_guards_ = ~GuardNumber{0};
   if (declared_) sending_ = tenure.guards->leftovers.begin_sending();
 }
 
@@ -17,7 +24,7 @@ bool FencedSending::asks_to_wait(const Fence& fence, bool is_blocking) {
   const bool is_narrow = fence.awaits_widening();
   if (is_narrow && now_ < next_widening_) return false;
   if (is_narrow) to_widen_ = fence;
-  if (declared_) return is_narrow;
+  if (declared_) return is_narrow || is_new(fence);
   wanted_at_ = std::min(wanted_at_, now_);
   return !is_hopeless_ && !(is_slow_ && is_blocking);
 }

@@ -20,7 +20,7 @@ class FencedSending {
 
   bool allows(const Fence& fence) const {
     return !fence.has_guards() ||
-           (declared_ && !fence.awaits_widening() && fence.may_be_sent());  // [sent-wide]
+           (declared_ && !is_new(fence) && !fence.awaits_widening() && fence.may_be_sent());  // [sent-wide]
   }
   // For a job that it does not allow. If so, prepare() will see to that, and the job should keep its place. A
   // row that took the lock instead would keep the column from its steward, and so make others follow.
@@ -30,6 +30,11 @@ class FencedSending {
   void prepare(Tenure& tenure);
 
  private:
+  // An unlock waits for the bound rows that have left, and so do the rows of a column that is on loan. Most
+  // holds are brief, so in a crowd the first rows under a guard wait to see whether this one is.
+  bool is_new(const Fence& fence) const {
+    return fence.mark() > old_guards_ && fence.is_bound_to_own_guard();
+  }
   void declare(Tenure& tenure, Time now);
   void widen(Member& member);
 
@@ -42,6 +47,10 @@ class FencedSending {
   Time now_{}, next_declaration_ = Time::min(), next_widening_ = Time::min();
   Leftovers::Sending sending_;
   GuardNumber mark_ = 0;
+  // Guards below the first number have been open for a while, and those below the second will be by that
+  // time.
+  GuardNumber old_guards_ = 0, ageing_guards_ = 0;
+  Time aged_at_{};
 };
 
 }  // namespace fablock::detail
