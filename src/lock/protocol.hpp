@@ -46,7 +46,7 @@ struct Call {
   std::optional<std::array<std::uint32_t, 2>> stamps{};
   Epoch floor = 0;                  // A grant below it skips to it.
   OfficeAsker* office = nullptr;    // Without one it can only wait for an office to let go.
-  bool steward_is_at_work = false;  // This life sends rows to the domain's stripe.
+  bool steward_is_at_work = false;  // This life is one of a crowd that sends rows to the domain's stripe.
   OwnersLines* owners_lines = nullptr;
   // Asked when a grant has passed the caller. It leaves if its rows need not wait for the lock after all.
   std::function<bool()> has_another_way{};

@@ -32,7 +32,7 @@ class Tuning {
   // What was read on entry is good for a release that comes within this time.
   Duration prompt_hold() const { return costs_.access / 2; }
   // The same for a borrower, whose next read would keep all of the column's rows waiting.
-  Duration prompt_loan() const { return 4 * costs_.access; }
+  Duration prompt_loan() const { return costs_.access; }
   // After this, a waiter may well have given up or died since it rang.
   Duration long_hold() const { return 40 * costs_.access; }
 
