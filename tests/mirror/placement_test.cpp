@@ -79,6 +79,14 @@ TEST(Placement, SixMachinesBecomeTwelveWithTheFewestMoves) {
   EXPECT_EQ(cluster.rebalance(), 36);
   EXPECT_THAT(cluster.mirrors(), Each(6));
   EXPECT_THAT(cluster.leads(), Each(2));
+  for (std::size_t machine = 0; machine < 12; ++machine) {
+    std::set<std::size_t> fellows;
+    for (const StripeState& stripe : cluster.stripes) {
+      const auto& machines = stripe.placement.machines;
+      if (std::ranges::count(machines, machine) != 0) fellows.insert(machines.begin(), machines.end());
+    }
+    EXPECT_GE(fellows.size(), 6) << "a dead machine's mirrors would be copied from few others";
+  }
 }
 
 TEST(Placement, AnEvenClusterStaysAsItIs) {

@@ -1,6 +1,7 @@
 #include "server/mirror/placement.hpp"
 
 #include <algorithm>
+#include <bitset>
 #include <numeric>
 #include <optional>
 
@@ -45,7 +46,7 @@ bool has(const Placement& placement, std::size_t machine) {
 class MirrorPlanner {
  public:
   MirrorPlanner(std::span<const StripeState> stripes, std::span<const MachineUse> machines)
-      : stripes_(stripes), machines_(machines), loads_(machines.size()), counts_(machines.size()) {
+      : stripes_(stripes), machines_(machines), loads_(machines.size()), held_(machines.size()) {
     const auto rates = shares_of(stripes, &StripeState::bytes_a_second, kIdleBytesASecond);
     const auto sizes = shares_of(stripes, &StripeState::stored_bytes, kIdleStoredBytes);
     // The average machine's load is 1.
@@ -55,7 +56,7 @@ class MirrorPlanner {
       plan_.push_back(stripes[stripe].placement);
       for (const std::size_t machine : plan_.back().machines) {
         loads_[machine] += weights_.back();
-        ++counts_[machine];
+        held_[machine].set(stripe);
       }
     }
   }
@@ -78,6 +79,7 @@ class MirrorPlanner {
   };
 
   std::size_t machine_of(Slot slot) const { return plan_[slot.stripe].machines[slot.mirror]; }
+  int count(std::size_t machine) const { return static_cast<int>(held_[machine].count()); }
   bool may_go(Slot slot, std::size_t to) const {
     return machines_[to] == MachineUse::open && !has(plan_[slot.stripe], to);
   }
@@ -108,12 +110,12 @@ class MirrorPlanner {
     const std::size_t from = std::exchange(plan_[slot.stripe].machines[slot.mirror], to);
     loads_[from] -= weights_[slot.stripe];
     loads_[to] += weights_[slot.stripe];
-    --counts_[from];
-    ++counts_[to];
+    held_[from].reset(slot.stripe);
+    held_[to].set(slot.stripe);
   }
 
   void evict(Slot slot) {
-    const auto burden = [this](std::size_t machine) { return std::pair(counts_[machine], loads_[machine]); };
+    const auto burden = [this](std::size_t machine) { return std::pair(count(machine), loads_[machine]); };
     std::optional<std::size_t> best;
     for (std::size_t to = 0; to < machines_.size(); ++to) {
       if (may_go(slot, to) && (!best || burden(to) < burden(*best))) best = to;
@@ -123,14 +125,25 @@ class MirrorPlanner {
     move(slot, *best);
   }
 
+  // How many stripes that machine shares with the machines of the slot's two fellow mirrors.
+  int acquaintance(Slot slot, std::size_t machine) const {
+    std::size_t shared = 0;
+    for (const Number other : others(slot.mirror))
+      shared += (held_[machine] & held_[machine_of({slot.stripe, other})]).count();
+    return static_cast<int>(shared);
+  }
+
+  // While the counts are uneven, it parts the machines that share many stripes. A dead machine's mirrors are
+  // then copied from many others, and the leads can be evened among all.
   bool make_best_move() {
     std::optional<std::pair<Slot, std::size_t>> best;
-    std::pair most(1, kLeastGain);
+    std::tuple most(1, 0, kLeastGain);
     for (const Slot slot : movable()) {
       const std::size_t from = machine_of(slot);
       for (std::size_t to = 0; to < machines_.size(); ++to) {
-        const std::pair gain(counts_[from] - counts_[to],
-                             gain_of_shift(weights_[slot.stripe], from, to) - price(slot, to));
+        const int gap = count(from) - count(to);
+        const std::tuple gain(gap, gap > 1 ? acquaintance(slot, from) - acquaintance(slot, to) : 0,
+                              gain_of_shift(weights_[slot.stripe], from, to) - price(slot, to));
         if (gain <= most || !may_go(slot, to)) continue;
         most = gain;
         best = {slot, to};
@@ -174,7 +187,7 @@ class MirrorPlanner {
   std::span<const StripeState> stripes_;
   std::span<const MachineUse> machines_;
   std::vector<double> weights_, loads_;
-  std::vector<int> counts_;
+  std::vector<std::bitset<word::kMaxStripes>> held_;  // Each machine's stripes.
   Plan plan_;
 };
 
