@@ -93,3 +93,33 @@ def test_valkey_gets_the_same_load(tmp_path, api):
     report = run_on_loopback(tmp_path, "--valkey", f"--rate 500 --seconds 1 --api {api}")
     assert report["appends_per_s"] > 0
     assert (report["grants_per_s"] == 0) == (api in ("xadd", "append"))
+
+
+def test_a_long_run_replaces_a_destroyed_server_with_a_new_one_and_is_plotted(tmp_path):
+    layout = ["--kit", tmp_path / "kit", "--servers", ",".join(f"127.0.0.{n}" for n in range(1, 5)),
+              "--first", "3", "--port", str(free_ports(1)), "--peers", "4", "--domains", "16", "--hosts", "1",
+              "--stripes", "2", "--new-columns", "256"]
+    timetable = ["--at", "0:join:3", "--at", "2:destroy:1", "--at", "2:drain:1"]
+    load = "--rate 500 --seconds 5 --double 1,2 --timeout-ms 60000".split()
+    servers = [[*layout, "--data", tmp_path / f"data-{index}"] for index in range(4)]
+    roles = [["--host", "0", *layout], *(["--server", str(index), *its] for index, its in enumerate(servers))]
+    logs = [tmp_path / f"{number}.log" for number in range(len(roles))]
+    subprocess.run([SCRIPT, "pack", *layout], check=True)
+    machines = []
+    try:
+        for role, log in zip(roles, logs):
+            with log.open("w") as output:
+                machines.append(subprocess.Popen([SCRIPT.with_name("long-run"), *role, *timetable, "--", *load],
+                                                 stdout=output, stderr=output))
+        for machine, log in zip(machines, logs):
+            assert machine.wait() == 0, log.read_text()
+    finally:
+        for machine in machines:
+            machine.kill()
+        for server in servers:
+            subprocess.run([SCRIPT, "stop", *server], check=True)
+    report = json.loads(logs[0].read_text().splitlines()[-1])
+    assert report["violations"] == 0 and report["appends_verified"] >= report["appends"] > 0
+    table = subprocess.check_output([SCRIPT.with_name("plot-run"), tmp_path / "run.png", *logs], text=True)
+    assert all(f"| {step} |" in table for step in ("join", "destroy", "drain"))
+    assert (tmp_path / "run.png").read_bytes().startswith(b"\x89PNG")
