@@ -439,3 +439,9 @@ The first sitting has the code of stage 2, with a steward that prints its progre
 2. Are leaders that move better than fixed ones?
 3. What do 24 stripes cost the hosts and the servers, before they share anything?
 4. Which functions have a host's time?
+
+The second sitting has one server for each machine, the new rule for leaders, shorter loans and quicker creation.
+
+5. Is 4 M/s held now, on 12 stripes and on 24?
+6. Which ingredient of the mixed load fails next?
+7. Do six servers become twelve under load, with no wait over 500 ms?

@@ -28,8 +28,11 @@ void run_mixer(Peer& peer, std::uint32_t mixer) {
       feeder.await_receipts(start + plan.length() + plan.grace() + 10 * timeout);
     } else {
       if (const std::uint32_t domain = domains.front(); request.kind == Kind::create) {
-        peer.columns[domain].emplace(persist(
-            peer.host, [&] { return peer.table.domain(plan.names()[domain], plan.column_bytes(domain)); }));
+        const std::uint64_t bytes = plan.column_bytes(domain);
+        const std::span name = std::span(plan.names()).subspan(domain, 1);
+        peer.columns[domain].emplace(persist(peer.host, [&] {
+                                       return Column::open_all(peer.table, name, bytes, {.bytes = bytes});
+                                     }).front());
       }
       const bool done = client.serve(request, domains, /*counted=*/true);
       client.retire();

@@ -109,8 +109,8 @@ def test_a_long_run_replaces_a_destroyed_server_with_a_new_one_and_is_plotted(tm
     try:
         for role, log in zip(roles, logs):
             with log.open("w") as output:
-                machines.append(subprocess.Popen([SCRIPT.with_name("long-run"), *role, *timetable, "--", *load],
-                                                 stdout=output, stderr=output))
+                command = [SCRIPT.with_name("long-run"), *role, *timetable, "--", *load]
+                machines.append(subprocess.Popen(command, stdout=output, stderr=output))
         for machine, log in zip(machines, logs):
             assert machine.wait() == 0, log.read_text()
     finally:
