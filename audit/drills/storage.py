@@ -18,7 +18,8 @@ from audit.workload import PATIENCE, run_command
 
 def start_cluster(drill: Drill, name: str, stack: ExitStack) -> Cluster:
     (drill.folder / name).mkdir()
-    return Cluster(drill.region(f"{name}/region", NEVER_DEAD_MS, "--mirrors", 3), 0, stack, proxied=False)
+    region = drill.region(f"{name}/region", NEVER_DEAD_MS, "--mirrors", 3, "--stripes", 1)
+    return Cluster(region, 0, stack, proxied=False)
 
 
 def sizes_are_respected(drill: Drill) -> None:

@@ -25,6 +25,7 @@
 #include "restore/region_notes.hpp"
 #include "server/mirror/blank_file.hpp"
 #include "server/mirror/servers.hpp"
+#include "table/assemble.hpp"
 #include "wire/url.hpp"
 
 namespace fablock::cli {
@@ -199,11 +200,13 @@ void start_mirrors(Processes& servers, const ClusterArguments& arguments, const 
     }
     options.note_keeper = detail::mirror_note_keeper(options.region);
     add_table_readers(options);
-    for (std::uint32_t stripe = 0; stripe < label.spec.stripes; ++stripe) {
+    const std::size_t processes = detail::word::parse_url(url).size();
+    for (std::uint32_t stripe = 0; stripe < processes; ++stripe) {
+      const auto only = processes == label.spec.stripes ? std::optional(stripe) : std::nullopt;
       const pid_t process =
           start_server(servers, stripe, [&](StewardProcess& stewards) {
-            stewards.start(url, label.spec.stripes, stripe, number);
-            return mirror::MirrorServers(options, {url, number, stripe, /*passing_ports=*/true},
+            stewards.start(url, label.spec.stripes, only, number);
+            return mirror::MirrorServers(options, {url, number, only, /*passing_ports=*/true},
                                          std::bind_front(&StewardProcess::set_lead, &stewards));
           }).first;
       fmt::print("server {} is process {}, at {} (mirror {})\n", stripe, process,
@@ -292,7 +295,10 @@ int run_cluster(const ClusterArguments& arguments) {
   std::optional<mirror::LocalPorts> ports;
   if (arguments.mirrors ? arguments.mirrors != 1U : label.mirrored) {
     label.mirrored = true;
-    start_mirrors(servers, arguments, label, ports.emplace(label.spec.stripes).url());
+    // With so many stripes, each mirror has one process for them all.
+    const std::uint32_t processes =
+        label.spec.stripes < detail::kUsualMirroredStripes ? label.spec.stripes : 1;
+    start_mirrors(servers, arguments, label, ports.emplace(processes).url());
   }
   const std::string url = ports ? ports->url() : start_lone_servers(servers, arguments, label.spec.stripes);
   Processes lone_stewards;  // No lone server knows where the others are.

@@ -13,6 +13,7 @@
 #include "restore/format.hpp"
 #include "restore/notes.hpp"
 #include "server/server.hpp"
+#include "table/assemble.hpp"
 
 namespace fablock::cli {
 namespace {
@@ -21,6 +22,7 @@ struct InitArguments {
   std::string region;
   FormatOptions options;
   std::uint32_t mirrors = 1;
+  std::optional<std::uint32_t> stripes;
   std::uint32_t dead_after_ms = static_cast<std::uint32_t>(options.dead_after.count());
 };
 
@@ -63,6 +65,7 @@ int init(InitArguments& arguments) {
   if (mirrored && (arguments.region.starts_with("tcp://") || arguments.options.backend == Backend::direct)) {
     detail::fail(Errc::invalid_argument, "--mirrors is for a file that word servers will serve");
   }
+  arguments.options.stripes = arguments.stripes.value_or(mirrored ? detail::kUsualMirroredStripes : 1);
   arguments.options.dead_after = std::chrono::milliseconds(arguments.dead_after_ms);
   const Result<> formatted = detail::attempt([&] {
     detail::format_region(arguments.region, arguments.options, {read_any_table, read_jobs_of_stopped_server},
@@ -109,9 +112,10 @@ Action declare_init(CLI::App& command) {
       .add_option("--dead-after-ms", arguments->dead_after_ms, "Revoke a peer that is silent for this long")
       ->transform(whole_number())
       ->capture_default_str();
-  command.add_option("--stripes", options.stripes, "The word servers that the region is spread over")
-      ->transform(whole_number())
-      ->capture_default_str();
+  command
+      .add_option("--stripes", arguments->stripes,
+                  "The parts that servers share out (default: 1, or 24 with mirrors)")
+      ->transform(whole_number());
   command.add_option("--mirrors", arguments->mirrors, "The servers that keep each stripe")
       ->check(CLI::IsMember({1, 3}))
       ->capture_default_str();

@@ -306,6 +306,17 @@ std::vector<std::string> draw(const MirrorReports& mirrors, std::size_t limit) {
   return lines;
 }
 
+MirrorReports first_and_troubled(const MirrorReports& mirrors) {
+  std::vector<bool> in_order = stripes_in_service(mirrors);
+  for (const MirrorReport& mirror : mirrors) {
+    if (mirror.stripe == 0 || !mirror.note.empty() || (!mirror.serving && mirror.role != "follower"))
+      in_order[mirror.stripe] = false;
+  }
+  MirrorReports kept = mirrors;
+  std::erase_if(kept, [&](const MirrorReport& mirror) { return in_order[mirror.stripe]; });
+  return kept;
+}
+
 Json to_json(const MirrorReports& mirrors) {
   Json json = Json::array();
   for (const MirrorReport& mirror : mirrors) {

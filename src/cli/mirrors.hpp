@@ -49,6 +49,8 @@ std::vector<bool> stripes_in_service(const MirrorReports& mirrors);
 
 // A table. If it would have more than `limit` rows, the mirrors that need attention come first.
 std::vector<std::string> draw(const MirrorReports& mirrors, std::size_t limit);
+// Without the stripes after the first whose mirrors are all in order.
+MirrorReports first_and_troubled(const MirrorReports& mirrors);
 Json to_json(const MirrorReports& mirrors);
 
 }  // namespace fablock::cli

@@ -76,7 +76,10 @@ std::vector<std::string> Sight::draw(bool all, const RowLimits& limits) const {
   }
   if (!mirrors.empty()) {
     lines.emplace_back();
-    std::ranges::move(cli::draw(mirrors, limits.peers), std::back_inserter(lines));
+    const MirrorReports shown = all || machines.empty() ? mirrors : first_and_troubled(mirrors);
+    std::ranges::move(cli::draw(shown, limits.peers), std::back_inserter(lines));
+    if (shown.size() < mirrors.size())
+      lines.emplace_back("the other stripes are in order, and `status --all` lists them");
   }
   add_versions(lines, *this);
   return lines;

@@ -106,13 +106,18 @@ Floors past_vanished_table(const std::string& region, const FormatOptions& optio
 }
 
 // The shape of a served pool cannot change, so a table that replaces another there must be of its kind.
-Layout layout_for(const std::string& region, const FormatOptions& options, bool for_servers) {
+// A caller that names no stripes is given the usual ones of mirrors, if the servers have those.
+Layout layout_for(const std::string& region, FormatOptions options, bool for_servers) {
   const auto plan = [&](LayoutKind kind) {
     return plan_layout(system_platform(), options, default_protocol(), kind);
   };
   if (is_url(region) && options.overwrite) {
-    const Layout wide = plan(LayoutKind::for_servers);
+    Layout wide = plan(LayoutKind::for_servers);
     const PoolSpec served = served_spec(region);
+    if (options.stripes == 1 && served.stripes == kUsualMirroredStripes && served.seats == wide.seats()) {
+      options.stripes = served.stripes;
+      wide = plan(LayoutKind::for_servers);
+    }
     if (served.seats == wide.seats() && served.table_bytes == wide.table_bytes()) return wide;
   }
   return plan(for_servers ? LayoutKind::for_servers : LayoutKind::exact);

@@ -52,6 +52,7 @@ class StripeServer::Parts {
     store.memory = options_.memory;
     store.cache_bytes = options_.cache_bytes;
     store.log_grows = options_.log_bytes == 0;
+    store.column_lines = options_.column_lines_in(file_->label().spec);
     member_.provide_for(store);
     store.marks =
         &marks_.emplace(*file_, options_.stripe, options_.mirror, [this] { return table_floors(); });

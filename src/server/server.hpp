@@ -21,6 +21,7 @@
 #include <vector>
 
 #include "fablock/error.hpp"
+#include "server/core/column_lines.hpp"
 #include "wire/secret.hpp"
 
 namespace fablock::detail::server {
@@ -76,6 +77,8 @@ struct ServerOptions {
   // zeros. A mirror that did not lead that restore has them nowhere else.
   using LineReader = std::function<std::array<std::uint64_t, 8>(std::uint64_t address)>;
   std::function<std::array<std::uint64_t, 2>(const LineReader&)> floors_in{};
+  // It may know better than server::ColumnLines does by itself.
+  std::function<server::ColumnLines(const PoolSpec&)> column_lines_in = server::ColumnLines::in_table_of;
 
   Secret secret() const { return known_secret ? known_secret : read_secret(secret_file); }
 };

@@ -131,6 +131,8 @@ class Scene(contextlib.ExitStack):
     def region(self, *options, name="region", peers=8, domains=64, size="256M", dead_after_ms=120_000):
         """Makes one, and gives its path. Nobody is revoked for silence unless a test asks for it."""
         path = str(self.folder / name)
+        if "--stripes" not in options:
+            options += ("--stripes", 1)
         self.fablock("init", path, "--peers", peers, "--domains", domains, "--size", size,
                      "--dead-after-ms", dead_after_ms, *options)
         return path

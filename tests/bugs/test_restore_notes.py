@@ -171,7 +171,7 @@ def test_upgraded_mirrors_forget_their_restore(scene, version):
 def test_note_left_by_init_vouches_for_mirrors(scene, made_for, backed_up):
     admin, mirrors = Operator(scene, "admin", "desk"), Mirrors(scene)
     fresh, backup = admin.copy.with_name("pool"), admin.copy.with_name("monday")
-    scene.fablock("init", fresh, "--mirrors", made_for, *SHAPE, **admin.home)
+    scene.fablock("init", fresh, "--mirrors", made_for, "--stripes", 1, *SHAPE, **admin.home)
     copy(fresh, mirrors.files[0])
     mirrors.start().settle()
     highest = scene.grant(mirrors.url, "job")[0]

@@ -88,7 +88,7 @@ def test_a_read_only_key_reads_and_changes_nothing_whatever_its_own_file_says(re
 
 
 def test_mirrors_change_their_key_with_no_failed_call_and_shut_the_old_one_out(regions, secret, tmp_path):
-    region = regions(options=("--mirrors", 3))
+    region = regions(options=("--mirrors", 3, "--stripes", 1))
     region.name = "tcp://" + "+".join(region.reserve_address() for _ in range(3))
     for mirror in range(3):
         region.start("serve", region.path + (f".{mirror}" if mirror else ""), "--mirror", mirror, "--cluster",

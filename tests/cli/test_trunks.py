@@ -29,7 +29,7 @@ def test_one_port_reaches_every_stripe_of_its_process(regions):
 
 @pytest.mark.parametrize("fault", [signal.SIGKILL, signal.SIGSTOP])
 def test_a_job_and_its_rows_outlast_their_leader(regions, fault):
-    region = regions(options=("--mirrors", 3))
+    region = regions(options=("--mirrors", 3, "--stripes", 1))
     region.name = "tcp://" + "+".join(region.reserve_address() for _ in range(3))
     servers = [region.start("serve", region.path + (f".{mirror}" if mirror else ""), "--mirror", mirror,
                             "--cluster", region, "--memory", "--threads", 1, stderr=subprocess.DEVNULL)

@@ -22,6 +22,7 @@ Cluster::Cluster(const std::vector<std::string>& init_flags)
   std::vector<std::string> init{"init", file(0), "--peers", "8", "--domains", "64", "--size", "64M"};
   if (std::ranges::count(init_flags, "--dead-after-ms") == 0)
     init.insert(init.end(), {"--dead-after-ms", "120000"});
+  if (std::ranges::count(init_flags, "--stripes") == 0) init.insert(init.end(), {"--stripes", "1"});
   init.insert(init.end(), init_flags.begin(), init_flags.end());
   const Finished formatted = run(init);
   EXPECT_EQ(formatted.status, 0) << formatted.output;

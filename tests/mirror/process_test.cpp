@@ -262,8 +262,11 @@ TEST(MirrorFlags, AreCheckedBeforeAnyFileIsTouched) {
 
 TEST(MirrorFlags, AMirrorOfAnotherRegionIsNamedAndNotMixedIn) {
   Cluster cluster;
-  ASSERT_EQ(
-      cluster.run({"init", cluster.file(2), "--mirrors", "3", "--size", "64M", "--domains", "64"}).status, 0);
+  ASSERT_EQ(cluster
+                .run({"init", cluster.file(2), "--mirrors", "3", "--stripes", "1", "--size", "64M",
+                      "--domains", "64"})
+                .status,
+            0);
   cluster.start(0);
   cluster.start(2);
   EXPECT_TRUE(eventually([&] { return cluster.log(0).find("of another region") != std::string::npos; }));

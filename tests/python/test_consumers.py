@@ -165,7 +165,7 @@ def test_it_goes_on_through_failovers(tmp_path, start):  # noqa: F811
     held = []
     url = "tcp://" + "+".join(f"127.0.0.1:{free_port(held)}" for _ in range(3))
     command("init", tmp_path / "0", "--mirrors", "3", "--size", "256M", "--peers", "8", "--domains", "64",
-            "--dead-after-ms", "600000")
+            "--stripes", "1", "--dead-after-ms", "600000")
     mirrors = [start(tmp_path / str(each), "--mirror", str(each), "--cluster", url) for each in range(3)]
     for mirror in mirrors:
         mirror.await_start()

@@ -148,7 +148,7 @@ def test_mirrors_have_all_that_the_rules_and_dashboard_use(tmp_path: pathlib.Pat
     held: list[socket.socket] = []
     url = "tcp://" + "+".join(f"127.0.0.1:{free_port(held)}" for _ in range(3))
     subprocess.run(["fablock", "init", tmp_path / "0", "--mirrors", "3", "--size", "256M", "--peers", "8",
-                    "--domains", "64", "--dead-after-ms", "600000"], check=True)
+                    "--domains", "64", "--stripes", "1", "--dead-after-ms", "600000"], check=True)
     mirrors = [start(tmp_path / str(number), "--mirror", str(number), "--cluster", url)
                for number in range(3)]
     for mirror in mirrors:

@@ -167,11 +167,11 @@ TEST(LongLog, IsMadeAheadOfTheLoadOnlyForAStripeThatHasManyColumns) {
                                          77,
                                          true},
                                .memory = true,
-                               .log_grows = true};
+                               .log_grows = true,
+                               .column_lines = {{kPageBytes, 40'000 * 384}, 384}};
     const Area area(options.label, 0);
     MemoryDisk disk;
-    for (std::uint64_t column = 0; column < columns; ++column)
-      disk.write(area.page_at(0) + column * kStride, filled(512, 1));
+    disk.write(area.page_at(0) + kPageBytes, filled(columns * 384, 1));
     Store::create(disk, options, kMinLogBytes);
     ManualLoop loop;
     Idle listener;

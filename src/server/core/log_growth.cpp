@@ -49,16 +49,9 @@ void LogGrowth::count_columns() {
       });
 }
 
-// The table has six lines for each column, and one for each seat.
 std::uint64_t LogGrowth::columns_in_file() const {
-  const PoolSpec& spec = options_.label.spec;
-  const std::uint64_t stride = (std::uint64_t{spec.seats} + 6) * kLineBytes;
-  const std::uint64_t end = area_.page_at(0) + spec.table_bytes;
-  std::uint64_t columns = 0;
-  for (std::uint64_t at = disk_.next_data(area_.page_at(0)); at < end && columns * kBlocksForAColumn < most_;
-       at = disk_.next_data(at + stride))
-    ++columns;
-  return columns;
+  const auto [range, bytes_of_a_column] = options_.column_lines;
+  return disk_.data_bytes(area_.page_at(0) + range.begin, area_.page_at(0) + range.end) / bytes_of_a_column;
 }
 
 void LogGrowth::want(std::uint64_t blocks) {

@@ -20,7 +20,7 @@ class LogGrowth {
 
   // At the store's start, and after each checkpoint.
   void look(const LogShape& shape);
-  // In the file, which takes a worker a few microseconds for each.
+  // Those that have reached the file. A worker does it.
   void count_columns();
   // The load has made a checkpoint of so many pages necessary.
   void note_checkpoint(std::size_t pages);

@@ -12,6 +12,7 @@
 #include <optional>
 
 #include "fabric/file/label.hpp"
+#include "server/core/column_lines.hpp"
 #include "server/core/fault.hpp"
 #include "server/core/room.hpp"
 #include "server/core/shares.hpp"
@@ -40,6 +41,7 @@ struct StoreOptions {
   // Hears how much memory its pages are likely to come to, if that is much.
   std::function<void(std::size_t)> expect_pages = [](std::size_t) {};
   bool log_grows = false;  // As in log_growth.hpp.
+  ColumnLines column_lines = ColumnLines::in_table_of(label.spec);
   // They must outlive the store. Without them, an old disk passes.
   StripeMarks* marks = nullptr;
   // Hears of each entry before it is applied. For checkers.
