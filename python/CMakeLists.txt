@@ -16,5 +16,6 @@ target_link_libraries(fablock_python PRIVATE fablock_internal)
 target_link_options(fablock_python PRIVATE LINKER:--exclude-libs,ALL)
 
 if(SKBUILD)
+  add_custom_target(fablock_wheel DEPENDS fablock_python $<$<BOOL:${FABLOCK_COMMAND}>:fablock_cli>)
   install(TARGETS fablock_python DESTINATION fablock COMPONENT wheel)
 endif()

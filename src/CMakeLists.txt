@@ -32,7 +32,7 @@ add_library(fablock_internal INTERFACE)
 target_include_directories(fablock_internal INTERFACE ${CMAKE_CURRENT_SOURCE_DIR} ${PROJECT_SOURCE_DIR})
 target_link_libraries(fablock_internal INTERFACE fablock Threads::Threads)
 
-if(FABLOCK_TOOLS)
+if(FABLOCK_TOOLS OR FABLOCK_COMMAND)
   add_subdirectory(server)
   add_subdirectory(inspect)
   add_subdirectory(daemon)

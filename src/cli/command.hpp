@@ -29,6 +29,8 @@ Action declare_restore(CLI::App& command);
 Action declare_append(CLI::App& command);
 Action declare_settle(CLI::App& command);
 Action declare_cat(CLI::App& command);
+Action declare_import(CLI::App& command);
+Action declare_export(CLI::App& command);
 Action declare_truncate(CLI::App& command);
 Action declare_ls(CLI::App& command);
 Action declare_describe(CLI::App& command);

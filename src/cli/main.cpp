@@ -21,6 +21,8 @@ constexpr std::array kSubcommands{
     Subcommand{"append", "Append standard input to a column", declare_append},
     Subcommand{"settle", "Find out whether an append that was cut short went in", declare_settle},
     Subcommand{"cat", "Print a column's rows", declare_cat},
+    Subcommand{"import", "Add the rows of a CSV or Parquet file to a dataset", declare_import},
+    Subcommand{"export", "Write a dataset to a CSV or Parquet file", declare_export},
     Subcommand{"truncate", "Drop a column's rows", declare_truncate},
     Subcommand{"ls", "List the domains and their sizes", declare_ls},
     Subcommand{"describe", "Show a domain's schema, limits, sources and holds", declare_describe},

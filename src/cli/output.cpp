@@ -18,16 +18,18 @@ bool wait_if_unready(int descriptor, short event) {
   return true;
 }
 
-void print(std::string_view bytes) {
+void write_to(int descriptor, std::string_view bytes, std::string_view what) {
   while (!bytes.empty()) {
-    const ssize_t written = write(STDOUT_FILENO, bytes.data(), bytes.size());
+    const ssize_t written = write(descriptor, bytes.data(), bytes.size());
     if (written >= 0) {
       bytes.remove_prefix(written);
-    } else if (!wait_if_unready(STDOUT_FILENO, POLLOUT)) {
-      detail::fail_errno("cannot write to standard output");
+    } else if (!wait_if_unready(descriptor, POLLOUT)) {
+      detail::fail_errno(detail::text("cannot write to ", what));
     }
   }
 }
+
+void print(std::string_view bytes) { write_to(STDOUT_FILENO, bytes, "standard output"); }
 
 void print_json(const Json& value) {
   print(value.dump(-1, ' ', false, Json::error_handler_t::replace) + '\n');

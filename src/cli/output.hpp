@@ -18,6 +18,8 @@ bool wait_if_unready(int descriptor, short event);
 
 // Writes at once. Fails if the bytes cannot be written, as on a full disk.
 void print(std::string_view bytes);
+// The same to any descriptor, which `what` names.
+void write_to(int descriptor, std::string_view bytes, std::string_view what);
 // On one line. Bytes that are not UTF-8 become U+FFFD.
 void print_json(const Json& value);
 // A line on standard error. If it cannot be written, the exit status still has to tell.

@@ -94,6 +94,11 @@ class Encoder {
 
 }  // namespace
 
+void add_value(Array& column, const Field& field, const Value& value) {
+  Encoder encoder(field, *column.type);
+  column.add(std::visit(encoder, value));
+}
+
 std::vector<std::byte> encode_row(const Shape& shape, std::span<const Value> row) {
   if (row.size() < shape.original() || row.size() > shape.size())
     fail(Errc::invalid_argument, "the row has ", row.size(), " values for ", shape.size(), " columns");

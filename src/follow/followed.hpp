@@ -4,6 +4,7 @@
 #include "column/unlocked.hpp"
 #include "fablock/follow.hpp"
 #include "follow/dataset_news.hpp"
+#include "platform/prefetch.hpp"
 
 namespace fablock::detail {
 
@@ -52,11 +53,7 @@ class Followed : public std::enable_shared_from_this<Followed> {
   const DomainEntry& entry() const { return entry_; }
   // A busy follower comes back to a domain long after the processor's cache has lost it. Asking for many
   // ahead of their use lets those misses overlap.
-  void prefetch() const {
-    for (std::size_t at = 0; at < sizeof *this; at += kLineBytes)
-      __builtin_prefetch(reinterpret_cast<const char*>(this) + at);
-    asm volatile("");  // Otherwise GCC deletes the call as having no effect.
-  }
+  void prefetch() const { detail::prefetch(*this); }
   Ring ring() const { return {*onlooker_.fabric, onlooker_.layout, entry(), onlooker_.pool.get()}; }
   // Where its unread frames start. In a dataset that is known only after an ordinary read.
   std::optional<Position> position() const { return dataset_ ? dataset_->position_of(next) : next; }

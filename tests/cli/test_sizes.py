@@ -23,6 +23,7 @@ SIZELESS = {
     "*": {"--help", "--secret-file", "--host", "--fence-command"},  # They only say how to connect.
     "run": {"--pid-namespace", "--allow-sudo"},  # They only say how the command is started.
     "key": {"--read-only"},  # It opens no region.
+    "import": {"--separator", "--skip", "--null", "--decimal-comma", "--date-order"},  # They are the file's.
     "init": {"--hosts", "--mirrors"},
     "serve": {"--mirror", "--cluster", "--join", "--moved", "--unmirrored"},  # It knows pages, and no domains.
     "cluster": {"--servers", "--mirrors"},  # They are for a new region.
@@ -111,6 +112,16 @@ def appending(large):
     receipt = large.report("append", "new", "--size", "64K", "--mark-clean", stdin=b"row")
     large.rows["new"], large.sizes["new"] = ["row"], 1 << 16
     assert large.report("settle", receipt["token"], "--wait", 60)["position"] == receipt["position"] == 0
+
+
+def copying(large):
+    file = large.folder / "copy.txt"
+    assert large.report("export", LAST_DATASET, file, "--format", "csv", "--from", 1, "--column", "n",
+                        "--null", "none", "--force", "--progress")["rows"] == DATASETS - 1
+    assert large.report("import", "copy", file, "--column", "n", "--type", "n=int32", "--size", "1M",
+                        "--again", "--progress")["added"] == DATASETS - 1
+    assert large.run("cat", "copy") == file.read_text()
+    large.run("rm", "copy")
 
 
 def dropping(large):
@@ -208,8 +219,8 @@ def formatting(large):
     assert large.report("append", LAST, on=copy, stdin=b"row")["epoch"] > 2**45
 
 
-STEPS = [listing, status, metrics, reading, helpers, consuming, appending, dropping, revoking, listing,
-         status, metrics, backing_up, salvaging, clustering, formatting]
+STEPS = [listing, status, metrics, reading, helpers, consuming, appending, copying, dropping, revoking,
+         listing, status, metrics, backing_up, salvaging, clustering, formatting]
 
 
 def options_in_help(*command):

@@ -1,4 +1,4 @@
-"""pip builds the module from a git URL, and installs a wheel of it, for the oldest Python and the newest.
+"""pip builds the module and the command from a git URL and as a wheel, for the oldest Python and the newest.
 
 Those and their build tools come from conda-forge. With no micromamba, it is the system's Python and PyPI's.
 """
@@ -23,8 +23,9 @@ def test_pip_installs_a_module_that_passes_its_tests(python, install, tmp_path):
         make = f"micromamba create -y -q -p ./env --override-channels -c conda-forge {python} {TOOLS}"
     run(f"""
         {make}
-        PATH="$PWD/env/bin:{CHECKOUT}/build/bin:$PATH"
+        PATH="$PWD/env/bin:$PATH"
         {install}
+        test "$(command -v fablock)" = "$PWD/env/bin/fablock"
         python -B -m pytest -q -p no:cacheprovider \
-            '{CHECKOUT}'/tests/python/test_{{locks,columns,submit,aio}}.py
+            '{CHECKOUT}'/tests/python/test_{{locks,columns,submit,aio,consumers}}.py
     """, tmp_path, {"PYTHONPATH": "", "TMPDIR": str(tmp_path), "CCACHE_BASEDIR": str(tmp_path)}, timeout=1800)
