@@ -672,6 +672,7 @@ class Consumer:
 
     @property
     def name(self) -> str: ...
+
     @property
     def domain(self) -> Domain:
         """Where the cursors are kept."""

@@ -212,8 +212,8 @@ Action declare_import(CLI::App& command) {
   };
   command
       .add_option_function<std::vector<std::string>>(
-          "--type", set_types, "A new dataset's type for that column. It may be repeated")
-      ->type_name("NAME=TYPE")
+          "--type", set_types, "A new column's type, such as zip=string. It may be repeated")
+      ->type_name("CHOICE")
       ->allow_extra_args(false);
   add_size_option(command, "--size", arguments->size, "A new dataset's size, if it should not grow to fit");
   declare_csv_options(command, reading);

@@ -23,7 +23,7 @@ SIZELESS = {
     "*": {"--help", "--secret-file", "--host", "--fence-command"},  # They only say how to connect.
     "run": {"--pid-namespace", "--allow-sudo"},  # They only say how the command is started.
     "key": {"--read-only"},  # It opens no region.
-    "import": {"--separator", "--skip", "--null", "--decimal-comma", "--date-order"},  # They are the file's.
+    "import": {"--separator", "--skip", "--null", "--decimal-comma", "--date-order"},  # For the file.
     "init": {"--hosts", "--mirrors"},
     "serve": {"--mirror", "--cluster", "--join", "--moved", "--unmirrored"},  # It knows pages, and no domains.
     "cluster": {"--servers", "--mirrors"},  # They are for a new region.

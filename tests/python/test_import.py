@@ -18,7 +18,8 @@ class Command:
         self.region, self.file = region, folder / "in.csv"
 
     def __call__(self, verb, *words, status=0, **options):
-        done = subprocess.run(["fablock", verb, self.region, *map(str, words)], capture_output=True, **options)
+        done = subprocess.run(["fablock", verb, self.region, *map(str, words)], capture_output=True,
+                              **options)
         assert done.returncode == status, done.stderr
         return (done.stderr if status else done.stdout).decode(errors="replace")
 
@@ -105,7 +106,8 @@ def test_a_file_as_people_save_it_reads_like_a_clean_one(command, local, exists)
     ]
     if exists:
         saved += [[CLEAN.replace(header, "ID ,Name,ZIP,Price,Day")], ["Who,,,What,\n" + CLEAN],
-                  [CLEAN.replace("1234.50", '"1,234.5"').replace("-2.25", " −225E-2 ").replace("\n1,", "\n1.0,")]]
+                  [CLEAN.replace("1234.50", '"1,234.5"').replace("-2.25", " −225E-2 ")],
+                  [CLEAN.replace("\n1,", "\n1.0,")]]
     for text, *options in saved:
         if exists:
             local.dataset("it", TYPES)
@@ -116,7 +118,8 @@ def test_a_file_as_people_save_it_reads_like_a_clean_one(command, local, exists)
 
 def test_a_new_column_is_text_unless_a_type_prints_it_as_it_is(command, local):
     kinds = {
-        "string": ["007 8", "+49 1", "1.10 1.1", "123456789012345678901 1", "1e3 1", "01/02/2024 1/2/2024", "1 x"],
+        "string": ["007 8", "+49 1", "1.10 1.1", "123456789012345678901 1", "1e3 1",
+                   "01/02/2024 1/2/2024", "1 x"],
         "int64": ["0 -12"], "float64": ["1.0 2.25", "3 1e-07"], "bool": ["TRUE false"],
         "timestamp[us]": ["2024-01-31T12:00:00 2024-01-31T12:00:00.5"],
         "timestamp[ns, tz=UTC]": ["2024-01-31T12:00:00Z 2024-01-31T12:00:00.000000001Z"],
@@ -124,8 +127,11 @@ def test_a_new_column_is_text_unless_a_type_prints_it_as_it_is(command, local):
     columns = {values: kind for kind, each in kinds.items() for values in each}
     command.load("\n".join(map(",".join, [columns, *zip(*map(str.split, columns))])))
     assert local.dataset("it").schema == columns
-    command.load("n,at\n1,2024-01-31 13:00+01:00\n", "--type", "n=string", "--type", "at=timestamp[s, tz=UTC]",
-                 name="typed")
+    command.load("n,at\n1,2024-01-31 13:00+01:00\n", "--type", "n=string",
+                 "--type", "at=timestamp[s, tz=UTC]", name="typed")
+    done = subprocess.run(["fablock", "import", command.region, "sums", "-"], input=b"n\n1\n2\nTotal\n",
+                          capture_output=True, check=True)
+    assert b"'n' stays text, because of 'Total' in line 4" in done.stderr
     assert command.rows("typed") == [("1", "2024-01-31T12:00:00Z")]
 
 
@@ -136,7 +142,8 @@ def test_a_new_column_is_text_unless_a_type_prints_it_as_it_is(command, local):
     ('1,"a\nb",01/02/2024', "line 6, column 3 (day)"), ("1,,2023-02-29", "line 5, column 3 (day)"),
     ("1,,2024-01-31T12:00", "finer than the type"), ("1,\udce9,", "line 5, column 2 (name): the text is not"),
     ("1,a", "line 5, column 3: the row ends"), ("1,a,,b", "line 5, column 4: this value has no name"),
-    ('1,"a,\n2,b,', "line 5, column 2: the quote is never closed"), ('1,"a"b,', "line 5, column 2: text follows"),
+    ('1,"a,\n2,b,', "line 5, column 2: the quote is never closed"),
+    ('1,"a"b,', "line 5, column 2: text follows"),
 ])
 def test_a_bad_row_is_named_and_no_row_is_added(command, local, row, words):
     local.dataset("it", {"id": "int8 not null", "name": "string", "day": "date32"})
@@ -152,7 +159,8 @@ def test_bad_headers_and_arguments_are_named(command, local):
     assert "not a dataset" in command.load("id\n1", name="rows", status=USAGE)
     assert "no column 'other'" in command.load("id\n1", "--type", "other=int8", name="new", status=USAGE)
     assert "no file" in command("import", "it", "absent.csv", status=66)
-    said = command("import", "it", "-", input=b"PAR1PAR1", env=os.environ | {"FABLOCK_PYTHON": "absent"}, status=69)
+    said = command("import", "it", "-", input=b"PAR1PAR1", status=69,
+                   env=os.environ | {"FABLOCK_PYTHON": "absent"})
     assert "pip install pyarrow" in said and set(local.list()) == {"it", "rows"}
     command.load(",id,more\n0,1,2", "--column", "id")
     assert command.rows() == [(1, None)]

@@ -10,6 +10,8 @@ namespace {
 using namespace detail;
 using Record = std::span<const CsvCell>;
 
+constexpr std::size_t kMostQuoted = 40;
+
 class CsvRows final : public FileRows {
  public:
   CsvRows(const InputFile& file, const Schema& known, const ReadOptions& options)
@@ -48,7 +50,7 @@ class CsvRows final : public FileRows {
   }
 
   std::vector<std::string> remarks() const override {
-    std::vector<std::string> all;
+    std::vector<std::string> all = about_types_;
     if (header_.line > 1 && !options_.lines_to_skip)
       all.push_back(
           text("took line ", header_.line, " for the columns' names, and passed over what is above it"));
@@ -112,14 +114,25 @@ class CsvRows final : public FileRows {
 
   Schema with_guessed_types(Schema fields) {
     std::vector<TypeGuess> guesses(cells_.size());
+    std::vector<std::string> first_texts(cells_.size());
     for_each_row(/*keeps_bare_rows=*/false, [&](Record cells) {
       for (std::size_t column = 0; column < cells_.size(); ++column) {
         const CsvCell& cell = cells[cells_[column]];
         if (!is_marked_null(cell)) guesses[column].see(cell.text, options_.spelling);
+        if (!guesses[column].may_be_typed() && first_texts[column].empty())
+          first_texts[column] =
+              text("'", printable(cell.text.substr(0, kMostQuoted)), "' in line ", cell.line);
       }
     });
-    for (auto guess = guesses.begin(); Field & field : fields) {
-      if (options_.wants(field.name)) field.type = guess++->type();
+    std::size_t column = 0;
+    for (Field& field : fields) {
+      if (!options_.wants(field.name)) continue;
+      field.type = guesses[column].type();
+      if (guesses[column].is_surprising() && !options_.types.contains(field.name)) {
+        about_types_.push_back(text("the column '", field.name, "' stays text, because of ",
+                                    first_texts[column], ": --type gives it another type"));
+      }
+      ++column;
     }
     return fields;
   }
@@ -130,6 +143,7 @@ class CsvRows final : public FileRows {
   std::vector<std::size_t> cells_;  // Which has each column.
   std::size_t fewest_cells_ = 0;
   std::uint64_t empty_rows_ = 0;
+  std::vector<std::string> about_types_;
 };
 
 }  // namespace

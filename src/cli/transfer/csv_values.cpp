@@ -153,7 +153,8 @@ void add_text(Array& column, const Field& field, std::string_view text, const Sp
 
 void TypeGuess::see(std::string_view text, const Spelling& spelling) {
   if (text.empty()) return;
-  has_values_ = true;
+  ++values_;
+  like_numbers_ += text.substr(0, 2).find_first_of(kDigits) != text.npos ? 1 : 0;
   boolean_ = boolean_ && (is_word(text, "true") || is_word(text, "false"));
   if (integer_ || floating_ || decimal_)
     spelling.decimal_comma ? see_number(plain_number(text, spelling)) : see_number(text);
@@ -195,13 +196,12 @@ void TypeGuess::see_time(std::string_view text, const Spelling& spelling) {
 }
 
 std::string TypeGuess::type() const {
-  if (!has_values_) return "string";
+  if (values_ == 0 || !may_be_typed()) return "string";
   if (boolean_) return "bool";
   if (integer_) return "int64";
   if (floating_) return "float64";
   if (decimal_) return text("decimal128(", kMostDecimalDigits, ", ", scale_.value(), ")");
   if (date_) return "date32";
-  if (!local_time_ && !utc_time_) return "string";
   return text("timestamp[", has_nanoseconds_ ? "ns" : "us", utc_time_ ? ", tz=UTC]" : "]");
 }
 

@@ -20,12 +20,17 @@ class TypeGuess {
  public:
   void see(std::string_view text, const Spelling& spelling);
   std::string type() const;
+  // Whether it is text though most values begin like a number or a date, which the user may not have meant.
+  bool is_surprising() const { return type() == "string" && 2 * like_numbers_ > values_; }
+  bool may_be_typed() const {
+    return boolean_ || integer_ || floating_ || decimal_ || date_ || local_time_ || utc_time_;
+  }
 
  private:
   void see_number(std::string_view text);
   void see_time(std::string_view text, const Spelling& spelling);
 
-  bool has_values_ = false;
+  std::uint64_t values_ = 0, like_numbers_ = 0;
   bool boolean_ = true, integer_ = true, floating_ = true, decimal_ = true;
   bool date_ = true, local_time_ = true, utc_time_ = true, has_nanoseconds_ = false;
   std::optional<std::size_t> scale_;

@@ -60,7 +60,7 @@ void scan_date(Scanner& in, std::string_view order, IsoTime& time) {
   in.sound = in.sound && date.ok();
   if (!in.sound) return;
   time.day = std::chrono::sys_days(date).time_since_epoch().count() + year / 400 * kDaysIn400Years;
-  time.is_iso = mark == '-' && first_digits == 4 && size - in.rest.size() == sizeof "2024-01-31" - 1;
+  time.is_iso = mark != '.' && first_digits == 4 && size - in.rest.size() == sizeof "2024-01-31" - 1;
 }
 
 void scan_clock(Scanner& in, IsoTime& time) {

@@ -19,7 +19,8 @@ struct IsoTime {
   std::int64_t day = 0;      // Since 1970.
   std::int64_t seconds = 0;  // Since that day began, in UTC if it has a zone.
   std::int64_t nanoseconds = 0;
-  bool is_iso = false, has_clock = false, has_zone = false;
+  bool is_iso = false;  // Its date is written like 2024-01-31 or 2024/01/31.
+  bool has_clock = false, has_zone = false;
 };
 
 }  // namespace fablock::cli

@@ -19,7 +19,7 @@ namespace {
 using namespace detail;
 
 constexpr const char* kProgram =
-#include "parquet.py.inc"
+#include "cli/parquet.py.inc"
     ;
 
 // The command of a wheel lies beside its environment's interpreter, which need not be on the PATH.

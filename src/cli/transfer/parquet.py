@@ -70,17 +70,16 @@ def describe(_: object) -> None:
         return str((field.metadata or {}).get(OWN_TYPE, b"").decode()) or name_of(field.type)
 
     fields = open_file().schema_arrow
-    print(json.dumps([{"name": each.name, "type": type_of(each), "nullable": each.nullable} for each in fields]))
+    print(json.dumps([dict(name=each.name, type=type_of(each), nullable=each.nullable) for each in fields]))
 
 
 def converted(values: Any, column: Any, first_row: int) -> Any:
     """A failure names the first row that it is for."""
     wanted = type_in_the_pipe(column["type"])
     try:
-        if values.null_count < len(values) and family_of(values.type) != family_of(wanted):
+        rounds = pa.types.is_floating(values.type) and pa.types.is_decimal(wanted)
+        if values.null_count < len(values) and (rounds or family_of(values.type) != family_of(wanted)):
             raise ValueError(f"the file has {values.type}, and the dataset {column['type']}")
-        if values.null_count < len(values) and pa.types.is_floating(values.type) and pa.types.is_decimal(wanted):
-            raise ValueError(f"the file has {values.type}, which {column['type']} would round")
         if values.null_count > 0 and not column["nullable"]:
             raise ValueError("there is no value, and the column cannot be null")
         result = pa.nulls(len(values), wanted) if values.null_count == len(values) else values.cast(wanted)
