@@ -1,4 +1,3 @@
-#include "catalogue/allowance.hpp"
 #include "catalogue/column_lines.hpp"
 #include "catalogue/desk_round.hpp"
 #include "catalogue/erase.hpp"
@@ -6,6 +5,7 @@
 #include "catalogue/offer_space.hpp"
 #include "catalogue/offices.hpp"
 #include "catalogue/plan.hpp"
+#include "catalogue/quota_left.hpp"
 #include "catalogue/side_by_side.hpp"
 #include "catalogue/unsettled.hpp"
 #include "catalogue/writer.hpp"
@@ -32,12 +32,12 @@ RowFraming framing_for(const Member& member, const DomainEntry& entry) {
 }
 
 // Gives `entry` an index and an extent, from the first stripe that has both.
-std::optional<Error> place(const Member& member, Plan& plan, Allowance& allowance, DomainEntry& entry,
+std::optional<Error> place(const Member& member, Plan& plan, QuotaLeft& quota_left, DomainEntry& entry,
                            std::span<const DomainIndex> avoided) {
   const Geometry& geometry = plan.change.layout().geometry();
   const std::uint64_t pages = pages_for(entry.extent.size);
   const std::string what = "create '" + entry.name + "'";
-  std::optional<Error> over_quota = allowance.refusal_of(what, entry.extent.size);
+  std::optional<Error> over_quota = quota_left.refusal_of(what, entry.extent.size);
   bool has_index = false;
   for (std::uint32_t tried = 1; tried <= geometry.stripes; ++tried) {
     const std::uint32_t stripe = (plan.root.creations + tried) % geometry.stripes;
@@ -47,17 +47,17 @@ std::optional<Error> place(const Member& member, Plan& plan, Allowance& allowanc
     ExtentAllocator allocator(plan.change, stripe, avoided);
     plan.change.prefetch(allocator.lines());
     entry.index = allocator.next_index();
-    if (entry.index == 0 || entry.index > allowance.last_index()) continue;
+    if (entry.index == 0 || entry.index > quota_left.last_index()) continue;
     if (over_quota) return over_quota;
     has_index = true;
     if (const ExtentAllocator::Node host = allocator.find_gap(pages)) {
       entry.extent.address = allocator.take(host, pages);
-      allowance.note_new_extent(entry.extent.size);
+      quota_left.note_new_extent(entry.extent.size);
       ++plan.root.creations;
       return {};
     }
   }
-  if (!has_index) return allowance.refusal_for_want_of_an_index(what);
+  if (!has_index) return quota_left.refusal_for_want_of_an_index(what);
   return Error(Errc::pool_full, text("cannot create '", entry.name, "': the pool has no free extent of ",
                                      entry.extent.size, " bytes"));
 }
@@ -175,7 +175,7 @@ class Creator {
     answers_.clear();
     limited_.clear();
     heard_ = 0;
-    allowance_.reset();
+    quota_left_.reset();
     gather(plan);
     std::unordered_map<std::string_view, DomainEntry> made;
     for (const Creation* creation : creations_) {
@@ -248,10 +248,10 @@ class Creator {
 
   std::optional<Error> add(Plan& plan, DomainEntry& entry) {
     if (heard_ == 0 && member_.pool.costs().network) look_ahead(plan);
-    if (!allowance_) allowance_.emplace(plan.change);
-    if (entry.extent.size == 0) entry.extent.size = allowance_->default_domain_bytes();
-    std::optional<Error> refusal = place(member_, plan, *allowance_, entry, busy_);
-    if (refusal && !busy_.empty()) refusal = place(member_, plan, *allowance_, entry, {});
+    if (!quota_left_) quota_left_.emplace(plan.change);
+    if (entry.extent.size == 0) entry.extent.size = quota_left_->default_domain_bytes();
+    std::optional<Error> refusal = place(member_, plan, *quota_left_, entry, busy_);
+    if (refusal && !busy_.empty()) refusal = place(member_, plan, *quota_left_, entry, {});
     if (refusal) return refusal;
     const Address line = state_line(layout_, entry.index);
     entry.generation = entry.index > highest_
@@ -399,8 +399,8 @@ class Creator {
   const DomainIndex highest_;
   const std::span<Creation* const> own_;
   const Time deadline_;
-  std::vector<Creation*> creations_;    // Its own, and then those from the desk.
-  std::optional<Allowance> allowance_;  // Of the plan that is being filled.
+  std::vector<Creation*> creations_;     // Its own, and then those from the desk.
+  std::optional<QuotaLeft> quota_left_;  // Of the plan that is being filled.
   std::vector<Creation> answers_;
   std::vector<DomainEntry> added_;
   std::map<DomainIndex, NewLimits> limited_;  // Those of them that get limits.

@@ -1,10 +1,10 @@
 #include "catalogue/growth.hpp"
 
-#include "catalogue/allowance.hpp"
 #include "catalogue/column_lines.hpp"
 #include "catalogue/erase.hpp"
 #include "catalogue/packs.hpp"
 #include "catalogue/plan.hpp"
+#include "catalogue/quota_left.hpp"
 #include "catalogue/unsettled.hpp"
 
 namespace fablock::detail {
@@ -69,7 +69,7 @@ void grow_domain(Member& member, const Hold& catalogue, const DomainEntry& entry
   Plan plan = make_plan(member, catalogue, {}, only_stripe(stripe), [&](Plan& attempt) {
     require_sound_entry(attempt.change, entry.index);
     over_quota =
-        Allowance(attempt.change).refusal_of("grow '" + entry.name + "'", growth.size, entry.extent.size);
+        QuotaLeft(attempt.change).refusal_of("grow '" + entry.name + "'", growth.size, entry.extent.size);
     address = ExtentAllocator(attempt.change, stripe).enlarge(entry, pages_for(growth.size), growth.may_stay);
   });
   if (over_quota) throw Error(*over_quota);

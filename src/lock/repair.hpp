@@ -61,7 +61,7 @@ class Repair {
   void choose_seats(Seat likely);
   std::vector<Seat> with_a_part(std::vector<Seat> seats) const;
   void drop_damaged_empty_seats();
-  bool read_every_slot() const { return reads_open_seats_ || seats_.size() == view_.member().layout.seats(); }
+  bool read_every_slot() const { return seats_.size() == all_seats_; }
   std::uint32_t stripe() const { return view_.member().layout.stripe_of(view_.index()); }
   bool pass_all(std::span<const Seat> seats, Pace* pace);
   bool pass(Seat seat, Pace* pace);
@@ -87,7 +87,8 @@ class Repair {
   std::shared_ptr<RepairLife> life_;  // Null if the repair could not begin.
   bool in_doubt_ = false;             // A write of that life may still land.
   std::vector<Seat> seats_;           // Those that it reads at once.
-  bool reads_open_seats_ = false;     // They are all that it knew to be open.
+  std::uint32_t all_seats_ =
+      view_.member().layout.seats();  // Or those known to be open, if it reads them all.
   std::vector<Seat> dead_seats_;      // Those that could only say "dirty" again.
   std::vector<std::function<bool()>> office_reads_;
   std::vector<std::pair<EndedLives, LateLine>> died_inside_;

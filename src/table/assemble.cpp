@@ -1,6 +1,6 @@
 #include "table/assemble.hpp"
 
-#include "catalogue/allowance.hpp"
+#include "catalogue/quota_left.hpp"
 #include "catalogue/rebuild.hpp"
 #include "fabric/access.hpp"
 #include "fabric/locate.hpp"

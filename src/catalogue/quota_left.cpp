@@ -1,4 +1,4 @@
-#include "catalogue/allowance.hpp"
+#include "catalogue/quota_left.hpp"
 
 #include "catalogue/extent_allocator.hpp"
 #include "catalogue/foreign_jumps.hpp"
@@ -6,7 +6,7 @@
 
 namespace fablock::detail {
 
-Allowance::Allowance(Change& change) : change_(change), quotas_(highest_quotas(change.layout())) {
+QuotaLeft::QuotaLeft(Change& change) : change_(change), quotas_(highest_quotas(change.layout())) {
   const Layout& layout = change.layout();
   if (!layout.for_servers()) return;
   std::vector<Address> lines{quotas_line(layout, 0)};
@@ -17,13 +17,13 @@ Allowance::Allowance(Change& change) : change_(change), quotas_(highest_quotas(c
   quotas_ = decode_quotas(layout, 0, change.line(quotas_line(layout, 0)));
 }
 
-std::uint64_t Allowance::default_domain_bytes() {
+std::uint64_t QuotaLeft::default_domain_bytes() {
   if (quotas_.default_size == 0)
     quotas_.default_size = detail::default_domain_bytes(change_.layout(), change_.line(kShareLine));
   return quotas_.default_size;
 }
 
-std::optional<Error> Allowance::refusal_of(std::string_view what, std::uint64_t bytes,
+std::optional<Error> QuotaLeft::refusal_of(std::string_view what, std::uint64_t bytes,
                                            std::uint64_t old_bytes) const {
   const Layout& layout = change_.layout();
   if (!layout.for_servers()) return {};
@@ -38,13 +38,13 @@ std::optional<Error> Allowance::refusal_of(std::string_view what, std::uint64_t 
                                      remedy_for_quota(layout, "--size")));
 }
 
-Error Allowance::refusal_for_want_of_an_index(std::string_view what) const {
+Error QuotaLeft::refusal_for_want_of_an_index(std::string_view what) const {
   const bool can_rise = quotas_.domains < change_.layout().geometry().domains;
   return {Errc::table_full, text("cannot ", what, ": the table has all its ", quotas_.domains, " domains",
                                  can_rise ? remedy_for_quota(change_.layout(), "--domains") : "")};
 }
 
-void Allowance::note_new_extent(std::uint64_t bytes) { pages_taken_ += pages_for(bytes); }
+void QuotaLeft::note_new_extent(std::uint64_t bytes) { pages_taken_ += pages_for(bytes); }
 
 bool may_be_dense(std::uint64_t bytes) { return RowFraming{.dense = true}.units_in(bytes) <= kGapGrid / 2; }
 

@@ -7,9 +7,9 @@
 namespace fablock::detail {
 
 // For the catalogue's owner, who reads it anew for each plan.
-class Allowance {
+class QuotaLeft {
  public:
-  explicit Allowance(Change& change);
+  explicit QuotaLeft(Change& change);
 
   // The highest index that a domain may get.
   DomainIndex last_index() const { return quotas_.domains; }
