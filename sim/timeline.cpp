@@ -43,18 +43,19 @@ std::string describe_domain_line(const Layout& layout, Address line) {
 }
 
 std::string describe_record(const detail::Record& record) {
-  return fmt::format("epoch {} {} seat {} request {}{}{} cursor {} cargo {:#x}", record.epoch,
+  return fmt::format("epoch {} {} seat {} request {}{}{}{} cursor {} cargo {:#x}", record.epoch,
                      record.owned ? "owned by" : "free after", record.seat, record.request,
-                     record.dirty ? " dirty" : "", record.biased ? " biased" : "", record.cursor,
-                     record.cargo.value);
+                     record.dirty ? " dirty" : "", record.biased ? " biased" : "",
+                     record.shared ? " shared" : "", record.cursor, record.cargo.value);
 }
 
 std::string describe_slot(const detail::Slot& slot) {
-  return fmt::format("life {} request {}{}{}{}{}{} epoch {}", slot.life, slot.request,
+  return fmt::format("life {} request {}{}{}{}{}{}{}{} epoch {}", slot.life, slot.request,
                      slot.waiting() ? " waiting" : "",
                      slot.entry == detail::Entry::claiming ? " claiming" : "",
                      slot.entry == detail::Entry::dashing ? " dashing" : "",
-                     slot.inherited ? " inherited" : "", slot.repairing ? " repairing" : "", slot.epoch);
+                     slot.inherited ? " inherited" : "", slot.repairing ? " repairing" : "",
+                     slot.reading ? " reading" : "", slot.is_harmless() ? " harmless" : "", slot.epoch);
 }
 
 std::string describe_cell(std::string_view name, const detail::Bits& payload) {

@@ -109,6 +109,11 @@ typedef struct fablock_guard fablock_guard;
 int fablock_lock(const fablock_domain* domain, fablock_guard** guard);
 int fablock_trylock(const fablock_domain* domain, fablock_guard** guard);                     // EBUSY
 int fablock_timedlock(const fablock_domain* domain, int64_t timeout, fablock_guard** guard);  // ETIMEDOUT
+// The same three for reading, beside other readers and no owner. Such a guard's calls that would change the
+// domain give EINVAL, as do this thread's waits to own it. It cannot clear or set the dirty notice.
+int fablock_lock_shared(const fablock_domain* domain, fablock_guard** guard);
+int fablock_trylock_shared(const fablock_domain* domain, fablock_guard** guard);
+int fablock_timedlock_shared(const fablock_domain* domain, int64_t timeout, fablock_guard** guard);
 // Locks all or none, without deadlock. Fills `count` guards, and gives EOWNERDEAD if any of them is dirty.
 int fablock_lock_all(fablock_domain* const* domains, size_t count, int64_t timeout, fablock_guard** guards);
 
@@ -125,6 +130,7 @@ int fablock_pin(fablock_guard* guard);
 
 uint64_t fablock_epoch(const fablock_guard* guard);
 bool fablock_dirty(const fablock_guard* guard);
+bool fablock_shared(const fablock_guard* guard);
 // Asks the fabric whether this life still has access.
 int fablock_check(fablock_guard* guard);
 // These copy from and to the domain's extent, and do their own flushing and invalidating.

@@ -1,4 +1,5 @@
-// A Domain as a standard timed mutex, for std::unique_lock, std::scoped_lock and std::lock.
+// A Domain as a standard shared timed mutex, for std::unique_lock, std::shared_lock, std::scoped_lock and
+// std::lock.
 //
 // Those wrappers have no way to report a dirty domain, so a Mutex is made with a function that hears of it.
 // The Mutex itself never marks a domain clean.
@@ -42,8 +43,7 @@ class Mutex {
 
   template <class Clock, class Duration>
   [[nodiscard]] bool try_lock_until(std::chrono::time_point<Clock, Duration> time) {
-    using Seconds = std::chrono::duration<double>;  // time_point::max() must not overflow.
-    return lock_by(Seconds(time.time_since_epoch()) - Seconds(Clock::now().time_since_epoch()));
+    return lock_by(time_left(time));
   }
 
   // It ends the guard as its destructor does, and so leaves the domain dirty while any exception is in
@@ -53,7 +53,35 @@ class Mutex {
   // For the thread that holds the lock: reads, writes, appends and the epoch go through it.
   Guard& guard() noexcept { return guard_; }
 
+  // On a dirty domain these first take the lock alone, to run the function that recovers it.
+  void lock_shared();
+  [[nodiscard]] bool try_lock_shared();
+
+  template <class Rep, class Period>
+  [[nodiscard]] bool try_lock_shared_for(std::chrono::duration<Rep, Period> timeout) {
+    return share_by(timeout);
+  }
+
+  template <class Clock, class Duration>
+  [[nodiscard]] bool try_lock_shared_until(std::chrono::time_point<Clock, Duration> time) {
+    return share_by(time_left(time));
+  }
+
+  void unlock_shared() noexcept;
+
+  // The calling thread's shared guard, for its reads. Throws Errc::not_held if it has none.
+  Guard& shared_guard();
+
  private:
+  class Readers;
+
+  template <class Clock, class Duration>
+  static std::chrono::duration<double> time_left(std::chrono::time_point<Clock, Duration> time) {
+    using Seconds = std::chrono::duration<double>;  // time_point::max() must not overflow.
+    return Seconds(time.time_since_epoch()) - Seconds(Clock::now().time_since_epoch());
+  }
+
+  bool share_by(Deadline deadline);
   bool lock_by(Deadline deadline);
   bool adopt(Result<Guard> locked, Deadline::Clock::time_point deadline);
 
@@ -63,6 +91,7 @@ class Mutex {
   // gate holds the second back, or the first would write through the second's guard.
   std::unique_ptr<detail::Gate> gate_;
   Guard guard_;
+  std::unique_ptr<Readers> readers_;
 };
 
 }  // namespace fablock

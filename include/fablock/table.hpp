@@ -95,6 +95,9 @@ struct Read {
 //   | the destructor, during any exception, exit() or its thread's cancellation | dirty                    |
 //   | the destructor, after dirty_unless_unlocked()                             | dirty                    |
 //   | a crash or revocation                                                     | dirty                    |
+//
+// A guard from Domain::lock_shared() only reads. Its calls that would change the domain fail with
+// Errc::invalid_argument, and however it ends, the next owner is told what it would have been without it.
 class Guard {
  public:
   Guard() = default;
@@ -102,14 +105,17 @@ class Guard {
   Guard& operator=(Guard&& other) noexcept;
   ~Guard();
 
-  // Higher than that of every earlier owner of the domain. It stays readable after unlock().
+  // Higher than that of every earlier owner of the domain. It stays readable after unlock(). A shared guard's
+  // is below every later owner's and not below any earlier one's, and other readers may have the same.
   std::uint64_t epoch() const noexcept { return epoch_; }
   // An earlier owner may have stopped halfway. It can be a false alarm. Only mark_clean() clears it.
   bool dirty() const noexcept { return dirty_; }
   // False once unlocked or moved from. See check() for revocation.
   bool held() const noexcept { return holding_ != nullptr; }
+  // Whether it came from Domain::lock_shared().
+  bool shared() const noexcept { return shared_; }
 
-  // Both take effect at unlock().
+  // Both take effect at unlock(). On a shared guard they do nothing.
   void mark_clean() noexcept;
   void mark_dirty() noexcept;
   // From now on the destructor leaves the domain dirty, and only unlock() or a commit that unlocks does not.
@@ -160,6 +166,7 @@ class Guard {
   std::uint64_t epoch_ = 0;
   bool dirty_ = false;
   bool needs_unlock_ = false;
+  bool shared_ = false;
   const void* exit_at_lock_ = nullptr;  // The exit of a thread or process in which it was locked, if any.
 };
 
@@ -201,6 +208,13 @@ class Domain {
   // Takes the domain if it is free or its holder is revoked. Otherwise fails with Errc::busy, as it also
   // does while this peer is rejoining or a word server is silent.
   Result<Guard> try_lock() const;
+
+  // The same three for reading, beside any number of other readers and no owner. A reader that comes after a
+  // waiting writer waits for it. There are no upgrades: until the guard is unlocked, the calling thread's
+  // waits to own the domain fail with Errc::invalid_argument. See docs/shared-holds.md.
+  Result<Guard> lock_shared(Deadline deadline = Deadline::never()) const;
+  Result<Guard> lock_shared(std::stop_token stop, Deadline deadline = Deadline::never()) const;
+  Result<Guard> try_lock_shared() const;
 
   // Takes the lock, and makes the domain at least `size` bytes, wholly or not at all. Its bytes, rows,
   // positions, tokens and handles stay good. Unless the space after it is free, its contents are copied, and

@@ -53,6 +53,10 @@ class Guard:
     def held(self) -> bool:
         """False once unlocked. See check() for revocation."""
 
+    @property
+    def shared(self) -> bool:
+        """Whether it only reads. If so, its calls that would change the domain raise InvalidArgument."""
+
     def mark_clean(self) -> None:
         """Says that the domain has been repaired. It takes effect at the unlock."""
 
@@ -107,12 +111,14 @@ class Domain:
     def name(self) -> str: ...
     @property
     def size(self) -> int: ...
-    def lock(self, timeout: float | None = ...) -> Guard: ...
+    
+    def lock(self, timeout: float | None = ..., *, shared: bool = ...) -> Guard:
+        """Waits for the domain. With `shared` the guard only reads, beside other readers and no owner."""
 
     def grow(self, size: int, timeout: float | None = ...) -> None:
         """Takes the lock, and makes the domain at least `size` bytes. It keeps all that it holds."""
 
-    def try_lock(self) -> Guard: ...
+    def try_lock(self, *, shared: bool = ...) -> Guard: ...
 
     @property
     def write_limit(self) -> int:
@@ -623,6 +629,7 @@ class Errand:
 
 
 def locking(caller: Caller, domains: list[Domain], /) -> Errand: ...
+def sharing(caller: Caller, domain: Domain, /) -> Errand: ...
 def unlocking(caller: Caller, guards: tuple[Guard, ...], dirty: bool, /) -> Errand | None: ...
 def ask_awaiter(context: Context, check: Callable[[], object], with_every_block: bool, /) -> None: ...
 def raise_pending() -> None: ...

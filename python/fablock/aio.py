@@ -212,18 +212,20 @@ async def _unlock(caller: Caller, guards: tuple[Guard, ...], dirty: bool) -> Non
         traceback.clear_frames(error.__traceback__)  # An errand that was never started has the guards.
         for guard in guards:
             with suppress(Error, RuntimeError):
-                guard.mark_dirty()
+                if not guard.shared:
+                    guard.mark_dirty()
                 guard.unlock()
         raise
 
 
 @asynccontextmanager
 async def _holding(
-    caller: Caller, block: Block, domains: list[Domain], stack: ExitStackInUse | None
+    caller: Caller, block: Block, domains: list[Domain], shared: bool, stack: ExitStackInUse | None
 ) -> AsyncIterator[tuple[Guard, ...]]:
     check = _require_not_held(domains)
     with inside(block, stack), listening(Bell, Bell):  # The unlock must not need a new descriptor.
-        guards = await _result_of(_native.locking(caller, domains), block, check)
+        errand = _native.sharing(caller, domains[0]) if shared else _native.locking(caller, domains)
+        guards = await _result_of(errand, block, check)
         try:
             yield guards
         except BaseException:
@@ -238,13 +240,15 @@ class _Locking(AbstractAsyncContextManager[T]):
 
     _held: AbstractAsyncContextManager[tuple[Guard, ...]] | None = None
 
-    def __init__(self, domains: list[Domain], choose: Callable[[tuple[Guard, ...]], T]) -> None:
-        self._domains, self._choose = domains, choose
+    def __init__(
+        self, domains: list[Domain], choose: Callable[[tuple[Guard, ...]], T], shared: bool = False
+    ) -> None:
+        self._domains, self._choose, self._shared = domains, choose, shared
         block = Block()
         with suppress(RuntimeError):  # With no loop the caller is the thread.
             asyncio.get_running_loop()
             block.enter()  # Already, since another task may enter it for this one.
-        self._hold = functools.partial(_holding, Caller(), block, domains)
+        self._hold = functools.partial(_holding, Caller(), block, domains, shared)
 
     async def __aenter__(self) -> T:
         if self._held is not None:
@@ -259,7 +263,7 @@ class _Locking(AbstractAsyncContextManager[T]):
     def __call__(self, function: Callable[..., Awaitable[R]]) -> Callable[..., Coroutine[Any, Any, R]]:
         @functools.wraps(function)
         async def locked(*arguments: Any, **options: Any) -> R:
-            async with _Locking(self._domains, self._choose):
+            async with _Locking(self._domains, self._choose, self._shared):
                 return await function(*arguments, **options)
 
         return locked
@@ -270,9 +274,9 @@ def lock_all(domains: Iterable[Domain]) -> _Locking[tuple[Guard, ...]]:
     return _Locking(list(domains), tuple)
 
 
-def lock(domain: Domain) -> _Locking[Guard]:
-    """The same for one."""
-    return _Locking([domain], lambda guards: guards[0])
+def lock(domain: Domain, *, shared: bool = False) -> _Locking[Guard]:
+    """The same for one. A shared guard only reads, and a task may have only one for each domain."""
+    return _Locking([domain], lambda guards: guards[0], shared)
 
 
 async def _flush(caller: Caller, table: Table, since: FlushMark | None) -> None:

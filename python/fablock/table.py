@@ -71,19 +71,19 @@ class Table:
             region, host, secret_file, join_timeout, fence_command, rejoin, lease, independent)
         self._known: dict[str, Domain] = {}
 
-    def lock(self, name: str, timeout: float | None = None) -> Guard:
-        """Waits for the domain and gives its guard, or raises Timeout."""
+    def lock(self, name: str, timeout: float | None = None, *, shared: bool = False) -> Guard:
+        """Waits for the domain and gives its guard, or raises Timeout. A shared guard only reads."""
         start = time.monotonic()
         if domain := self._known.get(name):
             try:
-                return domain.lock(timeout)
+                return domain.lock(timeout, shared=shared)
             except Deleted:
                 self._known.pop(name, None)
-        return self._by_name([name], start, timeout, lambda domains, left: domains[0].lock(left))
+        return self._by_name([name], start, timeout, lambda found, left: found[0].lock(left, shared=shared))
 
-    def try_lock(self, name: str) -> Guard:
+    def try_lock(self, name: str, *, shared: bool = False) -> Guard:
         """Takes the domain if it is free, or raises Busy. A name's first use may wait, as domain() does."""
-        return self._by_name([name], time.monotonic(), None, lambda domains, _: domains[0].try_lock())
+        return self._by_name([name], time.monotonic(), None, lambda found, _: found[0].try_lock(shared=shared))
 
     def lock_all(self, names: Iterable[str], timeout: float | None = None) -> Guards:
         """Locks all the domains or none, without deadlock. The guards come in the order of the names."""

@@ -127,6 +127,14 @@ Owned locking(const SharedCaller& caller, const std::vector<Domain>& domains) {
   return Owned(new Errand(caller, [domains](Deadline deadline) { return lock_all(domains, deadline); }));
 }
 
+Owned sharing(const SharedCaller& caller, const Domain& domain) {
+  return Owned(new Errand(caller, [domain](Deadline deadline) {
+    std::vector<Guard> guards;
+    guards.push_back(domain.lock_shared(deadline).value());
+    return guards;
+  }));
+}
+
 void require_not_held(const std::vector<Domain>& domains) {
   const Acting acting;
   for (const Domain& domain : domains) {
@@ -274,6 +282,7 @@ void bind_errand(py::module_& module) {
       .def("value", [](const Errand& errand) { return errand.ended() ? errand.value() : py::none(); })
       .def("discard", &Errand::discard);
   module.def("locking", locking);
+  module.def("sharing", sharing);
   module.def("has_pins", [] { return detail::has_pins(detail::system_platform()); });
   module.def("require_not_held", require_not_held);
   module.def("check_flush", check_flush);

@@ -16,7 +16,8 @@ Guard& held(SharedGuard& shared) {
 
 template <auto kMark>
 void mark(SharedGuard& shared) {
-  (held(shared).*kMark)();
+  detail::Access::holding(held(shared))->require_ownership();
+  (shared.get().*kMark)();
 }
 
 py::bytes read(SharedGuard& shared, std::uint64_t offset, std::size_t size) {
@@ -60,7 +61,7 @@ void leave(SharedGuard& shared, py::handle exception, py::handle /*value*/, py::
     if (exception.is_none()) watched.value();
     return;
   }
-  if (!exception.is_none()) mark<&Guard::mark_dirty>(shared);
+  if (!exception.is_none()) shared.get().mark_dirty();
   const Result<> unlocked = shared.unlock();
   // A failed unlock must not hide the block's own exception, and a forked child has nothing to unlock.
   if (exception.is_none() && !unlocked.is(Errc::forked)) unlocked.value();
@@ -96,6 +97,7 @@ py::class_<SharedGuard> bind_guard(py::module_& module) {
       .def_property_readonly("epoch", [](SharedGuard& shared) { return shared.get().epoch(); })
       .def_property_readonly("dirty", [](SharedGuard& shared) { return shared.get().dirty(); })
       .def_property_readonly("held", [](SharedGuard& shared) { return shared.get().held(); })
+      .def_property_readonly("shared", [](SharedGuard& shared) { return shared.get().shared(); })
       .def("mark_clean", mark<&Guard::mark_clean>)
       .def("mark_dirty", mark<&Guard::mark_dirty>)
       .def("read", read, "offset"_a, "size"_a)

@@ -140,7 +140,8 @@ py::object peek_in_steps(const Domain& domain, const py::function& steps, Timeou
   py::object answer;
   const Steps run = [&](Moment& moment) { answer = SharedMoment::run(steps, moment, domain.size()); };
   const auto lock = [&] {
-    return wait_in_line({}, [&](Deadline) { return detail::Access::lock_for_call(domain, until); });
+    return wait_in_line(
+        {}, [&](Deadline) { return detail::Access::lock_for_call(domain, until, detail::Purpose::peruse); });
   };
   return detail::peek_seated(domain, run, until, lock).value(), answer;
 }

@@ -161,21 +161,25 @@ py::object guard_object(Guard guard, bool waited = true) {
   return std::move(object).fill(SharedGuard::from_bare_lock(std::move(guard), waited));
 }
 
-py::object lock(const Domain& domain, Timeout timeout) {
+py::object lock(const Domain& domain, Timeout timeout, bool shared) {
   deadline_for(timeout);  // Refuses a bad one.
-  if (is_quick(domain)) {
+  // A reader's try may wait for other readers, so it does not keep the interpreter.
+  if (!shared && is_quick(domain)) {
     Result<Guard> guard = [&] {
       const Acting acting;
       return domain.try_lock();
     }();
     if (!may_be_repeated(guard)) return guard_object(*std::move(guard), /*waited=*/false);
   }
-  return guard_object(
-      wait_in_line(timeout, [&](Deadline deadline) { return domain.lock(deadline); }).value());
+  return guard_object(wait_in_line(timeout, [&](Deadline deadline) {
+                        return shared ? domain.lock_shared(deadline) : domain.lock(deadline);
+                      }).value());
 }
 
-py::object try_lock(const Domain& domain) {
-  return guard_object(wait_in_line({}, [&](Deadline) { return domain.try_lock(); }).value());
+py::object try_lock(const Domain& domain, bool shared) {
+  return guard_object(wait_in_line({}, [&](Deadline) {
+                        return shared ? domain.try_lock_shared() : domain.try_lock();
+                      }).value());
 }
 
 std::vector<py::object> lock_all(const std::vector<Domain>& domains, Timeout timeout) {
@@ -199,9 +203,9 @@ void bind_table(py::module_& module) {
   HandleClass<Domain>(module, "Domain")
       .def_property_readonly("name", &Domain::name)
       .def_property_readonly("size", &Domain::size)
-      .def("lock", lock, "timeout"_a = py::none())
+      .def("lock", lock, "timeout"_a = py::none(), py::kw_only(), "shared"_a = false)
       .def("grow", grow, "size"_a, "timeout"_a = py::none())
-      .def("try_lock", try_lock);
+      .def("try_lock", try_lock, py::kw_only(), "shared"_a = false);
   module.def("lock_all", lock_all);
   module.def("flush_every_table", flush_every_table);
   module.def("raise_pending", [] {

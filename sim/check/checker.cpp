@@ -5,24 +5,13 @@
 
 #include "lock/footprint.hpp"
 #include "lock/office/slot.hpp"
+#include "sim/check/party.hpp"
 #include "sim/check/reporting_lock.hpp"
-
-template <>
-struct fmt::formatter<fablock::sim::Checker::Party> : fmt::formatter<std::string_view> {
-  static auto format(const fablock::sim::Checker::Party& party, fmt::format_context& context) {
-    return fmt::format_to(context.out(), "p{} (seat {} life {})", party.process->number(), party.seat,
-                          party.life);
-  }
-};
 
 namespace fablock::sim {
 namespace {
 
 using detail::Grant;
-
-bool same_life(const Checker::Party& one, const Checker::Party& other) {
-  return one.seat == other.seat && one.life == other.life;
-}
 
 }  // namespace
 
@@ -90,10 +79,10 @@ const Process* Checker::process_of(Seat seat, Life life) const {
 }
 
 bool Checker::anyone_inside() const {
-  return std::ranges::any_of(ledgers_, [&](const auto& entry) {
-    const Ledger& ledger = entry.second;
-    return (ledger.inside || ledger.leaving) && ledger.owner && !revoked(*ledger.owner);
-  });
+  return anyone_reading() || std::ranges::any_of(ledgers_, [&](const auto& entry) {
+           const Ledger& ledger = entry.second;
+           return (ledger.inside || ledger.leaving) && ledger.owner && !revoked(*ledger.owner);
+         });
 }
 
 void Checker::created(DomainIndex index, const detail::Record& record) {
@@ -128,7 +117,8 @@ void Checker::withdrew(DomainIndex index) {
   }
 }
 
-void Checker::returned(const Party& party, DomainIndex index, const std::optional<Grant>& grant) {
+void Checker::returned(const Party& party, DomainIndex index, const std::optional<Grant>& grant,
+                       bool writes) {
   Ledger& ledger = ledgers_[index];
   const auto found = std::ranges::find(ledger.waiters, &world_.scheduler().current(), &Waiter::thread);
   const Waiter caller = *found;
@@ -142,7 +132,7 @@ void Checker::returned(const Party& party, DomainIndex index, const std::optiona
   if (!grant) return;
   ++grants_;
   dirty_grants_ += grant->dirty ? 1 : 0;
-  if (grant->epoch <= ledger.epoch) return check_overtaken_grant(party, index, *grant);
+  if (grant->epoch <= ledger.epoch) return check_overtaken_grant(party, index, *grant, writes);
 
   check_grant(&party, index, *grant);
   check_footprint(party, index);
@@ -152,7 +142,9 @@ void Checker::returned(const Party& party, DomainIndex index, const std::optiona
   ledger.epoch = ledger.released_epoch = grant->epoch;
   ledger.owner = party;
   ledger.inside = true;
-  ledger.leaving = false;
+  ledger.leaving = ledger.writes = ledger.office_takes_turn = false;
+  ledger.readers_moved_at = world_.now();
+  if (writes) begin_writing(&party, index, grant->epoch);
   ledger.cargoes.assign(1, grant->cargo);
   ledger.history.push_back({grant->epoch, grant->dirty});
   // A life that was paused hears of its grant late, and the domain may have been reclaimed by then.
@@ -207,7 +199,7 @@ void Checker::check_grant(const Party* party, DomainIndex index, const Grant& gr
         std::ranges::any_of(occupants_, [&](const auto& one) { return shut_out(one.second, index); });
   const Succession succession{.last_epoch = ledger.epoch,
                               .last_still_held = ledger.delegated || (ledger.inside && survived),
-                              .last_unfinished = ledger.inside || ledger.left_dirty,
+                              .last_unfinished = (ledger.inside && ledger.writes) || ledger.left_dirty,
                               .epoch = grant.epoch,
                               .told_dirty = grant.dirty};
   succession.judge([&](bool kept, Promise promise, std::string_view complaint) {
@@ -228,14 +220,14 @@ void Checker::check_grant(const Party* party, DomainIndex index, const Grant& gr
 }
 
 // A peer may stall between its last access and its return, and be revoked and succeeded meanwhile.
-void Checker::check_overtaken_grant(const Party& party, DomainIndex index, const Grant& grant) {
+void Checker::check_overtaken_grant(const Party& party, DomainIndex index, const Grant& grant, bool writes) {
   Ledger& ledger = ledgers_[index];
   const auto next = std::ranges::lower_bound(ledger.history, grant.epoch, {}, &Section::epoch);
   if (!shut_out(party, index) || next == ledger.history.end() || next->epoch == grant.epoch) {
     return fail(fmt::format("promise 2: {} was granted domain {} at epoch {}, after epoch {}", party, index,
                             grant.epoch, ledger.epoch));
   }
-  if (!next->dirty) {
+  if (writes && !next->dirty) {
     fail(fmt::format("promise 3: epoch {} of domain {} was not told that {} was revoked holding epoch {}",
                      next->epoch, index, party, grant.epoch));
   }
@@ -275,6 +267,7 @@ void Checker::releasing(const Party& party, DomainIndex index, const Grant& outc
   ledger.inside = false;
   ledger.leaving = true;
   ledger.left_dirty = outcome.dirty;
+  if (ledger.writes) ledger.left_unfinished = outcome.dirty;
 }
 
 void Checker::released(const Party& party, DomainIndex index) {
@@ -372,9 +365,10 @@ void Checker::note_offices_record(DomainIndex index) {
            "promise 3: with no row that asked, the office changed the notice of");
   } else {
     check_grant(nullptr, index, {now->epoch, now->dirty, now->cargo});
+    begin_writing(nullptr, index, now->epoch);
   }
   if (now->epoch > ledger.epoch) {
-    count_bypasses(index, nullptr);
+    if (!std::exchange(ledger.office_takes_turn, false)) count_bypasses(index, nullptr);
     ledger.history.push_back({now->epoch, now->dirty});
   }
   ledger.epoch = ledger.released_epoch = now->epoch;
@@ -382,7 +376,7 @@ void Checker::note_offices_record(DomainIndex index) {
   ledger.inside = ledger.leaving = false;
   ledger.delegated = true;
   ledger.lender.reset();
-  ledger.left_dirty = now->dirty;
+  ledger.left_dirty = ledger.left_unfinished = now->dirty;
   ledger.cargoes.assign(1, now->cargo);
 }
 

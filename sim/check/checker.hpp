@@ -8,6 +8,7 @@
 //
 // It sees every grant, the catalogue's and those inside a column's append too. An office has no caller, and
 // its rows count once the record shows them. So each epoch of a delegated record is judged as a grant.
+// checker_readers.cpp judges shared holds.
 #pragma once
 
 #include <map>
@@ -59,6 +60,8 @@ class Checker {
 
   // The process that has used locks as this life, if one has.
   const Process* process_of(Seat seat, Life life) const;
+  // It is called whenever a holder may begin to change that domain.
+  void on_writer(std::function<void(DomainIndex)> listener) { on_writer_ = std::move(listener); }
   // Whether a life with access holds any domain.
   bool anyone_inside() const;
   std::uint64_t grants() const { return grants_; }
@@ -78,7 +81,13 @@ class Checker {
   void visited(const Party& party, DomainIndex index, detail::Manner manner, const detail::Visit& visit);
   void created(DomainIndex index, const detail::Record& record);
   void called(const Party& party, DomainIndex index, Time deadline);
-  void returned(const Party& party, DomainIndex index, const std::optional<detail::Grant>& grant);
+  // Unless it `writes`, the grant is one that changes nothing, or that has yet to wait for readers.
+  void returned(const Party& party, DomainIndex index, const std::optional<detail::Grant>& grant,
+                bool writes);
+  void shared(const Party& party, DomainIndex index, const detail::Grant& seen, Time asked_at);
+  void became_reader(const Party& party, DomainIndex index);
+  void stopped_reading(const Party& party, DomainIndex index);
+  void outwaited_readers(const Party& party, DomainIndex index, detail::AfterReaders after);
   void committing(const Party& party, DomainIndex index, detail::Cargo cargo);
   void releasing(const Party& party, DomainIndex index, const detail::Grant& outcome);
   void released(const Party& party, DomainIndex index);
@@ -115,7 +124,14 @@ class Checker {
     std::optional<Party> owner;  // Of that epoch.
     bool inside = false;         // The owner has not begun to release.
     bool leaving = false;        // It has, and is not through. A release that times out is begun again.
+    bool writes = false;         // It may have changed the domain.
     bool left_dirty = false;
+    bool left_unfinished = false;        // By the last owner that wrote.
+    bool office_takes_turn = false;      // That of the last grant, which no caller got.
+    Epoch written_epoch = 0;             // That of the last owner that wrote.
+    Epoch read_epoch = 0;                // The highest that a reader was given.
+    Time readers_moved_at{};             // The last grant, or the last end of a live reader's hold.
+    std::vector<Party> readers;          // Once for each hold.
     bool delegated = false;              // The office has it, and so there is no `owner`.
     std::vector<detail::Cargo> cargoes;  // The durable one, then those in doubt.
     std::vector<Section> history;        // In order of epoch.
@@ -135,7 +151,9 @@ class Checker {
   // Null stands for the office.
   void count_bypasses(DomainIndex index, const Waiter* winner);
   void check_grant(const Party* party, DomainIndex index, const detail::Grant& grant);
-  void check_overtaken_grant(const Party& party, DomainIndex index, const detail::Grant& grant);
+  void check_overtaken_grant(const Party& party, DomainIndex index, const detail::Grant& grant, bool writes);
+  void begin_writing(const Party* party, DomainIndex index, Epoch epoch);
+  bool anyone_reading() const;
   void check_footprint(const Party& party, DomainIndex index);
   void note_revocation(Seat seat, const detail::Revocation& revocation);
   void note_landing(const Landing& landing);
@@ -159,6 +177,7 @@ class Checker {
   std::map<Address, std::pair<DomainIndex, detail::OfficeMap>> office_slots_;  // Of those.
   std::set<Seat> lost_seats_;  // Their latest revocation was not a departure.
   std::map<const Process*, std::vector<Party>> lives_;
+  std::function<void(DomainIndex)> on_writer_;
   bool patient_visitors_ = false;
   Time calm_from_{};
   bool any_life_ended_ = false;

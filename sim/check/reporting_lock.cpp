@@ -10,19 +10,20 @@ using detail::Visit;
 
 class ReportingLock final : public DomainLock {
  public:
-  ReportingLock(Checker& checker, Checker::Party party, DomainIndex index, std::unique_ptr<DomainLock> lock)
-      : checker_(checker), party_(party), index_(index), lock_(std::move(lock)) {}
+  ReportingLock(World& world, Checker& checker, Checker::Party party, DomainIndex index,
+                std::unique_ptr<DomainLock> lock)
+      : world_(world), checker_(checker), party_(party), index_(index), lock_(std::move(lock)) {}
 
   DomainLock* inner() const { return lock_.get(); }
 
   void sign_in() override { lock_->sign_in(); }
 
   std::optional<Grant> acquire(Time deadline) override {
-    return report(deadline, [&] { return Visit{lock_->acquire(deadline)}; }).grant;
+    return report({.deadline = deadline}, [&] { return Visit{lock_->acquire(deadline)}; }).grant;
   }
 
   Visit visit(const detail::Call& call) override {
-    const Visit visit = report(call.deadline, [&] { return lock_->visit(call); });
+    const Visit visit = report(call, [&] { return lock_->visit(call); });
     checker_.visited(party_, index_, call.manner, visit);
     return visit;
   }
@@ -52,6 +53,31 @@ class ReportingLock final : public DomainLock {
     checker_.released(party_, index_);
   }
 
+  std::optional<Grant> share(const detail::Call& call) override {
+    const Time asked_at = world_.now();
+    const std::optional<Grant> seen = lock_->share(call);
+    if (seen) checker_.shared(party_, index_, *seen, asked_at);
+    return seen;
+  }
+
+  void become_reader() override {
+    lock_->become_reader();
+    checker_.became_reader(party_, index_);
+  }
+
+  detail::AfterReaders outwait_readers(const detail::Call& call) override {
+    const detail::AfterReaders after = lock_->outwait_readers(call);
+    checker_.outwaited_readers(party_, index_, after);
+    return after;
+  }
+
+  void end_reading() override {
+    checker_.stopped_reading(party_, index_);
+    lock_->end_reading();
+  }
+
+  void tidy_after_readers() override { lock_->tidy_after_readers(); }
+  bool is_untidy() const override { return lock_->is_untidy(); }
   bool resumes_release() const override { return lock_->resumes_release(); }
   void request_bell() override { lock_->request_bell(); }
   bool wanted() override { return lock_->wanted(); }
@@ -64,19 +90,22 @@ class ReportingLock final : public DomainLock {
 
  private:
   template <class Ask>
-  Visit report(Time deadline, Ask&& ask) {
-    checker_.called(party_, index_, deadline);
+  Visit report(const detail::Call& call, Ask&& ask) {
+    checker_.called(party_, index_, call.deadline);
     Visit visit;
     try {
       visit = ask();
     } catch (...) {
-      checker_.returned(party_, index_, std::nullopt);
+      checker_.returned(party_, index_, std::nullopt, false);
       throw;
     }
-    checker_.returned(party_, index_, visit.grant);
+    // One that only peruses may still finish what a dead holder left, so its own death must be told too.
+    const bool writes = call.purpose != detail::Purpose::read && !visit.is_shared;
+    checker_.returned(party_, index_, visit.grant, writes);
     return visit;
   }
 
+  World& world_;
   Checker& checker_;
   Checker::Party party_;
   DomainIndex index_;
@@ -103,7 +132,7 @@ class ReportingProtocol final : public detail::Protocol {
     checker_.seated(party);
     auto locks = lock_.open(member, domains);
     for (std::size_t i = 0; i < locks.size(); ++i) {
-      locks[i] = std::make_unique<ReportingLock>(checker_, party, domains[i], std::move(locks[i]));
+      locks[i] = std::make_unique<ReportingLock>(world_, checker_, party, domains[i], std::move(locks[i]));
     }
     return locks;
   }

@@ -126,10 +126,10 @@ void Client::linger() { process_.sleep_for(microseconds(8)); }
 
 void Client::idle() { process_.sleep_for(stage_.setting.format.dead_after * 3 / 2); }
 
-std::optional<Guard> Client::take(const Domain& domain, Deadline deadline) {
+std::optional<Guard> Client::take(const Domain& domain, Deadline deadline, bool shared) {
   const Time start = world_.now();
   const Time until = deadline.from(start);
-  Result<Guard> guard = domain.lock(deadline);
+  Result<Guard> guard = shared ? domain.lock_shared(deadline) : domain.lock(deadline);
   if (succeeded(guard, {Errc::timeout, Errc::deleted})) return *std::move(guard);
   if (guard.is(Errc::deleted)) stage_.names.found_deleted(domain);
   const bool early = world_.now() < until;
@@ -161,6 +161,7 @@ void Client::use_and_unlock(const Domain& domain, std::optional<Guard> guard, Du
   if (!guard) return;
   use(domain, *guard);
   process_.sleep_for(hold);
+  if (guard->shared()) stage_.witness.exercise(domain, *guard);
   if (!has_access(world_, *guard) && guard->check()) {
     stage_.checker.fail("a revoked owner was told that it had access");
   }

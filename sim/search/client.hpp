@@ -44,6 +44,16 @@ class Client {
   void keep_all();  // Likewise, every plain domain.
   void let_go();
 
+  // Shared holds.
+  void share();
+  void share_briefly();
+  void try_to_share();
+  void share_for_long();
+  void keep_shared();  // The first domain, until let_go().
+  void share_column();
+  void share_register();
+  void share_passing();
+
   // Names that come and go.
   void create();
   void create_fresh();
@@ -179,7 +189,7 @@ class Client {
   void explain(const Error& error, std::initializer_list<Errc> excuses);
   void explain(const Receipt& receipt, RowOrigin origin);
 
-  std::optional<Guard> take(const Domain& domain, Deadline deadline);
+  std::optional<Guard> take(const Domain& domain, Deadline deadline, bool shared = false);
   bool tries_within(const Domain& domain, std::uint64_t accesses);
   Guard take_surely(const Domain& domain);
   void grow_domain(const Domain& domain);

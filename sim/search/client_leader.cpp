@@ -19,12 +19,11 @@ std::shared_ptr<Client::Term> Client::begin_term(std::optional<Guard>& guard, bo
   const std::shared_ptr<Session> mine = session();
   const std::vector<Domain> domains = open_columns(numbers);
   const Domain office = open(pick_plain());
-  guard = take(office, pick_deadline());
+  guard = take(office, pick_deadline(), /*shared=*/stage_.setting.readers && world_.random(2) == 0);
   if (!guard) return nullptr;
   use(office, *guard);
 
-  auto term =
-      std::make_shared<Term>(Term{stage_.reigns.begin(office, guard->epoch(), domains), sender(*mine), tied});
+  auto term = std::make_shared<Term>(Term{stage_.reigns.begin(office, *guard, domains), sender(*mine), tied});
   for (const Domain& domain : domains)
     term->columns.push_back(tied ? Column(domain).under(*guard) : Column(domain));
   term->calls_left = 1 + world_.random(3);

@@ -18,7 +18,7 @@ class Witness {
  public:
   Witness(World& world, Checker& checker) : world_(world), checker_(checker) {}
 
-  // Reads and writes at random through a guard that has not been used yet.
+  // Reads and writes at random through a guard that has not been used yet. A shared one only reads.
   void exercise(const Domain& domain, Guard& guard);
 
   using Words = std::array<std::uint64_t, 32>;

@@ -13,7 +13,7 @@ class ReignBook {
   ReignBook(World& world, Checker& checker);
 
   // A grant under which rows may go to these columns, which are all that there are, in order.
-  ReignId begin(const Domain& domain, Epoch epoch, std::span<const Domain> columns);
+  ReignId begin(const Domain& domain, const Guard& guard, std::span<const Domain> columns);
   void tie(ReignId reign, RowBook::RowId row) { reigns_[reign].rows.push_back(row); }
   void free(ReignId reign, RowBook::RowId row) { std::erase(reigns_[reign].rows, row); }
   // Once every column has been read to its end.
@@ -23,6 +23,7 @@ class ReignBook {
   struct Reign {
     DomainIndex index;
     Epoch epoch;
+    bool is_shared;  // It ends only when the next writer may begin.
     std::vector<DomainIndex> columns{};
     std::vector<RowBook::RowId> rows{};
     std::vector<Position> tails{};  // At the moment at which the domain's record moved on.
@@ -30,6 +31,7 @@ class ReignBook {
 
   // False while the record still stands for that grant.
   bool try_to_end(Reign& reign);
+  void end(Reign& reign);
 
   World& world_;
   Checker& checker_;

@@ -27,6 +27,7 @@ struct Setting {
   std::uint32_t stewards = 0;  // Processes that are no peers. With none, senders serve.
   bool outages = false;
   bool patient = false;  // No append has a deadline.
+  bool readers = false;  // Leaders may have shared holds.
 };
 
 // Slow enough for the library to count as a network.

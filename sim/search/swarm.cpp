@@ -24,6 +24,13 @@ std::string base_of_sources(std::uint64_t seed) {
   return kBases.at(seed % kBases.size());
 }
 
+// The mix to which `readers` adds shared holds.
+std::string base_of_readers(std::uint64_t seed) {
+  constexpr std::array kBases{"locks",   "all",    "stewards", "raw",     "capacity",  "stewards", "helpers",
+                              "network", "direct", "leaders",  "servers", "retention", "offers"};
+  return seed % 40 == 0 ? "outages" : kBases.at(seed % kBases.size());
+}
+
 Setting draw_base_setting(Chance& chance, const Trial& trial, std::uint32_t peers) {
   Setting setting{
       .world = {.seed = trial.seed, .timeline_events = trial.timeline_events}, .format = {}, .peers = peers};
@@ -146,6 +153,12 @@ Setting draw_setting_of_quotas(Chance& chance, Trial trial, std::uint32_t peers)
 
 Setting draw_setting(Chance& chance, Trial trial, std::uint32_t peers) {
   if (trial.scenario == "quotas") return draw_setting_of_quotas(chance, trial, peers);
+  if (trial.scenario == "readers") {
+    trial.scenario = base_of_readers(trial.seed);
+    Setting setting = draw_setting(chance, trial, peers);
+    setting.readers = true;
+    return setting;
+  }
   if (trial.scenario == "outages") return draw_setting_of_outages(chance, trial, peers);
   if (trial.scenario == "direct") return draw_direct_setting(chance, trial, peers);
   if (trial.scenario != "sources") return draw_base_setting(chance, trial, peers);
@@ -188,6 +201,20 @@ Script draw_acts(Chance& chance, const Setting& setting, unsigned threads, bool 
 
 // A leader's other threads outlast its act, so it must not leave its seat under them.
 Script draw_acts(Chance& chance, const Setting& setting, unsigned threads, const std::string& mix) {
+  if (mix == "readers") {
+    Script acts = draw_acts(chance, setting, threads, base_of_readers(setting.world.seed));
+    const std::size_t weight = 1 + acts.size() / 8;
+    const auto maybe = [&](bool applies, Act act) {
+      acts.insert(acts.end(), applies ? one_of<std::size_t>(chance, {1, weight, 8 * weight}) : 0, act);
+    };
+    for (const Act act :
+         {&Client::share, &Client::share_briefly, &Client::try_to_share, &Client::share_for_long})
+      maybe(act == &Client::share || chance.one_in(2), act);
+    maybe(setting.columns != 0 && !setting.outages, &Client::share_column);
+    maybe(setting.registers != 0, &Client::share_register);
+    maybe(setting.passing_names != 0, &Client::share_passing);
+    return acts;
+  }
   if (mix == "sources") {
     Script acts = draw_acts(chance, setting, threads, base_of_sources(setting.world.seed));
     const std::size_t others = acts.size();
@@ -287,6 +314,7 @@ class Swarm {
   ~Swarm() { stage_.world.shut_down(); }
 
   std::string run() {
+    if (stage_.setting.readers && stage_.setting.outages) calls_left_ /= 8;  // Each outage lasts for seconds.
     stage_.world.time_out_late_calls(one_of(chance_, {0U, 0U, 4U, 30U}));
     for (std::uint32_t peer = 0; peer < stage_.setting.peers; ++peer) put_to_work(stage_.client(peer));
     aim_ = Aim::at_write;  // Somewhere in the first joins.

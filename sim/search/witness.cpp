@@ -20,6 +20,7 @@ bool has_access(const World& world, const Guard& guard) {
 void Witness::exercise(const Domain& domain, Guard& guard) {
   if (!has_access(world_, guard)) return;
   Words expected = enter(domain, guard);
+  if (guard.shared()) return void(read(domain, guard, expected));
   // A write with no read before it is the one that could carry stale neighbours.
   if (world_.random(3) == 0 && !read(domain, guard, expected)) return;
   if (world_.random(4) != 0) write(domain, guard, expected);
@@ -38,7 +39,7 @@ Witness::Words Witness::enter(const Domain& domain, const Guard& guard) {
     checker_.fail(fmt::format("promise 2: at epoch {}, word {} of '{}' is {:#x} and not {:#x}", guard.epoch(),
                               word, domain.name(), found[word], shadow.certain[word]));
   }
-  shadow = {guard.epoch(), found, found};
+  shadow = {guard.shared() ? 0 : guard.epoch(), found, found};
   found_.emplace_back(id_of(domain), found);
   return found;
 }

@@ -13,6 +13,12 @@ int notice(std::span<fablock_guard* const> guards) {
   return report(EOWNERDEAD, "an earlier owner may have stopped halfway");
 }
 
+Guard& owned(fablock_guard* guard) {
+  if (held(guard).shared())
+    throw Error(Errc::invalid_argument, "a shared guard cannot change the dirty notice");
+  return held(guard);
+}
+
 template <class Lock>
 int lock_one(const fablock_domain* domain, fablock_guard** guard, Lock&& lock) {
   const int number = create(guard, "guard", [&]() -> Result<fablock_guard> {
@@ -37,6 +43,18 @@ int fablock_timedlock(const fablock_domain* domain, int64_t timeout, fablock_gua
   return lock_one(domain, guard, [&](const Domain& open) { return open.lock(after(timeout)); });
 }
 
+int fablock_lock_shared(const fablock_domain* domain, fablock_guard** guard) {
+  return fablock_timedlock_shared(domain, FABLOCK_FOREVER, guard);
+}
+
+int fablock_trylock_shared(const fablock_domain* domain, fablock_guard** guard) {
+  return lock_one(domain, guard, [](const Domain& open) { return open.try_lock_shared(); });
+}
+
+int fablock_timedlock_shared(const fablock_domain* domain, int64_t timeout, fablock_guard** guard) {
+  return lock_one(domain, guard, [&](const Domain& open) { return open.lock_shared(after(timeout)); });
+}
+
 int fablock_lock_all(fablock_domain* const* domains, size_t count, int64_t timeout, fablock_guard** guards) {
   return boundary([&] {
     const auto handles = array(guards, count, "guards");
@@ -55,7 +73,7 @@ int fablock_lock_all(fablock_domain* const* domains, size_t count, int64_t timeo
 
 int fablock_consistent(fablock_guard* guard) {
   return boundary([&] {
-    held(guard).mark_clean();
+    owned(guard).mark_clean();
     return 0;
   });
 }
@@ -66,21 +84,23 @@ int fablock_pin(fablock_guard* guard) {
 
 int fablock_inconsistent(fablock_guard* guard) {
   return boundary([&] {
-    held(guard).mark_dirty();
+    owned(guard).mark_dirty();
     return 0;
   });
 }
 
 int fablock_unlock(fablock_guard** guard) {
   return boundary([&] {
-    const std::unique_ptr<fablock_guard> owned(std::exchange(*required(guard, "guard"), nullptr));
-    return status(held(owned.get()).unlock());
+    const std::unique_ptr<fablock_guard> taken(std::exchange(*required(guard, "guard"), nullptr));
+    return status(held(taken.get()).unlock());
   });
 }
 
 uint64_t fablock_epoch(const fablock_guard* guard) { return guard != nullptr ? guard->epoch() : 0; }
 
 bool fablock_dirty(const fablock_guard* guard) { return guard != nullptr && guard->dirty(); }
+
+bool fablock_shared(const fablock_guard* guard) { return guard != nullptr && guard->shared(); }
 
 int fablock_check(fablock_guard* guard) {
   return boundary([&] { return status(held(guard).check()); });

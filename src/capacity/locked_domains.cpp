@@ -58,7 +58,8 @@ void LockedDomains::give_back(std::span<const DomainEntry* const> entries) {
   give_back(places);
 }
 
-std::shared_ptr<Holding> LockedDomains::take_one(const DomainEntry& entry, const Call& call) {
+std::shared_ptr<Holding> LockedDomains::take_one(const DomainEntry& entry, Call call) {
+  call.purpose = Purpose::peruse;
   const SeenThrough seen_through(peer_.platform(), tenure_->member->fabric,
                                  end_of_a_failover(*tenure_->member));
   std::shared_ptr<Holding> holding = peer_.open(entry)->bind(tenure_, kNever);

@@ -1,4 +1,5 @@
-// Many domains' locks at once, as one life holds them for a backup. It leaves each as it found it.
+// Many domains' locks at once, as one life holds them for a backup. It leaves each as it found it, and waits
+// for no reader.
 // Whatever the deadline is, a server that is silent for longer than a failover fails these with
 // Errc::timeout.
 #pragma once
@@ -16,7 +17,7 @@ class LockedDomains {
   ~LockedDomains();
 
   // Null if the call's deadline passes. Fails with Errc::deleted if the domain is gone.
-  std::shared_ptr<Holding> take_one(const DomainEntry& entry, const Call& call);
+  std::shared_ptr<Holding> take_one(const DomainEntry& entry, Call call);
 
   // Takes them in that order, passing over any that has been deleted. Gives the first that it has waited
   // for in vain. `patience` is for each holder, so it keeps its place in a queue that moves.

@@ -24,13 +24,22 @@ Json array_or_null(const std::optional<Items>& items, ToJson to_json) {
   return json;
 }
 
+Json who_json(const inspect::Who& who) {
+  return {{"seat", who.seat},
+          {"life", who.life},
+          {"host", who.occupant ? Json(who.occupant->host) : Json()},
+          {"pid", who.occupant ? Json(who.occupant->process.number) : Json()}};
+}
+
 Json hold_json(const inspect::SnapshotHold& hold) {
-  const auto& occupant = hold.who.occupant;
-  return {{"from", hold.from},
-          {"seat", hold.who.seat},
-          {"life", hold.who.life},
-          {"host", occupant ? Json(occupant->host) : Json()},
-          {"pid", occupant ? Json(occupant->process.number) : Json()}};
+  Json json{{"from", hold.from}};
+  json.update(who_json(hold.who));
+  return json;
+}
+
+Cells who_cells(const inspect::Who& who) {
+  return {std::to_string(who.seat), who.occupant ? printable(who.occupant->host) : "?",
+          who.occupant ? std::to_string(who.occupant->process.number) : "?"};
 }
 
 Json as_json(const Description& domain) {
@@ -52,6 +61,7 @@ Json as_json(const Description& domain) {
           {"limits", domain.limits ? limits_json(*domain.limits) : Json()},
           {"sources", array_or_null(domain.sources, source_json)},
           {"holds", array_or_null(std::optional(domain.holds), hold_json)},
+          {"readers", array_or_null(std::optional(domain.readers), who_json)},
           {"faults", domain.faults}};
 }
 
@@ -74,10 +84,11 @@ std::string as_text(const Description& domain) {
     tables.back().push_back({printable(source.name), std::to_string(source.offset)});
   tables.push_back({{"HELD FROM ROW", "SEAT", "HOST", "PID"}});
   for (const auto& [from, who] : domain.holds) {
-    tables.back().push_back({std::to_string(from), std::to_string(who.seat),
-                             who.occupant ? printable(who.occupant->host) : "?",
-                             who.occupant ? std::to_string(who.occupant->process.number) : "?"});
+    Cells& row = tables.back().emplace_back(who_cells(who));
+    row.insert(row.begin(), std::to_string(from));
   }
+  tables.push_back({{"READER'S SEAT", "HOST", "PID"}});
+  for (const inspect::Who& reader : domain.readers) tables.back().push_back(who_cells(reader));
   std::string text;
   for (const std::vector<Cells>& table : tables) {
     if (table.size() > 1)

@@ -40,6 +40,8 @@ void add_totals(Metrics& metrics, const Report& report, double fullest_fill) {
   Duration longest_hold{};
   Duration longest_wait{};
   for (const DomainReport& domain : report.domains) {
+    if (!domain.readers.empty())
+      longest_hold = std::max(longest_hold, domain.readers.front().age.value_or(Duration()));
     if (domain.holder) longest_hold = std::max(longest_hold, domain.holder->age.value_or(Duration()));
   }
   for (const auto& [index, wait] : longest_waits(report)) longest_wait = std::max(longest_wait, wait);
@@ -61,6 +63,7 @@ void add_totals(Metrics& metrics, const Report& report, double fullest_fill) {
   metrics.gauge("domains_dirty", "Dirty domains that no live peer holds.").add({}, totals.dirty);
   metrics.gauge("domains_damaged", "Domains with a damaged record or catalogue entry.")
       .add({}, totals.damaged);
+  metrics.gauge("readers", "Peers with a shared hold, counted once for each domain.").add({}, totals.readers);
   metrics.gauge("waiters", "Peers waiting, counted once for each domain.").add({}, totals.waiters);
   metrics.gauge("queued_threads", "Threads that wait behind another thread of their own peer.")
       .add({}, queued_threads);

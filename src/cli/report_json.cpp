@@ -37,6 +37,7 @@ Json domain_json(const DomainReport& domain) {
   json["row_bytes"] = domain.row_bytes;
   json["grants_per_s"] = rounded(domain.grants_per_s);
   json["holder"] = domain.holder ? party_json(*domain.holder) : Json();
+  json["readers"] = array(domain.readers, party_json);
   json["waiters"] = array(domain.waiters, party_json);
   return json;
 }
@@ -122,6 +123,7 @@ Json totals_json(const Report& report) {
           {"domains", totals.domains},
           {"held", totals.held},
           {"delegated", totals.delegated},
+          {"readers", totals.readers},
           {"waiters", totals.waiters},
           {"dirty", totals.dirty},
           {"damaged", totals.damaged},

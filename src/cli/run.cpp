@@ -33,7 +33,13 @@ Action declare_run(CLI::App& command, std::span<char* const> words) {
   add_command_words(command, "the command and its arguments");
   const CLI::Option* nonblock = command.add_flag("-n,--nb,--nonblock,--nonblocking")
                                     ->description("Give up at once if the lock is held");
-  command.add_flag("-x,-e,--exclusive")->description("Ignored, since every lock is exclusive");
+  // As with flock, the later of the two counts.
+  const auto kind = [job](bool shared) { return [job, shared] { job->shared = shared; }; };
+  command
+      .add_flag_callback("-s,--shared", kind(true), "Only read: run beside other such commands, and no owner")
+      ->trigger_on_parse();
+  command.add_flag_callback("-x,-e,--exclusive", kind(false), "Hold the lock alone (the default)")
+      ->trigger_on_parse();
   add_patience(command, job->patience);
   command
       .add_option("-E,--conflict-exit-code", job->conflict_status,
@@ -67,6 +73,9 @@ Action declare_run(CLI::App& command, std::span<char* const> words) {
                    "the command goes after two dashes: fablock run REGION NAME -- COMMAND...");
     }
     detail::check_name(job->domain);
+    if (job->shared && job->mark_clean)
+      detail::fail(Errc::invalid_argument,
+                   "--mark-clean needs the lock alone, so it cannot go with --shared");
     if (nonblock->count() > 0) job->patience.emplace(0);
     return run_front(*job);
   };

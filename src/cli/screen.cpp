@@ -21,10 +21,16 @@ std::string heartbeat_cell(const PeerReport& peer) {
   return fmt::format("{}{} ago", peer.heard ? "" : "at least ", human_duration(peer.silence));
 }
 
+std::optional<Party> first_holder(const DomainReport& domain) {
+  return domain.holder || domain.readers.empty() ? domain.holder : domain.readers.front();
+}
+
 std::string holder_cell(const DomainReport& domain) {
-  if (!domain.holder) return domain.delegated ? "its office" : "-";
-  const Who& who = domain.holder->who;
-  return fmt::format("seat {} ({} pid {})", who.seat, host(who), pid(who));
+  const std::optional<Party> holder = first_holder(domain);
+  if (!holder) return domain.delegated ? "its office" : "-";
+  const std::size_t others = domain.holder ? domain.readers.size() : domain.readers.size() - 1;
+  return fmt::format("seat {} ({} pid {}){}", holder->who.seat, host(holder->who), pid(holder->who),
+                     others == 0 ? "" : " and " + counted(others, "reader"));
 }
 
 std::string age_cell(const std::optional<Party>& party) {
@@ -44,9 +50,9 @@ std::string waiters_cell(const DomainReport& domain) {
 }
 
 Cells domain_row(const DomainReport* domain) {
-  return {printable(domain->entry.name), std::string(domain->state()) + (domain->dirty ? ",dirty" : ""),
-          std::to_string(domain->epoch), holder_cell(*domain),
-          age_cell(domain->holder),      waiters_cell(*domain)};
+  return {printable(domain->entry.name),   std::string(domain->state()) + (domain->dirty ? ",dirty" : ""),
+          std::to_string(domain->epoch),   holder_cell(*domain),
+          age_cell(first_holder(*domain)), waiters_cell(*domain)};
 }
 
 Cells hot_row(const DomainReport* domain) {

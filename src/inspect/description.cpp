@@ -1,6 +1,7 @@
 #include "inspect/description.hpp"
 
 #include "column/offsets.hpp"
+#include "lock/census.hpp"
 #include "packed/holds.hpp"
 #include "packed/store.hpp"
 #include "retention/retention.hpp"
@@ -43,6 +44,22 @@ std::vector<SnapshotHold> read_snapshot_holds(const Region& region, const Ring& 
   return holds;
 }
 
+std::vector<Who> read_readers(const Region& region, DomainIndex index) {
+  if (!read_record(*region.fabric, region.layout, index).shared) return {};
+  const std::vector<SeatView> seats = view_seats(region);
+  Seats live;
+  for (const SeatView& seat : seats) {
+    if (seat.state.live()) live.push_back(seat.seat);
+  }
+  const Swept swept = [&](Seat seat) { return seats.at(seat).state.swept; };
+  const std::vector<Census> censuses = take_census(*region.fabric, region.layout, {&index, 1}, live, swept);
+  std::vector<Who> readers;
+  for (const auto& [seat, slot] : censuses.front().readers) {
+    if (seats.at(seat).is_live(slot.life)) readers.push_back(seats.at(seat).who(slot.life));
+  }
+  return readers;
+}
+
 // Empty if the domain has grown or gone meanwhile.
 std::optional<Description> try_to_describe(const Region& region, const DomainEntry& entry) {
   const std::optional<DomainContents> contents = read_contents(region, {&entry, 1}).front();
@@ -62,6 +79,7 @@ std::optional<Description> try_to_describe(const Region& region, const DomainEnt
   }
   read_part([&] { found.limits = read_retention(ring); });
   read_part([&] { found.sources = read_sources(ring); });
+  if (contents->bounds) read_part([&] { found.readers = read_readers(region, entry.index); });
   return ring.exists() ? std::optional(std::move(found)) : std::nullopt;
 }
 

@@ -21,6 +21,7 @@ struct Description {
   std::optional<std::vector<SourceInfo>> sources{};
   // Those of live peers. Only a peer can tell whether one's time is up.
   std::vector<SnapshotHold> holds{};
+  std::vector<Who> readers{};  // The live peers that have a shared hold.
   std::vector<std::string> faults{};
 };
 

@@ -13,8 +13,8 @@ bool hotter(const DomainReport& one, const DomainReport& other) {
 }
 
 auto urgency(const DomainReport& domain) {
-  return std::tuple(domain.damaged, domain.orphaned(), !domain.waiters.empty(), domain.holder.has_value(),
-                    domain.dirty);
+  return std::tuple(domain.damaged, domain.orphaned(), !domain.waiters.empty(),
+                    domain.holder || !domain.readers.empty(), domain.dirty);
 }
 
 bool comes_first(const DomainReport& one, const DomainReport& other) {
@@ -27,6 +27,7 @@ std::string_view DomainReport::state() const {
   if (damaged) return "damaged";
   if (orphaned()) return "orphaned";
   if (delegated) return "delegated";
+  if (!readers.empty()) return "shared";
   return holder ? "held" : "free";
 }
 
@@ -40,6 +41,7 @@ void summarize(Report& report) {
   totals.damaged = report.catalogue_faults.size();
   for (const DomainReport& domain : report.domains) {
     if (domain.holder && !domain.orphaned()) ++holds[domain.holder->who.seat];
+    for (const Party& reader : domain.readers) ++holds[reader.who.seat];
     for (const Party& waiter : domain.waiters) ++waits[waiter.who.seat];
     totals.damaged += domain.damaged ? 1 : 0;
     if (domain.entry.index == kCatalogueIndex) continue;
@@ -50,6 +52,7 @@ void summarize(Report& report) {
       for (OfficeReport& office : report.offices)
         office.columns += office.map.covers(domain.entry.index) ? 1 : 0;
     }
+    totals.readers += domain.readers.size();
     totals.waiters += domain.waiters.size();
     totals.dirty += domain.awaits_repair() ? 1 : 0;
     totals.row_bytes += domain.row_bytes;

@@ -37,6 +37,7 @@ struct DomainReport {
   bool dirty = false;  // What the next owner will be told, unless the holder changes it.
   std::optional<Party> holder{};
   std::vector<Party> waiters{};  // The longest first.
+  std::vector<Party> readers{};  // The live ones, likewise. A writer that waits for them is a waiter.
   double grants_per_s = 0;       // How fast the epoch rose. Repairs count too.
   bool damaged = false;
   bool delegated = false;       // Its office holds it.
@@ -48,8 +49,8 @@ struct DomainReport {
   bool orphaned() const { return holder && !holder->age; }
   // A live holder has been told, and its mark_clean() is stored only at its unlock.
   bool awaits_repair() const { return dirty && (!holder || orphaned()); }
-  bool notable() const { return damaged || dirty || holder || !waiters.empty(); }
-  // "free", "held", "delegated", "orphaned" or "damaged".
+  bool notable() const { return damaged || dirty || holder || !waiters.empty() || !readers.empty(); }
+  // "free", "held", "shared", "delegated", "orphaned" or "damaged".
   std::string_view state() const;
 };
 
@@ -65,6 +66,7 @@ struct Totals {
   std::size_t domains = 0;
   std::size_t held = 0;
   std::size_t delegated = 0;
+  std::size_t readers = 0;
   std::size_t waiters = 0;
   std::size_t dirty = 0;
   std::size_t damaged = 0;

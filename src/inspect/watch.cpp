@@ -179,14 +179,25 @@ DomainReport Watch::describe(DomainEntry entry, const Census& census) const {
                       .damaged = !census.damage.empty(),
                       .delegated = census.record.delegated()};
   if (domain.damaged) return domain;
+  for (const SeatedSlot& slot : census.readers) {
+    if (Party reader = party(slot); reader.age) domain.readers.push_back(std::move(reader));
+  }
+  std::ranges::stable_sort(domain.readers, std::greater(), &Party::age);
+  bool is_harmless = true;
   for (const SeatedSlot& slot : census.holders) {
+    if (Party waiter = party(slot);
+        slot.slot.awaits_readers && waiter.age && !slot.slot.reports_death(census.record)) {
+      domain.waiters.push_back(std::move(waiter));
+      continue;
+    }
     // A successor that carries on the news of a death in its seat is not the holder.
     const bool inherited = !slot.slot.may_hold(slot.seat, census.record);
     const Party holder = inherited ? Party{{slot.seat, last_ended(slot.slot.life - 1)}} : party(slot);
     if (!domain.holder || holder.age > domain.holder->age) domain.holder = holder;
     domain.epoch = census.record.holder_epoch();
+    is_harmless &= (inherited || slot.slot.is_harmless()) && !slot.slot.reports_dirty_death(census.record);
   }
-  domain.dirty |= domain.orphaned();
+  domain.dirty |= domain.orphaned() && !is_harmless;
   for (const SeatedSlot& slot : census.waiters) {
     if (Party waiter = party(slot); waiter.age) domain.waiters.push_back(std::move(waiter));
   }

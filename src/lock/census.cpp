@@ -90,6 +90,7 @@ void Survey::load_slot_of(Seat seat, Census& census) {
     const bool may_hold = !lost && slot.may_hold(seat, census.record);
     if (may_hold || (!lost && slot.reports_death(census.record))) census.holders.push_back({seat, slot});
     if (slot.waiting() && !may_hold) census.waiters.push_back({seat, slot});
+    if (slot.reading && census.record.shared) census.readers.push_back({seat, slot});
     if (slot.stray_tag) census.stray_tags.push_back(seat);
     if (slot.repairer()) census.repairers.push_back({seat, slot});
   });
@@ -118,7 +119,8 @@ std::vector<Census> take_census(Fabric& fabric, const Layout& layout, std::span<
                                 std::span<const Seat> seats, const Swept& swept, Depth depth) {
   Survey survey(fabric, layout, domains, swept);
   survey.count([&](const Census& census) {
-    return depth == Depth::usual ? census.worth_reading(seats) : Seats(seats.begin(), seats.end());
+    return depth == Depth::usual ? census.worth_reading_for_readers(seats)
+                                 : Seats(seats.begin(), seats.end());
   });
   return survey.censuses();
 }

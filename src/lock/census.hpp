@@ -32,12 +32,17 @@ struct Census {
   std::vector<SeatedSlot> holders{};
   std::vector<SeatedSlot> waiters{};    // Revoked lives among them.
   std::vector<SeatedSlot> repairers{};  // Likewise.
+  std::vector<SeatedSlot> readers{};    // Likewise.
   Seats stray_tags{};                   // Slots that can be read, but only as a write that is unfinished.
 
   // Whoever enters without a grant shuts the door, unless the record is biased.
   bool idle() const { return !record.owned && sign == Sign::open_door(record); }
   // `seats`, unless the domain is idle, and the owner or the favourite that the record names.
   Seats worth_reading(std::span<const Seat> seats) const;
+  // The same for a caller that also wants to know of readers.
+  Seats worth_reading_for_readers(std::span<const Seat> seats) const {
+    return record.shared ? Seats(seats.begin(), seats.end()) : worth_reading(seats);
+  }
 };
 
 // The newest life of a seat that is known to be swept.

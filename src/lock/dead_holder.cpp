@@ -63,8 +63,8 @@ struct Inquest {
     fetch(seats);
     const Slot seen = slot_of(last_comer);
     fabric.secure(lines.slot(last_comer));
-    if (seen.torn) return false;
-    if (!seen.may_hold(last_comer, record)) return record.owned && seen.reports_death(record);
+    if (seen.torn || (seen.is_harmless() && seen.may_hold(last_comer, record))) return false;
+    if (!seen.may_hold(last_comer, record)) return record.owned && seen.reports_dirty_death(record);
     if (!is_revoked(last_comer, seen.life)) return false;
 
     // That life may have withdrawn just before its end.

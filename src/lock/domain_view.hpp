@@ -78,8 +78,14 @@ class DomainView {
   // Takes over the seat's slot from its earlier lives, once it and the record have been requested.
   Record inherit_slot();
   const Slot& mine() const { return mine_; }
+  // What the slot says of each request from now on.
+  void ask_for_reading(bool for_reading) { asks_for_reading_ = for_reading; }
   void post_slot(Slot slot) {
-    if (slot.request != mine_.request) slot.since_beat = member_.beats;
+    if (slot.request != mine_.request) {
+      slot.since_beat = member_.beats;
+      slot.for_reading = asks_for_reading_;
+      slot.awaits_readers = false;
+    }
     mine_ = slot;
     my_slot_.post(fabric(), pack(slot), Cell::Parity::even);
   }
@@ -134,6 +140,7 @@ class DomainView {
   void request_bell() const { request_line(fabric(), lines_.bell()); }
   Bell load_bell() const { return Bell(load_line(fabric(), lines_.bell())); }
   Bell read_bell() const { return Bell(read_line(fabric(), lines_.bell())); }
+  LateLine read_bell_later() const { return fabric().read_later(lines_.bell()); }
   void write_bell(const Bell& bell) const { write_line(fabric(), lines_.bell(), bell.line()); }
 
   // Starts a read of the office's slot, which comes before this thread's later accesses. The result waits for
@@ -198,6 +205,7 @@ class DomainView {
   Cell record_;
   Cell my_slot_;
   Slot mine_;
+  bool asks_for_reading_ = false;
   Cargo cargo_;  // At the last look or write.
   std::uint64_t chimes_ = 0;
   Epoch holder_epoch_ = 0;     // At the last look.

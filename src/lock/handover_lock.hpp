@@ -4,6 +4,7 @@
 
 #include "lock/pace.hpp"
 #include "lock/protocol.hpp"
+#include "lock/readers.hpp"
 #include "lock/splitter.hpp"
 
 namespace fablock::detail {
@@ -35,11 +36,19 @@ class HandoverLock final : public DomainLock {
   void urge(Epoch holder_epoch) override { urged_ = holder_epoch; }
   bool handed_to_the_dead() const override { return view_.handed_to_the_dead(); }
 
+  std::optional<Grant> share(const Call& call) override;
+  void become_reader() override;
+  AfterReaders outwait_readers(const Call& call) override;
+  void tidy_after_readers() override { readers_.tidy(); }
+  void end_reading() override { readers_.leave(); }
+  bool is_untidy() const override { return readers_.is_untidy(); }
+
  private:
   // One call, and the hold that it ends in.
   struct Attempt {
     Request request = 0;
     Time deadline = kNever;
+    bool is_for_rows = false;  // And the office may commit them instead.
     Visit visit{};
     Epoch first_seen = 0;
     Epoch rung_for = 0;
@@ -66,6 +75,8 @@ class HandoverLock final : public DomainLock {
     Time since{};
     std::optional<Turns> turns{};
     bool released = false;
+    bool leaves_shared = false;
+    bool is_for_office = false;  // The office takes this turn.
   };
   struct Succession {
     std::optional<Heir> heir{};
@@ -117,6 +128,8 @@ class HandoverLock final : public DomainLock {
   void post_own_record(Epoch epoch, Cargo cargo);
   void unlock(const Grant& outcome, bool has_bell);
   Succession choose_heir(Cargo cargo, bool has_bell);
+  std::optional<Heir> finish_round();
+  static bool waits_for(const std::optional<OfficeWait>& office, Cargo cargo);
   std::optional<Succession> choose_without_reading(Cargo cargo);
   Turns load_turns(Seat end, bool heeds_office);
   Succession share_turns(const Turns& turns, Seat began_at);
@@ -130,6 +143,7 @@ class HandoverLock final : public DomainLock {
   DomainView view_;
   Member& member_ = view_.member();
   Splitter splitter_{view_};
+  Readers readers_{view_};
   Record record_;  // As this life last saw or wrote it.
   Attempt attempt_;
   Tenancy hold_;

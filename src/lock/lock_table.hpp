@@ -27,6 +27,7 @@ struct LocalLock {
   Gate gate;
   std::atomic<bool> being_swept{false};  // The sweeper has passed the gate.
   std::atomic<bool> held{false};
+  std::atomic<std::uint32_t> shares{0};  // The shared holds that callers have.
   std::atomic<Stripes> needs{0};  // While one of these is silent, the lock is kept though no guard wants it.
   std::atomic<Epoch> kept_out_by{0};  // The holder's epoch, if the last visit ended with no grant.
   std::atomic<Epoch> released{0};     // The last grant whose release is known to have landed.
@@ -42,16 +43,34 @@ struct LocalLock {
   Stripes behind = 0;  // See Hold::release_behind().
 };
 
+// What one shared hold has of its own. It does not keep the gate.
+struct Reading {
+  std::shared_ptr<std::atomic<std::uint32_t>> holds{};  // As LocalLock's.
+  Engagements::One engagement{};
+  Stripes behind = 0;
+  bool is_inside = true;  // The lock still counts it.
+  bool is_owed = false;   // Its end has been put off.
+};
+
 // Keeps a thread that holds no lock away from its work while that domain's queue empties.
 void back_off(Member& member, DomainIndex index, const Convoy& convoy, Time deadline = kNever);
 
 // A grant and the duty to give it back. If it is destroyed unreleased, it releases the domain as dirty, with
-// the cargo last committed.
+// the cargo last committed. A shared hold commits nothing, and the outcome of its release is ignored.
 class Hold {
  public:
   Hold(LocalLock& local, const Grant& grant) : local_(&local), grant_(grant) {}
-  Hold(Hold&& other) noexcept : local_(std::exchange(other.local_, nullptr)), grant_(other.grant_) {}
+  Hold(LocalLock& local, const Grant& seen, Reading reading)
+      : local_(&local), grant_(seen), reading_(std::move(reading)) {}
+  Hold(Hold&& other) noexcept
+      : local_(std::exchange(other.local_, nullptr)),
+        grant_(other.grant_),
+        reading_(std::move(other.reading_)) {}
   ~Hold();
+
+  bool is_shared() const { return reading_.has_value(); }
+  // Releases the lock, and stays inside as a reader. The hold is over even if this throws.
+  Hold into_shared(const Grant& outcome, Time deadline);
 
   const Grant& grant() const { return grant_; }
   // After a timeout the write is still on its way, and any other failure ends the life.
@@ -69,19 +88,24 @@ class Hold {
   // The queue that it waited in, if its thread should back off after the release.
   std::optional<Convoy> convoy() const;
   // Whether the thread that asked for it holds no other.
-  bool is_only_one() const { return *local_->holds == 1; }
+  bool is_only_one() const { return *(reading_ ? reading_->holds : local_->holds) == 1; }
   // Says that its call will keep it until those stripes have answered.
-  void kept_for(Stripes stripes) { local_->needs.store(stripes, std::memory_order_relaxed); }
+  void kept_for(Stripes stripes) {
+    if (!reading_) local_->needs.store(stripes, std::memory_order_relaxed);
+  }
   // Its release will follow this life's writes to those stripes, whichever thread has made them.
-  void release_behind(Stripes stripes) { local_->behind |= stripes; }
+  void release_behind(Stripes stripes) { (reading_ ? reading_->behind : local_->behind) |= stripes; }
   // It stops counting as its thread's, and will be released when some stripe is back.
   void put_off();
   // For a call that is failing. If the memory does not answer by the deadline, the sweeper releases it later.
   void release_by(const Grant& outcome, Time deadline);
 
  private:
+  void require_the_lock() const;
+
   LocalLock* local_;
   Grant grant_;
+  std::optional<Reading> reading_;
 };
 
 struct UnrecordedHold {
@@ -137,6 +161,9 @@ class LockTable {
   // See DomainLock. If the visit has a grant, the caller must make a Hold of it. Behind one of this peer's
   // own threads it waits in turn, and at the deadline has seen no record.
   Visit visit(LocalLock& local, Call call);
+  // A shared hold, if one can be had without the lock. If not, the caller visits with Purpose::read, and then
+  // calls Hold::into_shared().
+  std::optional<Hold> share(LocalLock& local, Call call);
 
   // Whoever has passed these locks' gates calls them around its use of the locks. The first may fail with
   // Errc::timeout.
@@ -172,6 +199,26 @@ class LockTable {
   friend class Hold;
   using Owed = std::pair<LocalLock*, Grant>;
 
+  // A call that has passed the gate.
+  struct Admitted {
+    Passage passage;
+    Engagements::One engagement;
+    Stripes followed;
+    Reach::Declaration erased = 0;
+  };
+
+  std::optional<Admitted> admit(LocalLock& local, Call& call, bool needs_footprint);
+  Engagements::One engage(const LocalLock& local);
+  std::shared_ptr<std::atomic<std::uint32_t>> count_hold();
+  // False if it was not counted, or its thread has others.
+  bool end_count(std::shared_ptr<std::atomic<std::uint32_t>>& holds);
+  bool end_count(LocalLock& local);
+  Visit outwait_readers(LocalLock& local, const Call& call, Visit visit);
+  Reading begin_reading(LocalLock& local, Engagements::One engagement);
+  void end_count(LocalLock& local, Reading& reading);
+  void end_reading(LocalLock& local, Reading reading);
+  void try_to_end_reading(LocalLock& local, Reading reading, Time deadline);
+  void tidy_after_readers(LocalLock& local);
   void release_with(void (DomainLock::*release)(const Grant&), const Owed& owed);
   void try_release(const Owed& owed, Time deadline);
   // Before the lock's first write, which would otherwise be held back where all threads' accesses queue.
@@ -194,6 +241,7 @@ class LockTable {
   std::mutex mutex_;
   std::unordered_map<DomainIndex, LocalLock> locks_;
   std::vector<Owed> owed_;
+  std::vector<std::pair<LocalLock*, Reading>> owed_readings_;
   std::vector<DomainIndex> handed_to_the_dead_;
   std::uint64_t news_when_listed_ = 0;
 };

@@ -38,6 +38,16 @@ struct OwnersLines {
   Epoch found_in = 0;  // The grant that began with them.
 };
 
+// What a caller wants the lock for.
+enum class Purpose : std::uint8_t {
+  write,   // It waits until the readers have left.
+  peruse,  // It keeps writers out, and changes nothing that a reader could see. So it does not wait for them.
+  read,    // It will become a reader itself.
+};
+
+// How a holder's wait for the readers has ended. Unless it is alone, it must release the lock unused.
+enum class AfterReaders : std::uint8_t { alone, offices_turn, gave_up };
+
 struct Call {
   Manner manner = Manner::wait;
   Time deadline = kNever;
@@ -52,6 +62,7 @@ struct Call {
   std::function<bool()> has_another_way{};
   // For a caller that keeps its place in a queue that moves. At each grant it gives a new deadline.
   std::function<Time()> renewed_deadline{};
+  Purpose purpose = Purpose::write;
 
   bool is_stranger(const Record& record) const {
     return stamps && std::ranges::count(*stamps, record.cargo.stamp) == 0;
@@ -72,6 +83,7 @@ struct Visit {
   Epoch passed = 0;                // How far the epoch was seen to move.
   Time since{};                    // When the first try failed.
   bool kept_by_office = false;     // It gave up waiting for the office to let go.
+  bool is_shared = false;          // Readers may be inside. With no grant, they may have kept the caller out.
 };
 
 // One life's side of one domain's lock. One thread uses it at a time, and it holds at most one grant.
@@ -110,8 +122,20 @@ class DomainLock {
   // Whether the last repair stopped for the column's office, which must then be asked to let go.
   virtual bool met_the_office() const { return false; }
 
+  // Shared holds: see readers.hpp. This one enters without a grant if it can, and then gives the last epoch.
+  virtual std::optional<Grant> share(const Call& /*call*/) { return std::nullopt; }
+  // The holder counts as a reader from now on, and its release leaves the record shared.
+  virtual void become_reader() { fail(Errc::invalid_argument, "this lock has no shared holds"); }
+  // For a holder whose visit has found the record shared. If it fails, the lock is still held.
+  virtual AfterReaders outwait_readers(const Call& /*call*/) { return AfterReaders::alone; }
+  // Takes the last reader's mark out of the slot.
+  virtual void tidy_after_readers() {}
+
   // Any thread may call the rest.
   //
+  // One reader has finished. Others wait for it until tidy_after_readers(), if it was this life's last.
+  virtual void end_reading() {}
+  virtual bool is_untidy() const { return false; }
   // The epoch of a hold that the record does not show, or 0. A rival that lost it and then died looks just
   // like its holder, until that vouches for it. Fabric::complete() finishes the write.
   virtual Epoch unrecorded_hold() const { return 0; }

@@ -18,6 +18,9 @@ inline constexpr Epoch kLastEpoch = low_bits(kEpochBits) - Epoch{4} * kMaxPeers;
 inline constexpr Request kOfficesRequest = low_bits(kRequestBits);
 // Nor has any this one. It marks a free record that the office has left to one seat.
 inline constexpr Request kLoansRequest = kOfficesRequest - 1;
+// In any other record the request's top bit says that the record is shared.
+inline constexpr Request kSharedBit = Request{1} << (kRequestBits - 1);
+inline constexpr Request kLastRequest = kSharedBit - 8;
 
 // What the layers above send along with the lock. The lock only looks at whether the tail has moved.
 struct Cargo {
@@ -44,6 +47,7 @@ struct Record {
   bool biased = false;  // Read it through favours() and owes_office().
   Seat cursor = 0;      // The next seat whose slot a releaser looks at. 0 between rounds.
   Cargo cargo{};
+  bool shared = false;  // Readers may be inside: see readers.hpp. The office's records never say so.
 
   // The epoch that somebody holds, if anybody does, while the record stands like this.
   Epoch holder_epoch() const { return owned ? epoch : epoch + 1; }
@@ -60,16 +64,22 @@ struct Record {
   bool owes_office() const { return owned ? biased : lent(); }
   bool operator==(const Record&) const = default;
 
-  static void fields(auto& self, auto&& field) {
+  template <class Self>
+  static void fields(Self& self, auto&& field) {
+    Request request = self.request | (self.shared ? kSharedBit : 0);
     field(self.epoch, kEpochBits);
     field(self.owned, 1);
     field(self.seat, kSeatBits);
-    field(self.request, kRequestBits);
+    field(request, kRequestBits);
     field(self.dirty, 1);
     field(self.biased, 1);
     field(self.cursor, kSeatBits + 1);
     field(self.cargo.value, Cargo::kValueBits);
     field(self.cargo.stamp, Cargo::kStampBits);
+    if constexpr (!std::is_const_v<Self>) {
+      self.shared = request >= kSharedBit && request < kLoansRequest;
+      self.request = self.shared ? request - kSharedBit : request;
+    }
   }
 };
 

@@ -7,7 +7,7 @@
 //              read the slot of every seat on the roster:
 //                a live peer that may be inside, or a repairer in a lower seat: stop
 //                a repairer in a higher seat: wait for it
-//                a revoked life that may have been inside: dirty
+//                a revoked life that may have been inside: dirty, unless it had changed nothing
 //              if the record has moved or the roster has grown: stop;  if r is torn: mend it, or stop
 //              if a steward may still commit a row that such a life's guards fenced: stop
 //              record = owned by the first waiter from the cursor on,  or open the door and record = free
@@ -67,6 +67,7 @@ class Repair {
   bool pass(Seat seat, Pace* pace);
   bool missed_a_joiner();
   bool revoked(Seat seat, Life life);
+  bool has_ended(Seat seat, Life life);
   bool died_narrow(Seat seat, Life life);
   void consider(Seat seat, const Slot& slot);
   bool office_is_in_the_way();

@@ -26,11 +26,15 @@ struct Slot {
   Queue queue = Queue::none;
   Entry entry = Entry::none;
   Epoch epoch = 0;
-  bool inherited = false;  // An earlier life of this seat died while it may have held `epoch`.
-  bool repairing = false;  // Raised with no Entry. The slot's next write lowers it.
+  bool inherited = false;        // An earlier life of this seat died while it may have held `epoch`.
+  bool inherited_clean = false;  // That life had changed nothing.
+  bool repairing = false;        // Raised with no Entry. The slot's next write lowers it.
   // How far below `life` its repair life is. It stays after a repair whose write is in doubt.
   Life repair_offset = 0;
   std::uint32_t since_beat = 0;  // The life's beat count when it asked, or entered. For people only.
+  bool reading = false;          // Threads of the life may be inside as readers: see readers.hpp.
+  bool for_reading = false;      // The request only wants the lock in order to become a reader.
+  bool awaits_readers = false;   // The request has been granted, and has changed nothing yet.
   // Not stored. The rest is from before a write that is unfinished, or looks so by damage.
   bool torn = false;
   bool stray_tag = false;  // Not stored, and only for `check`.
@@ -56,7 +60,10 @@ struct Slot {
     return torn || queue == Queue::waiting || entry == Entry::dashing ||
            (entry == Entry::claiming && epoch > record.holder_epoch());
   }
+  // Whether its request leaves the domain clean if its life dies now (S5).
+  bool is_harmless() const { return (for_reading || awaits_readers) && !torn; }
   bool reports_death(const Record& record) const { return inherited && epoch == record.holder_epoch(); }
+  bool reports_dirty_death(const Record& record) const { return reports_death(record) && !inherited_clean; }
 
   // A dash or a tear names no epoch, so a dead life's would stand for ever. They end with that life's sweep.
   void expire(Life swept) {
@@ -81,6 +88,10 @@ struct Slot {
     field(dashing, 1);
     field(outside, 1);
     field(self.repair_offset, 4);
+    field(self.reading, 1);
+    field(self.for_reading, 1);
+    field(self.awaits_readers, 1);
+    field(self.inherited_clean, 1);
     if constexpr (!std::is_const_v<Self>) {
       if (waiting) self.queue = outside ? Queue::outside : Queue::waiting;
       if (claiming || dashing) self.entry = dashing ? Entry::dashing : Entry::claiming;

@@ -42,6 +42,12 @@ class Tuning {
 
   // How long the record may stand still before a waiter asks why.
   Duration patience() const { return 30 * costs_.access; }
+  // How long a reader watches a shared record stand still before it queues. Behind an owner there is a
+  // queue, whose next waiter may have to wake up first.
+  Duration readers_patience(bool owned) const {
+    if (network()) return 8 * costs_.access;
+    return std::max<Duration>(400 * costs_.access, std::chrono::milliseconds(owned ? 2 : 0));
+  }
   // If nobody won the splitter, the last claimer asks first, so there is usually one repairer.
   Duration claimers_patience() const { return (network() ? 2 : 4) * costs_.access; }
   static constexpr int kClaimersQuestions = 3;

@@ -209,7 +209,8 @@ Result<Seen> Domain::peek(std::span<const Read> reads, Deadline deadline) const 
 Result<Seen> Domain::peek(const Steps& steps, Deadline deadline) const {
   if (!steps) return Error(Errc::invalid_argument, "the steps are empty");
   const Time until = deadline.from(open_->peer().platform().now());
-  return peek_seated(*this, steps, until, [&] { return Access::lock_for_call(*this, until); });
+  return peek_seated(*this, steps, until,
+                     [&] { return Access::lock_for_call(*this, until, Purpose::peruse); });
 }
 
 DomainReader detail::reader_of(std::shared_ptr<SeatlessDomain> domain) {

@@ -52,25 +52,62 @@ Result<Guards> hand_over(detail::Peer& peer, Result<Guards> locked, Deadline dea
   return locked;
 }
 
-std::shared_ptr<detail::Holding> acquire(OpenDomain& domain, Time deadline, bool waits) {
+std::shared_ptr<detail::Holding> own(OpenDomain& domain, Time deadline, bool waits, detail::Purpose purpose) {
   if (waits) detail::require_not_pinned(domain.peer(), domain.entry());
-  return domain.acquire(deadline);
+  return domain.acquire(deadline, purpose);
+}
+
+// A reader may have the lock for a moment, and that must not fail another reader's try.
+std::shared_ptr<detail::Holding> share_unless_a_writer_is_in_the_way(OpenDomain& domain, Time until,
+                                                                     detail::Holding::Finisher finish) {
+  constexpr std::chrono::microseconds kLongestPause{500};
+  detail::Platform& platform = domain.peer().platform();
+  for (;;) {
+    if (auto holding = domain.share(platform.now(), finish)) return holding;
+    if (platform.expired(until) || domain.has_a_writer()) return nullptr;
+    platform.sleep_until(platform.now() +
+                         detail::Duration(platform.random() % detail::Duration(kLongestPause).count()));
+  }
+}
+
+// A thread that reads already would wait for a writer that waits for that very thread.
+std::shared_ptr<detail::Holding> share(OpenDomain& domain, Time deadline, bool waits,
+                                       detail::Holding::Finisher finish) {
+  constexpr std::chrono::milliseconds kWaitAmongReaders{250};
+  const Time now = domain.peer().platform().now();
+  const detail::Pin* const pin = waits ? detail::own_pin(domain.peer(), domain.entry()) : nullptr;
+  if (pin != nullptr && !pin->is_shared) detail::require_not_pinned(domain.peer(), domain.entry());
+  if (pin == nullptr && deadline > now) return domain.share(deadline, finish);
+  auto holding =
+      share_unless_a_writer_is_in_the_way(domain, std::max(deadline, now + kWaitAmongReaders), finish);
+  if (holding || deadline <= now || domain.peer().platform().expired(deadline)) return holding;
+  if (const auto heard = domain.peer().present_tenure(); !heard || !heard->member->fabric.trouble().empty())
+    return domain.share(deadline, finish);
+  detail::fail(Errc::invalid_argument, "this thread has a shared hold of domain '", domain.entry().name,
+               "' already, and a writer waits for it, so a second would wait for itself");
 }
 
 // A call with no time is a poll, which must stay cheap, and which no operator wants counted.
-Result<Guard> lock_by(OpenDomain& domain, Deadline deadline, Errc if_taken) {
+template <class Acquire>
+Result<Guard> take_by(OpenDomain& domain, Deadline deadline, Errc if_taken, Acquire&& acquire) {
   const Time began = domain.peer().platform().now();
   const Time until = deadline.from(began);
   const bool waits = if_taken != Errc::busy;
   auto holding = domain.peer().call([&] {
-    std::shared_ptr<detail::Holding> granted = acquire(domain, until, waits);
+    std::shared_ptr<detail::Holding> granted = acquire(until, waits);
     const detail::Duration more = granted || waits ? detail::Duration() : domain.time_to_make_way();
-    return more == more.zero() ? granted : acquire(domain, domain.peer().platform().now() + more, waits);
+    return more == more.zero() ? granted : acquire(domain.peer().platform().now() + more, waits);
   });
   if (holding && *holding) return Access::guard(*std::move(holding));
   if (!holding && !holding.is(Errc::timeout)) return holding.error();
   const std::string cause = holding ? domain.not_granted() : holding.error().what();
   return until > began ? domain.timed_out(cause) : Error(if_taken, cause);
+}
+
+Result<Guard> lock_by(OpenDomain& domain, Deadline deadline, Errc if_taken,
+                      detail::Purpose purpose = detail::Purpose::write) {
+  return take_by(domain, deadline, if_taken,
+                 [&](Time until, bool waits) { return own(domain, until, waits, purpose); });
 }
 
 // Everyone locks in order of index, so nobody waits in a circle.
@@ -139,8 +176,17 @@ const std::string& Domain::name() const noexcept { return open_->entry().name; }
 
 std::uint64_t Domain::size() const noexcept { return open_->latest().get()->extent.size; }
 
-Result<Guard> Access::lock_for_call(const Domain& domain, Deadline deadline) {
-  return lock_by(*domain.open_, deadline, Errc::timeout);
+Result<Guard> Access::lock_for_call(const Domain& domain, Deadline deadline, Purpose purpose) {
+  return lock_by(*domain.open_, deadline, Errc::timeout, purpose);
+}
+
+Result<Guard> Access::lock_shared(const Domain& domain, Deadline deadline, bool waits,
+                                  Holding::Finisher finish) {
+  OpenDomain& open = *domain.open_;
+  const Locker locker({&domain, 1});
+  const auto acquire = [&](Time until, bool may_wait) { return share(open, until, may_wait, finish); };
+  return hand_over(open.peer(), take_by(open, deadline, waits ? Errc::timeout : Errc::busy, acquire),
+                   deadline);
 }
 
 Result<Guard> Domain::lock(Deadline deadline) const {
@@ -167,7 +213,7 @@ Result<std::vector<Guard>> lock_all(std::span<const Domain> domains, Deadline de
 }
 
 Result<std::vector<Guard>> Access::lock_all_for_call(std::span<const Domain> domains, Deadline deadline,
-                                                     std::size_t* taken) {
+                                                     std::size_t* taken, Purpose purpose) {
   std::vector<Guard> guards(domains.size());
   if (domains.empty()) return guards;
   const auto order = detail::attempt([&] { return locking_order(domains); });
@@ -182,7 +228,7 @@ Result<std::vector<Guard>> Access::lock_all_for_call(std::span<const Domain> dom
   }
   const Guard& first = guards[order->front()];
   for (const std::size_t i : *order) {
-    Result<Guard> guard = lock_for_call(domains[i], until);
+    Result<Guard> guard = lock_for_call(domains[i], until, purpose);
     if (!guard) {
       for (Guard& earlier : guards) {
         if (earlier.held()) Access::give_back(earlier, until);

@@ -195,12 +195,12 @@ LifeGuards* Fence::find_lender() const {
   return found != bonds_->all.end() ? found->life.get() : nullptr;
 }
 
-Result<std::vector<Guard>> Fence::lock_all(std::span<const Domain> domains, Time deadline,
-                                           std::size_t* taken) const {
+Result<std::vector<Guard>> Fence::lock_all(std::span<const Domain> domains, Time deadline, std::size_t* taken,
+                                           Purpose purpose) const {
   while (const std::shared_ptr<Tenure> borrowed = borrow_life()) {
     std::vector<Domain> handles;
     for (const Domain& domain : domains) handles.push_back(in_life(domain, borrowed));
-    Result<std::vector<Guard>> guards = Access::lock_all_for_call(handles, deadline, taken);
+    Result<std::vector<Guard>> guards = Access::lock_all_for_call(handles, deadline, taken, purpose);
     if (!guards.is(Errc::revoked)) return guards;
     // The guard may have been unlocked before that life ended.
     for (const Bond& bond : bonds_->all) {
@@ -210,7 +210,7 @@ Result<std::vector<Guard>> Fence::lock_all(std::span<const Domain> domains, Time
     }
     if (taken != nullptr) *taken = 0;
   }
-  return Access::lock_all_for_call(domains, deadline, taken);
+  return Access::lock_all_for_call(domains, deadline, taken, purpose);
 }
 
 void Fence::leave_unattended() {

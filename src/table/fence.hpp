@@ -74,7 +74,7 @@ class Fence {
   }
   // Access::lock_all_for_call(), in the right life.
   Result<std::vector<Guard>> lock_all(std::span<const Domain> domains, Time deadline,
-                                      std::size_t* taken = nullptr) const;
+                                      std::size_t* taken = nullptr, Purpose purpose = Purpose::write) const;
 
   // These four are about the lives of the change's own peer (F1), and make no access.
   bool may_land_in(LifeId life) const {

@@ -1,4 +1,5 @@
-// Guard::read() and the writes are in raw/, since they first finish what a crashed transaction left.
+// Guard::read(), the writes and Domain::lock_shared() are in raw/, since they first finish what a crashed
+// transaction left.
 #include "platform/unwinding.hpp"
 #include "table/guard_call.hpp"
 
@@ -120,6 +121,7 @@ Guard detail::Access::guard(std::shared_ptr<Holding> holding) {
   Guard guard;
   guard.epoch_ = holding->hold().grant().epoch;
   guard.dirty_ = holding->hold().grant().dirty;
+  guard.shared_ = holding->hold().is_shared();
   guard.exit_at_lock_ = present_exit();
   guard.holding_ = std::move(holding);
   return guard;
@@ -128,6 +130,7 @@ Guard detail::Access::guard(std::shared_ptr<Holding> holding) {
 void detail::Access::count_as_open(Guard& guard) {
   const Holding& holding = *guard.holding_;
   guard.open_ = holding.tenure().guards->open(holding.entry(), Caller::current(holding.peer().platform()));
+  if (guard.shared_) pin_to_caller(guard);
 }
 
 Result<> detail::Access::release(Guard& guard, Cargo cargo) {
@@ -162,6 +165,7 @@ Guard& Guard::operator=(Guard&& other) noexcept {
   std::swap(epoch_, old.epoch_);
   std::swap(dirty_, old.dirty_);
   std::swap(needs_unlock_, old.needs_unlock_);
+  std::swap(shared_, old.shared_);
   std::swap(exit_at_lock_, old.exit_at_lock_);
   return *this;
 }
@@ -178,12 +182,14 @@ Guard::~Guard() {
   detail::Access::release_unheard(*this);
 }
 
-void Guard::mark_clean() noexcept { dirty_ = false; }
+void Guard::mark_clean() noexcept { dirty_ &= shared_; }
 
-void Guard::mark_dirty() noexcept { dirty_ = true; }
+void Guard::mark_dirty() noexcept { dirty_ |= !shared_; }
 
 void Guard::pin() {
-  if (holding_ && !pin_) pin_ = detail::add_pin(holding_->peer(), holding_->entry());
+  if (!holding_ || (pin_ && !shared_)) return;
+  if (pin_) pin_->held = false;
+  pin_ = detail::add_pin(holding_->peer(), holding_->entry(), detail::Waiter::thread, shared_);
 }
 
 Result<> Guard::check() {

@@ -14,6 +14,16 @@ std::string printable(std::string name) {
   return name;
 }
 
+std::string name_readers(Member& member, Census census) {
+  std::erase_if(census.readers,
+                [&](const SeatedSlot& at) { return member.roster.known_revoked(at.seat, at.slot.life); });
+  if (census.readers.empty()) return {};
+  const auto& [seat, slot] = census.readers.front();
+  const std::size_t others = census.readers.size() - 1;
+  return text("shared by ", name_process(member, seat, slot.life), ", in seat ", seat,
+              others == 0 ? "" : text(", and ", others, " more"));
+}
+
 }  // namespace
 
 std::string name_process(Member& member, Seat seat, Life life) {
@@ -31,6 +41,9 @@ std::string name_holder(Member& member, DomainIndex index) {
         return roster.state(seat).swept;
       }).front();
   if (census.record.delegated()) return text("the steward of its stripe, epoch ", census.record.epoch);
+  const bool is_held =
+      std::ranges::any_of(census.holders, [](const SeatedSlot& at) { return !at.slot.awaits_readers; });
+  if (const std::string readers = name_readers(member, census); !is_held && !readers.empty()) return readers;
   if (census.holders.empty()) return {};
   // A slot that only reports the death of its seat's last life stands for that life.
   std::vector<SeatedLife> lives;

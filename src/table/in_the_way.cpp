@@ -17,12 +17,13 @@ Seats seats_in_the_way(Member& member, const std::map<DomainIndex, Epoch>& refus
   const Roster& roster = member.roster;
   Survey survey(member.fabric, member.layout, domains, [&](Seat seat) { return roster.state(seat).swept; });
   survey.count([&](const Census& census) {
-    if (census.record.holder_epoch() != refusals.at(census.index)) return Seats();
-    return census.worth_reading(roster.present_seats());
+    if (census.record.holder_epoch() != refusals.at(census.index) && !census.record.shared) return Seats();
+    return census.worth_reading_for_readers(roster.present_seats());
   });
   std::set<Seat> seats;
   for (const Census& census : survey.censuses()) {
     for (const SeatedSlot& holder : census.holders) seats.insert(holder.seat);
+    for (const SeatedSlot& reader : census.readers) seats.insert(reader.seat);
     for (const SeatedSlot& repairer : census.repairers) seats.insert(repairer.seat);
   }
   return {seats.begin(), seats.end()};

@@ -1,5 +1,7 @@
 #include "fablock/mutex.hpp"
 
+#include <list>
+
 #include "platform/fail.hpp"
 #include "platform/gate.hpp"
 #include "table/open_domain.hpp"
@@ -46,8 +48,42 @@ thread_local BackOff back_off;
 
 }  // namespace
 
+// The shared guards of its threads. Each thread has its own, so none can read through another's.
+class Mutex::Readers {
+ public:
+  using Held = std::list<std::pair<const void*, Guard>>;
+
+  void add(detail::Platform& platform, Guard guard) {
+    const std::lock_guard lock(mutex_);
+    held_.emplace_front(&platform.locals(), std::move(guard));
+  }
+  Guard* find(detail::Platform& platform) {
+    const std::lock_guard lock(mutex_);
+    const auto found = own(platform);
+    return found != held_.end() ? &found->second : nullptr;
+  }
+  // The result unlocks it, outside the mutex.
+  Held take(detail::Platform& platform) {
+    Held taken;
+    const std::lock_guard lock(mutex_);
+    if (const auto found = own(platform); found != held_.end()) taken.splice(taken.end(), held_, found);
+    return taken;
+  }
+
+ private:
+  Held::iterator own(detail::Platform& platform) {
+    return std::ranges::find(held_, static_cast<const void*>(&platform.locals()), &Held::value_type::first);
+  }
+
+  std::mutex mutex_;
+  Held held_;
+};
+
 Mutex::Mutex(Domain domain, Recover recover)
-    : domain_(std::move(domain)), recover_(std::move(recover)), gate_(std::make_unique<detail::Gate>()) {
+    : domain_(std::move(domain)),
+      recover_(std::move(recover)),
+      gate_(std::make_unique<detail::Gate>()),
+      readers_(std::make_unique<Readers>()) {
   if (!recover_) detail::fail(Errc::invalid_argument, "a Mutex needs a function to call when it is dirty");
 }
 
@@ -73,6 +109,53 @@ void Mutex::unlock() noexcept {
   if (open != nullptr && open->life->has_ended()) released = {};
   gate_->leave(platform_of(domain_));
   back_off.unlocked();
+}
+
+void Mutex::lock_shared() {
+  back_off.before_lock(this, platform_of(domain_));
+  if (!share_by(Deadline::never())) detail::fail(Errc::timeout, "gave up waiting for ", domain_.name());
+}
+
+bool Mutex::try_lock_shared() {
+  const detail::Time start = platform_of(domain_).now();
+  if (share_by(detail::Duration())) return true;
+  back_off.refused(this, platform_of(domain_).now() - start);
+  return false;
+}
+
+void Mutex::unlock_shared() noexcept {
+  readers_->take(platform_of(domain_));
+  back_off.unlocked();
+}
+
+Guard& Mutex::shared_guard() {
+  Guard* const guard = readers_->find(platform_of(domain_));
+  if (guard == nullptr) detail::fail(Errc::not_held, "this thread has no shared hold of ", domain_.name());
+  return *guard;
+}
+
+// Another reader may recover the domain first and then stay for long, so each wait to own it is short. If the
+// function has chosen to leave the domain dirty, the reader enters it as it is.
+bool Mutex::share_by(Deadline deadline) {
+  constexpr std::chrono::milliseconds kWaitToRecover{100};
+  detail::Platform& platform = platform_of(domain_);
+  const detail::Time until = deadline.from(platform.now());
+  for (bool stays_dirty = readers_->find(platform) != nullptr;;) {
+    Result<Guard> locked = until <= platform.now() ? domain_.try_lock_shared() : domain_.lock_shared(until);
+    const bool held_by_this_thread = locked.is(Errc::invalid_argument) && until < detail::kFarOff;
+    if (held_by_this_thread || locked.is(Errc::busy) || locked.is(Errc::timeout)) return false;
+    if (!locked->dirty() || stays_dirty) {
+      readers_->add(platform, *std::move(locked));
+      return true;
+    }
+    locked->unlock().value();
+    if (lock_by(std::min(until, platform.now() + kWaitToRecover))) {
+      stays_dirty = guard_.dirty();
+      unlock();
+    } else if (platform.expired(until)) {
+      return false;
+    }
+  }
 }
 
 bool Mutex::lock_by(Deadline deadline) {

@@ -38,7 +38,9 @@ Holding::Holding(std::shared_ptr<Peer> peer, std::shared_ptr<Tenure> tenure, Dom
     first_sound_epoch_ = lost_commits().first_sound_epoch(record);
 }
 
-bool Holding::acquire(Time deadline) { return visit({.deadline = deadline}).grant.has_value(); }
+bool Holding::acquire(Time deadline, Purpose purpose) {
+  return visit({.deadline = deadline, .purpose = purpose}).grant.has_value();
+}
 
 Visit Holding::visit(const Call& call) {
   for (;;) {
@@ -69,7 +71,7 @@ Visit Holding::visit_unless_deleted(Call call) {
 }
 
 // False if it has given the lock back, because a silent server cannot say whether the domain exists.
-bool Holding::keep(Hold hold, Time deadline) {
+bool Holding::keep_if_it_exists(Hold& hold, Time deadline) {
   const Grant grant = hold.grant();
   const bool has_owners_lines = std::exchange(owners_lines.found_in, 0) == grant.epoch;
   const Result<bool> alive = attempt([&] { return exists(grant, deadline); });
@@ -79,6 +81,12 @@ bool Holding::keep(Hold hold, Time deadline) {
     alive.value();
     fail_deleted();
   }
+  return true;
+}
+
+bool Holding::keep(Hold hold, Time deadline) {
+  if (!keep_if_it_exists(hold, deadline)) return false;
+  const Grant grant = hold.grant();
   if (record_went_back(grant)) condemn_record(hold);
   shared_ = grant.epoch > std::exchange(existed_at_, grant.epoch) + 1;
   // A dead writer's phase would keep readers with no lock out for the whole of this hold.
@@ -336,9 +344,11 @@ OpenDomain::~OpenDomain() {
   const NoCancel no_cancel;
   if (peer_->forked()) {
     std::construct_at(&holding_);
+    std::construct_at(&readers_);
   } else {
     peer_->domains.forget(*this);
     holding_.reset();
+    readers_.clear();
   }
 }
 
@@ -346,15 +356,20 @@ void OpenDomain::note_gone() {
   const std::lock_guard lock(mutex());
   gone_ = true;
   if (holding_) holding_->gone = true;
+  for (const std::shared_ptr<Holding>& reader : readers_) reader->gone = true;
+}
+
+std::shared_ptr<Holding> OpenDomain::make_holding(const std::shared_ptr<Tenure>& tenure, Time deadline) {
+  const ScopedDeadline bounded(tenure->member->fabric, deadline);
+  return std::make_shared<Holding>(peer_, tenure, *latest_.get(),
+                                   std::shared_ptr<LatestEntry>(shared_from_this(), &latest_));
 }
 
 std::shared_ptr<Holding> OpenDomain::bind(const std::shared_ptr<Tenure>& tenure, Time deadline) {
   std::unique_lock lock(mutex());
   if (holding_ && &holding_->tenure() == tenure.get()) return holding_;
   lock.unlock();
-  const ScopedDeadline bounded(tenure->member->fabric, deadline);
-  auto fresh = std::make_shared<Holding>(peer_, tenure, *latest_.get(),
-                                         std::shared_ptr<LatestEntry>(shared_from_this(), &latest_));
+  std::shared_ptr<Holding> fresh = make_holding(tenure, deadline);
   std::shared_ptr<Holding> old = fresh;  // Destroyed outside the mutex, since a life's fabric may go with it.
   lock.lock();
   fresh->gone = gone_;
@@ -365,15 +380,17 @@ std::shared_ptr<Holding> OpenDomain::bind(const std::shared_ptr<Tenure>& tenure,
 
 void OpenDomain::unbind_unless(const Tenure& present) {
   std::shared_ptr<Holding> old;  // Destroyed outside the mutex.
+  std::vector<std::shared_ptr<Holding>> old_readers;
   const std::lock_guard lock(mutex());
+  if (!readers_.empty() && &readers_.front()->tenure() != &present) readers_.swap(old_readers);
   if (holding_ && &holding_->tenure() != &present) holding_.swap(old);
 }
 
-std::shared_ptr<Holding> OpenDomain::acquire(Time deadline) {
+std::shared_ptr<Holding> OpenDomain::acquire(Time deadline, Purpose purpose) {
   const std::shared_ptr<Tenure> tenure = borrowed_ ? borrowed_ : peer_->tenure(deadline);
   return peer_->during(*tenure, [&] {
     std::shared_ptr<Holding> holding = bind(tenure, deadline);
-    if (!holding->acquire(deadline)) holding.reset();
+    if (!holding->acquire(deadline, purpose)) holding.reset();
     return holding;
   });
 }

@@ -1,4 +1,4 @@
-// The guards that only their own thread will unlock, as a Mutex's.
+// The guards that only their own thread will unlock, as a Mutex's. A shared guard counts as one too.
 #pragma once
 
 #include "catalogue/catalogue.hpp"
@@ -17,15 +17,19 @@ struct Pin {
   std::uint64_t generation;
   std::uint64_t caller;  // Its serial.
   Waiter holder;
+  bool is_shared = false;
   std::atomic<bool> held{true};
 };
 
 // For the calling thread, or for its present caller alone.
-std::shared_ptr<Pin> add_pin(const Peer& peer, const DomainEntry& entry, Waiter holder = Waiter::thread);
+std::shared_ptr<Pin> add_pin(const Peer& peer, const DomainEntry& entry, Waiter holder = Waiter::thread,
+                             bool is_shared = false);
 bool has_pins(Platform& platform);
 // For a caller of this thread that goes on as another.
 void hand_pins(Platform& platform, const Caller& from, const Caller& to);
 
+// Null unless the waiter itself holds the domain.
+const Pin* own_pin(const Peer& peer, const DomainEntry& entry, Waiter waiter = Waiter::thread);
 // Fails with Errc::invalid_argument if the waiter would wait for itself.
 void require_not_pinned(const Peer& peer, const DomainEntry& entry, Waiter waiter = Waiter::thread);
 

@@ -17,6 +17,7 @@ constexpr std::array kValues{Value(std::int64_t{2})};
 
 void make_folder(Handles& my) { my.folder.emplace(); }
 void hold_plain(Handles& my) { my.guards.push_back(my.plain.lock().value()); }
+void share_plain(Handles& my) { my.guards.push_back(my.plain.lock_shared().value()); }
 void hold_events(Handles& my) { my.guards.push_back(my.events.domain().lock().value()); }
 void hold_both(Handles& my) {
   my.guards = lock_all(std::array{my.both[0].domain(), my.both[1].domain()}).value();
@@ -107,7 +108,7 @@ Said with_mutex(Handles& my, const std::function<bool(Mutex&)>& lock) {
   return detail::attempt([&] {
     Mutex mutex(my.plain, [](Guard&) {});
     if (!lock(mutex)) detail::fail(Errc::timeout, "not locked");
-    mutex.unlock();
+    mutex.guard().held() ? mutex.unlock() : mutex.unlock_shared();
   });
 }
 
@@ -142,6 +143,10 @@ Calls calls_of_tables() {
       {"Domain::lock", kReads, CALL(kept(my, my.plain.lock(by)))},
       {"Domain::lock (stop)", kReads, CALL(kept(my, my.plain.lock(std::stop_source().get_token(), by)))},
       {"Domain::try_lock", kGivesUp, CALL(kept(my, my.plain.try_lock()))},
+      {"Domain::lock_shared", kReads, CALL(kept(my, my.plain.lock_shared(by)))},
+      {"Domain::lock_shared (stop)", kReads,
+       CALL(kept(my, my.plain.lock_shared(std::stop_source().get_token(), by)))},
+      {"Domain::try_lock_shared", kGivesUp, CALL(kept(my, my.plain.try_lock_shared()))},
       {"Domain::grow", kChanges, CALL(my.events.domain().grow(64 * kPage, by))},
       {"Domain::peek", kReads, CALL(peek_once(my.plain, by))},
       {"Domain::peek Moment::read Moment::read", kReads, CALL(peek_in_steps(my.plain, by))},
@@ -153,6 +158,14 @@ Calls calls_of_tables() {
       {"Mutex::try_lock_until", kGivesUp,
        CALL(with_mutex(
            my, [](Mutex& it) { return it.try_lock_until(std::chrono::system_clock::time_point()); }))},
+      {"Mutex::lock_shared", kNoDeadline,
+       CALL(with_mutex(my, [](Mutex& it) { return it.lock_shared(), true; }))},
+      {"Mutex::try_lock_shared", kGivesUp, CALL(with_mutex(my, &Mutex::try_lock_shared))},
+      {"Mutex::try_lock_shared_for", kGivesUp,
+       CALL(with_mutex(my, [](Mutex& it) { return it.try_lock_shared_for(100ms); }))},
+      {"Mutex::try_lock_shared_until", kGivesUp,
+       CALL(with_mutex(
+           my, [](Mutex& it) { return it.try_lock_shared_until(std::chrono::system_clock::time_point()); }))},
       {"DomainReader::open", kByPath, CALL(DomainReader::open(my.path, "plain"))},
       {"DomainReader::peek", kGivesUp, CALL(peek_once(my.reader, by))},
       {"DomainReader::peek (steps)", kGivesUp, CALL(peek_in_steps(my.reader, by))},
@@ -166,6 +179,7 @@ Calls calls_of_guards() {
       {"Guard::write", kChanges | kGivesUp, CALL(my.guards[0].write(8 * kPage, kRow)), hold_plain},
       {"Guard::write_all", kChanges | kGivesUp, CALL(my.guards[0].write_all(kWrites)), hold_plain},
       {"Guard::grow", kChanges, CALL(my.guards[0].grow(64 * kPage, by)), hold_plain},
+      {"Guard::unlock (shared)", kGivesUp, CALL(my.guards[0].unlock()), share_plain},
       {"Guard::check", kGivesUp, CALL(my.guards[0].check()), hold_plain},
       {"Guard::unlock", kGivesUp, CALL(my.guards[0].unlock()), hold_plain},
       {"Guard::on_loss", kReads, CALL(my.guards[0].on_loss([](const Error&) {})), hold_plain},

@@ -70,6 +70,15 @@ const auto kCalls = std::to_array<Call>({
        Guard guard = in.p.lock().value();
        for (const std::uint64_t offset : {1, 1, 300}) guard.write(offset, kRow).value();
      }},
+    {"ShareAndWrite",
+     [](const Domains& in) {
+       std::array<std::byte, 8> into;
+       for (int turn = 0; turn < 2; ++turn) in.p.lock_shared()->read(0, into).value();
+       Guard reader = in.a.domain().lock_shared().value();
+       read_rows(reader).value();
+       std::ignore = in.a.domain().try_lock();
+       in.p.lock()->write(1, kRow).value();
+     }},
     {"TransactionOfBytes",
      [](const Domains& in) {
        transact({in.p, in.q}, [](Transaction& transaction, std::span<Guard> guards) {

@@ -64,7 +64,7 @@ TEST(Counters, OfEpochsAreRefusedBeforeTheyWrap) {
 
 TEST(Counters, OfRequestsAreRefusedBeforeTheyWrap) {
   Cluster cluster;
-  expect_refusal_in_the_end(cluster, start_at(cluster, 0, low_bits(detail::kRequestBits) - 100));
+  expect_refusal_in_the_end(cluster, start_at(cluster, 0, detail::kSharedBit - 100));
 }
 
 TEST(Counters, OfLivesRetireASeatBeforeTheyWrap) {

@@ -98,6 +98,28 @@ TEST_P(CTest, TheNextOwnerHasAHigherEpochAndSeesTheWrites) {
   EXPECT_EQ(fablock_write(guard, fablock_domain_size(a), "x", 1), ERANGE);
 }
 
+TEST_P(CTest, ASharedGuardOnlyReadsBesideOtherReaders) {
+  const Domain other = open().domain("a").value();
+  {
+    Guard writer = other.lock().value();
+    writer.write(0, std::as_bytes(std::span("hi"))).value();
+    writer.mark_dirty();
+    EXPECT_EQ(fablock_trylock_shared(a, &guard), EBUSY);
+    EXPECT_EQ(fablock_timedlock_shared(a, kShort, &guard), ETIMEDOUT);
+  }
+  const Guard reader = other.lock_shared().value();
+  ASSERT_EQ(fablock_lock_shared(a, &guard), EOWNERDEAD);
+  EXPECT_TRUE(fablock_shared(guard));
+  std::array<char, 3> text{};
+  ASSERT_OK(fablock_read(guard, 0, text.data(), text.size()));
+  EXPECT_STREQ(text.data(), "hi");
+  EXPECT_EQ(fablock_write(guard, 0, "x", 1), EINVAL);
+  EXPECT_EQ(fablock_consistent(guard), EINVAL);
+  fablock_guard* upgraded = nullptr;
+  EXPECT_EQ(fablock_lock(a, &upgraded), EINVAL);
+  ASSERT_OK(fablock_unlock(&guard));
+}
+
 TEST_P(CTest, AHeldDomainIsBusyOrTimesOut) {
   const Guard held = open().domain("a")->lock().value();
   EXPECT_EQ(fablock_trylock(a, &guard), EBUSY);

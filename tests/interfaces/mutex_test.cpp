@@ -2,6 +2,7 @@
 
 #include <future>
 #include <mutex>
+#include <shared_mutex>
 #include <thread>
 
 #include "region_test.hpp"
@@ -31,6 +32,30 @@ class MutexTest : public RegionTest {
   Table other = open();
   std::atomic<int> notices = 0;
 };
+
+TEST_P(MutexTest, ReadersOfTwoPeersNeverSeeHalfOfAWrite) {
+  Mutex mine = mutex("a"), others(other.domain("a").value(), &Guard::mark_clean);
+  const auto work = [](Mutex& shared, int writes_every) {
+    for (std::uint64_t turn = 1; turn <= 100; ++turn) {
+      std::array<std::uint64_t, 2> halves{};
+      if (turn % writes_every == 0) {
+        const std::scoped_lock lock(shared);
+        for (const std::uint64_t at : {0, 8})
+          shared.guard().write(at, std::as_bytes(std::span(&turn, 1))).value();
+      }
+      const std::shared_lock lock(shared);
+      shared.shared_guard().read(0, std::as_writable_bytes(std::span(halves))).value();
+      EXPECT_EQ(halves[0], halves[1]);
+    }
+  };
+  std::vector<std::jthread> threads;
+  for (const int writes_every : {7, 19, 1000}) {
+    for (Mutex* shared : {&mine, &others}) threads.emplace_back(work, std::ref(*shared), writes_every);
+  }
+  threads.clear();
+  EXPECT_EQ(notices, 0);
+  EXPECT_THROW(mine.shared_guard(), Error);
+}
 
 TEST_P(MutexTest, ExitUnderStaticMutexLeavesClean) {
   mutex("a").lock();

@@ -39,6 +39,7 @@ SEARCHES = [
     "swarm --runs 100 --mix datasets",
     "swarm --runs 70 --calls 300 --mix sources",
     "swarm --runs 80 --mix retention",
+    "swarm --runs 130 --mix readers",
     "swarm --runs 200 --peers 3 --calls 3000 --mix network",
     "swarm --runs 30 --calls 500 --mix servers",
     "swarm --runs 40 --calls 60 --mix outages",
@@ -58,6 +59,7 @@ elif SANITIZED:
         "swarm --runs 30",
         "swarm --runs 10 --mix raw",
         "swarm --runs 10 --mix stewards",
+        "swarm --runs 13 --calls 300 --mix readers",
         "swarm --runs 7 --calls 300 --mix sources",
     ]
 

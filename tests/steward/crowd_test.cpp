@@ -60,6 +60,20 @@ class CrowdOfSenders : public testing::Test {
     }));
   }
 
+  // Each fails the test if a row lands while it is inside.
+  void start_reading(Duration hold, Duration gap) {
+    sim::Process& process = world.start_process();
+    tasks.push_back(process.async([this, &process, hold, gap] {
+      for (const Domain domain = process.open()->find("hot").value(); running; process.sleep_for(gap)) {
+        const Guard guard = domain.lock_shared().value();
+        const Position tail = tail_of(scene.record(hot).cargo);
+        ++grants_to_lockers;
+        process.sleep_for(hold);
+        EXPECT_EQ(tail_of(scene.record(hot).cargo), tail);
+      }
+    }));
+  }
+
   void expect_each_row_once_and_in_order() {
     running = false;
     for (sim::Task<void>& task : tasks) task.get(60s);
@@ -93,6 +107,36 @@ TEST_F(CrowdOfSenders, AWriterAmongFewTakesTheLock) {
   join(4);
   senders[0].column.append(bytes("row")).value();
   EXPECT_EQ(grants_for_rows, 1);
+}
+
+TEST_F(CrowdOfSenders, ReadersThatLeaveNoGapOnlyDelayRows) {
+  start_sending();
+  for (const Duration hold : {5ms, 7ms, 11ms}) start_reading(hold, {});
+  world.run_for(3s);
+  expect_each_row_once_and_in_order();
+  EXPECT_GT(grants_to_lockers, 50);
+  EXPECT_EQ(grants_for_rows, 0);
+  EXPECT_LE(most_passed, kSenders);
+  EXPECT_LT(longest, 500ms);
+}
+
+TEST_F(CrowdOfSenders, ReadersBesideLockersOnlyDelayRows) {
+  start_sending();
+  for (const Duration hold : {5ms, 7ms}) start_reading(hold, {}), start_locking(hold, {});
+  world.run_for(3s);
+  expect_each_row_once_and_in_order();
+  EXPECT_GT(grants_to_lockers, 50);
+  EXPECT_LT(grants_for_rows, 8);
+  EXPECT_LT(longest, 1s);
+}
+
+TEST_F(CrowdOfSenders, FewSendersQueueBehindALongReader) {
+  start_sending();
+  start_reading(3s, 1s);
+  world.run_for(3500ms);
+  expect_each_row_once_and_in_order();
+  EXPECT_LE(queued.size(), 8U);
+  EXPECT_LT(longest, 3300ms);
 }
 
 TEST_F(CrowdOfSenders, EvenTheFirstRowsTakeNoLock) {

@@ -11,7 +11,7 @@ LOCAL = """
     Dataset::under Deadline::from Deadline::never Guard::pin Receipt::value Receipts::descriptor
     SourceHandle::expect Submission::done Table::identity Token::parse Token::to_string Transaction::append
     Transaction::truncate Transaction::under Transaction::write append_counts export_schema forget_losses
-    import_schema Snapshot::export_to Consumer::committed
+    import_schema Snapshot::export_to Consumer::committed Mutex::shared_guard
 """.split()
 
 

@@ -25,7 +25,7 @@ namespace {
   Child::Start start{};
   if (recv(socket, &start, sizeof start, 0) != sizeof start || getppid() != keeper) _exit(EX_SOFTWARE);
 
-  setenv("FABLOCK_EPOCH", std::to_string(start.lock.epoch).c_str(), 1);
+  setenv("FABLOCK_EPOCH", std::to_string(start.epoch).c_str(), 1);
   setenv("FABLOCK_DIRTY", std::to_string(start.dirty).c_str(), 1);
   detail::hand_down_job_lock(start.lock);
   const bool locked = start.job.hand_down_descriptor();

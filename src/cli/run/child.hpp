@@ -20,6 +20,7 @@ class Child {
   // What the command is told of its lock.
   struct Start {
     detail::JobLock lock;
+    std::uint64_t epoch;  // That of a shared job's lock names its keeper.
     std::uint64_t dirty;
     detail::JobName job;
   };

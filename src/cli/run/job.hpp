@@ -34,6 +34,7 @@ struct Job {
   Patience patience;
   int conflict_status = 1;
   bool verbose = false;
+  bool shared = false;
   // Later owners need not recover again; that saving is the command's own, and was not measured. It is off
   // because a command's success does not show that it recovered. Turn it on for one that does. See
   // journal/switches.md.

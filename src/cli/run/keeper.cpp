@@ -12,6 +12,7 @@
 #include "cli/signals.hpp"
 #include "fabric/file/path_lock.hpp"
 #include "fabric/job_line.hpp"
+#include "lock/readers.hpp"
 #include "platform/fail.hpp"
 #include "platform/job_inquiry.hpp"
 #include "platform/lifeline.hpp"
@@ -134,9 +135,14 @@ class Keeper {
 
   void start(Guard& guard) {
     const detail::Holding& holding = *detail::Access::holding(guard);
-    const std::uint64_t table = holding.tenure().member->layout.salt();
-    const Child::Start start{
-        {table, holding.entry().index, guard.epoch()}, guard.dirty() ? 1U : 0U, platform_.job_in(table)};
+    const detail::Member& member = *holding.tenure().member;
+    const std::uint64_t table = member.layout.salt();
+    const detail::Epoch hold =
+        guard.shared() ? detail::epoch_for_readers_job({member.seat, member.life}) : guard.epoch();
+    const Child::Start start{{table, holding.entry().index, hold},
+                             guard.epoch(),
+                             guard.dirty() ? 1U : 0U,
+                             platform_.job_in(table)};
     start.job.enlist(child_.id());
     if (child_.init() != 1) start.job.enlist(child_.init());
     start.job.label(front_.cgroup);
@@ -195,13 +201,17 @@ class Keeper {
     const bool held = in_time.is(Errc::busy) || in_time.is(Errc::timeout);
     if (!held || Supervisor::wait_is_called_off() || !revoke_the_dead(detail::Access::peer(table_)))
       return in_time;
-    return domain.lock(Clock::now() + kWaitForReclaim);
+    return lock_by(domain, Clock::now() + kWaitForReclaim);
   }
 
   Result<Guard> lock_in_time(const Domain& domain) const {
-    Result<Guard> at_once = domain.try_lock();
+    Result<Guard> at_once = job_.shared ? domain.try_lock_shared() : domain.try_lock();
     if (!at_once.is(Errc::busy) || Clock::now() >= deadline_) return at_once;
-    return domain.lock(deadline_);
+    return lock_by(domain, deadline_);
+  }
+
+  Result<Guard> lock_by(const Domain& domain, detail::Time deadline) const {
+    return job_.shared ? domain.lock_shared(deadline) : domain.lock(deadline);
   }
 
   bool front_is_stopped() const { return is_stopped(static_cast<pid_t>(front_.owner.process.number)); }
@@ -272,18 +282,19 @@ class Keeper {
     } else if (ending.executed) {
       guard.mark_dirty();
     }
-    if (const Result<> unlocked = unlock(guard); !unlocked) return lost(guard, unlocked.error());
+    const bool ended_badly = job_.shared && (ending.status != 0 || ending.cut_short);
+    if (const Result<> unlocked = unlock(guard, ended_badly); !unlocked) return lost(guard, unlocked.error());
     supervisor_.dismiss();
     if (ending.cut_short) {
-      complain(
-          fmt::format("killed the processes that the command left running, so {} is dirty", job_.domain));
+      complain(fmt::format("killed the processes that the command left running{}",
+                           job_.shared ? "" : fmt::format(", so {} is dirty", job_.domain)));
     }
     return ending.status;
   }
 
   // Guard::unlock() gives a silent server two seconds, and then the life may end. That would fail a finished
   // job for a pause which its lease allows.
-  Result<> unlock(Guard& guard) {
+  Result<> unlock(Guard& guard, bool ended_badly = false) {
     const detail::Grant outcome{guard.epoch(), guard.dirty(),
                                 detail::Access::holding(guard)->hold().grant().cargo};
     const std::shared_ptr<detail::Holding> holding = detail::Access::take(guard);
@@ -291,7 +302,7 @@ class Keeper {
       const detail::Time end_of_lease = Clock::now() + job_.lease();
       const detail::OwnDeadline bounded(holding->fabric(), end_of_lease + detail::kGuardsPatience);
       const detail::Member& member = *holding->tenure().member;
-      if (outcome.dirty) end_peers_of_job(member, holding->entry().index, end_of_lease);
+      if (outcome.dirty || ended_badly) end_peers_of_job(member, holding->entry().index, end_of_lease);
       recorded_ = false;
       job_line(member).post_end(member.fabric);
       holding->release(outcome);

@@ -42,6 +42,9 @@ C = {
     "lock": Row("taken = [c.lock(plain)]", timed=False),
     "trylock": Row("taken = [c.trylock(plain)]", errors="Busy"),
     "timedlock": Row("taken = [c.timedlock(plain, T)]"),
+    "lock_shared": Row("taken = [c.lock_shared(plain)]", timed=False),
+    "trylock_shared": Row("taken = [c.trylock_shared(plain)]", errors="Busy"),
+    "timedlock_shared": Row("taken = [c.timedlock_shared(plain, T)]"),
     "lock_all": Row("got = words(0, 0); c.lock_all(words(plain, values_domain), 2, T, got); taken = got[:]"),
     "unlock": Row("last, guard = guard, None; c.unlock(words(last))", holds="plain"),
     "check": Row("c.check(guard)", holds="plain"),
@@ -161,6 +164,7 @@ for form, rows, given in FORMS:
 C_NEVER_WAITS = """
     consumer_descriptor consumer_committed
     error_message error_transient identity domain_size write_limit consistent inconsistent pin epoch dirty
+    shared
     stop_open stop_close stop_use stop_request column_open column_independent dataset_independent rows_free
     submission_close forget_losses flush_mark_open flush_mark_close receipts_open receipts_close
     receipts_descriptor outcomes_free updates_free follower_descriptor source_close source_offset sources_free

@@ -42,6 +42,7 @@ PYTHON = {
     "Table.follow": Row("follower = table.follow({'events': 0, 'orders': 0}, T)"),
 
     "Domain.lock": Row("taken = [plain.lock(T)]"),
+    "Domain.lock shared": Row("taken = [plain.lock(T, shared=True)]"),
     "Domain.try_lock": Row("taken = [plain.try_lock()]", errors="Busy"),
     "Domain.grow": Row("plain.grow(2 * SIZE, T)", "size"),
     "Domain.peek": Row("plain.peek([(0, len(ROW))], T)"),
@@ -145,7 +146,7 @@ PYTHON_NEVER_WAITS = {
     "DatasetSource": "name domain offset",
     "Domain": "name size write_limit",
     "Follower": "fileno",
-    "Guard": "__enter__ epoch dirty held mark_clean mark_dirty",
+    "Guard": "__enter__ epoch dirty held shared mark_clean mark_dirty",
     "Guards": "__enter__",
     "Identity": "seat life",
     "Peeked": "epoch dirty",
@@ -162,6 +163,7 @@ PYTHON_NEVER_WAITS = {
 
 ASYNCIO = {
     "lock": Row("async with aio.lock(plain): pass"),
+    "lock shared": Row("async with aio.lock(plain, shared=True): pass"),
     "lock_all": Row("async with aio.lock_all([plain, values.domain]): pass"),
     "submit": Row("sent = await aio.submit(events, ROW)", "events"),
     "submit to a dataset": Row("sent = await aio.submit(orders, (ROW,))", "orders"),
