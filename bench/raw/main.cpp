@@ -137,7 +137,7 @@ int run(const Settings& settings) {
     if (settings.how == "rwlock") return body(Coherent(shared[0].lock, &memory[0]));
     const Domain domain =
         Table::open(settings.region, {.lease = 10s})->domain("raw-costs", kShardBytes).value();
-    settings.how == "peek" ? body(Peeking{domain}) : body(Locking{domain});
+    settings.how == "peek" ? body(Peeking{domain}) : body(Locking{domain, settings.how == "shared"});
   };
   in_child([&] {
     with_shard([](const auto& shard) {
@@ -180,8 +180,9 @@ int main(int argc, char** argv) {
   app.add_option("region", settings.region, "A formatted region: a path or tcp://HOST:PORT")->required();
   app.add_option("--job", settings.job, "One node's read; a lookup or an update; 1,000 scattered writes")
       ->check(CLI::IsMember({"read", "dictionary", "scatter"}));
-  app.add_option("--how", settings.how, "peek and write_all; the lock alone; a process-shared pthread rwlock")
-      ->check(CLI::IsMember({"peek", "lock", "rwlock"}));
+  app.add_option("--how", settings.how,
+                 "peek and write_all; the lock alone; shared holds; a process-shared pthread rwlock")
+      ->check(CLI::IsMember({"peek", "lock", "shared", "rwlock"}));
   app.add_option("--processes", settings.processes)->check(CLI::Range(1, 1024));
   app.add_option("--threads", settings.threads, "In each process")->check(CLI::Range(1, 1024));
   app.add_option("--updates", settings.updates, "Percent of the dictionary's calls")

@@ -25,7 +25,7 @@ struct Peeking {
 // Everything is under the lock, and a crash would leave an update half done.
 struct Locking {
   void read(auto&& steps) const {
-    Guard guard = domain.lock().value();
+    Guard guard = (shares ? domain.lock_shared() : domain.lock()).value();
     steps(guard);
   }
   void update(auto&& steps) const {
@@ -34,6 +34,7 @@ struct Locking {
   }
 
   Domain domain;
+  bool shares = false;
 };
 
 // What coherent memory would give, with no recovery at all.

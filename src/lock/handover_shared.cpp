@@ -25,7 +25,7 @@ AfterReaders HandoverLock::outwait_readers(const Call& call) {
   hold_.turns.reset();
   view_.request_office_wait();
   const Readers::Wait wait = readers_.outwait(call);
-  if (wait == Readers::Wait::gave_up) return AfterReaders::gave_up;  // [shared-after-timeout]
+  if (wait == Readers::Wait::gave_up) return AfterReaders::gave_up;
   if (wait == Readers::Wait::met_some) {
     view_.request_office_wait();
     view_.fence();

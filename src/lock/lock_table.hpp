@@ -218,7 +218,7 @@ class LockTable {
   void end_count(LocalLock& local, Reading& reading);
   void end_reading(LocalLock& local, Reading reading);
   void try_to_end_reading(LocalLock& local, Reading reading, Time deadline);
-  void tidy_after_readers(LocalLock& local);
+  bool tidy_after_readers(LocalLock& local);
   void release_with(void (DomainLock::*release)(const Grant&), const Owed& owed);
   void try_release(const Owed& owed, Time deadline);
   // Before the lock's first write, which would otherwise be held back where all threads' accesses queue.

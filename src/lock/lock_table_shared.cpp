@@ -55,14 +55,14 @@ void LockTable::end_count(LocalLock& local, Reading& reading) {
   end_count(reading.holds);
 }
 
-// After a timeout the sweeper finishes it. Another thread may be the one to clear the slot, so the writes
-// that must come first have landed before this reader stops counting.
+// The sweeper finishes what is left. Another thread may be the one to clear the slot, so the writes that must
+// come first have landed before this reader stops counting.
 void LockTable::end_reading(LocalLock& local, Reading reading) {
   end_count(local, reading);
   Fabric& fabric = member_.fabric;
   const Stripes followed = fabric.followed();
   reading.behind |= followed;
-  const Result<> ended = attempt([&] {
+  const Result<bool> ended = attempt([&] {
     if (reading.is_inside) {
       if (reading.behind != followed) fabric.follow(reading.behind);
       catch_up(local);
@@ -70,11 +70,11 @@ void LockTable::end_reading(LocalLock& local, Reading reading) {
       reading.is_inside = false;
     }
     reading.behind = 0;
-    tidy_after_readers(local);
+    return tidy_after_readers(local);
   });
-  if (ended) return;
+  if (ended && *ended) return;
   fabric.follow(followed);
-  if (ended.is(Errc::timeout)) {
+  if (ended || ended.is(Errc::timeout)) {
     const bool news = !std::exchange(reading.is_owed, true);
     std::unique_lock lock(mutex_);
     owed_readings_.emplace_back(&local, std::move(reading));
@@ -92,24 +92,29 @@ void LockTable::try_to_end_reading(LocalLock& local, Reading reading, Time deadl
   if (!ended.is(Errc::timeout)) ended.value();
 }
 
-// A thread that waits behind the gate clears the slot itself, so the wait here is short. Whoever has cleared
-// it, the caller must hear whether its life had access until now.
-void LockTable::tidy_after_readers(LocalLock& local) {
+// A thread that waits behind the gate clears the slot itself, so the wait here is short. One that holds the
+// lock may be waiting for the caller, and then the result is false. In any case the caller must hear whether
+// its life had access until now.
+bool LockTable::tidy_after_readers(LocalLock& local) {
   constexpr std::chrono::milliseconds kBetweenLooks{1};
   Platform& platform = member_.platform;
-  while (local.lock->is_untidy()) {
+  bool is_put_off = false;
+  while (!is_put_off && local.lock->is_untidy()) {
     if (local.gate.try_enter() || local.gate.enter(platform, platform.now() + kBetweenLooks)) {
       const Passage passage(local.gate, platform);
       if (!local.lock->is_untidy()) break;
-      return local.lock->tidy_after_readers();
+      local.lock->tidy_after_readers();
+      return true;
     }
+    is_put_off = local.held;
     member_.require_alive();
-    if (member_.fabric.deadline() <= platform.now())
+    if (!is_put_off && platform.expired(member_.fabric.deadline()))
       fail(Errc::timeout, "another thread of this peer is using the lock");
     read_line(member_.fabric, record_of(local));  // That thread may be waiting for a silent server.
   }
   if (member_.pool.costs().network) request_line(member_.fabric, record_of(local));
   member_.fabric.complete();
+  return !is_put_off;
 }
 
 // The caller gets no grant if the readers outlast its deadline, or if the office takes its turn.

@@ -73,7 +73,6 @@ Visit Holding::visit_unless_deleted(Call call) {
 // False if it has given the lock back, because a silent server cannot say whether the domain exists.
 bool Holding::keep_if_it_exists(Hold& hold, Time deadline) {
   const Grant grant = hold.grant();
-  const bool has_owners_lines = std::exchange(owners_lines.found_in, 0) == grant.epoch;
   const Result<bool> alive = attempt([&] { return exists(grant, deadline); });
   if (!alive || !*alive) {
     hold.release_by(grant, deadline);
@@ -85,8 +84,9 @@ bool Holding::keep_if_it_exists(Hold& hold, Time deadline) {
 }
 
 bool Holding::keep(Hold hold, Time deadline) {
-  if (!keep_if_it_exists(hold, deadline)) return false;
   const Grant grant = hold.grant();
+  const bool has_owners_lines = std::exchange(owners_lines.found_in, 0) == grant.epoch;
+  if (!keep_if_it_exists(hold, deadline)) return false;
   if (record_went_back(grant)) condemn_record(hold);
   shared_ = grant.epoch > std::exchange(existed_at_, grant.epoch) + 1;
   // A dead writer's phase would keep readers with no lock out for the whole of this hold.

@@ -15,8 +15,8 @@ bool Holding::share(Time deadline, Finisher finish) {
   });
   if (!finished) give_back(deadline);
   finished.value();
-  Hold hold = take_hold();
-  hold_.emplace(hold.into_shared(hold.grant(), deadline));
+  const Grant outcome = as_left(hold_->grant());
+  hold_.emplace(take_hold().into_shared(outcome, deadline));
   return true;
 }
 

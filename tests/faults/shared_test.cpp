@@ -226,6 +226,17 @@ TEST_P(Shared, ReadsOfSeveralColumnsDoNotWaitForReaders) {
   EXPECT_TRUE(columns.front().append(bytes("late"), 10ms).is(Errc::timeout));
 }
 
+TEST_P(Shared, AReaderLeavesWhileItsPeerHasTheLockAndWaitsForThatReader) {
+  const Domain later = ann.table.domain("later").value();
+  Guard reader = read(ann), owner = later.lock().value();
+  auto looking = ann.process.async([&] { return bounds_all(std::array{Column(ann.domain), Column(later)}); });
+  world.run_for(10ms);
+  reader.unlock().value();
+  owner.unlock().value();
+  EXPECT_TRUE(looking.get());
+  EXPECT_TRUE(bob.domain.lock(250ms));
+}
+
 TEST_P(Shared, TheOfficeTakesNoColumnThatHasReaders) {
   OfficeHolder steward(eve);
   Guard reader = read(ann);

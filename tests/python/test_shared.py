@@ -52,7 +52,7 @@ def test_rows_wait_for_a_reader_and_its_own_results_do_not(table, other):
         sent = events.submit(b"second")
         totals.under(guard).append(b"1")
         assert not sent.done() and [bytes(row) for row in guard.rows()] == [b"first"]
-    sent.result(PATIENCE)
+    assert sent.wait(PATIENCE)
     assert [bytes(row) for row in events.read()] == [b"first", b"second"]
 
 
@@ -92,7 +92,7 @@ def test_a_backup_waits_for_no_reader_and_its_restore_has_none(region, table, ot
     with other.lock("a", shared=True):
         assert [reader["seat"] for reader in json.loads(command("describe", region, "a", "--json"))["readers"]] == [
             other.identity.seat]
-        assert not table.back_up(tmp_path / "copy", PATIENCE).held
+        assert not table.back_up(tmp_path / "copy", PATIENCE)
     command("restore", tmp_path / "copy")
     with fablock.Table(tmp_path / "copy") as restored, restored.lock("a", PATIENCE) as guard:
         assert guard.read(0, 4) == b"kept"
