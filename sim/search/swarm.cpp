@@ -27,7 +27,7 @@ std::string base_of_sources(std::uint64_t seed) {
 // The mix to which `readers` adds shared holds.
 std::string base_of_readers(std::uint64_t seed) {
   constexpr std::array kBases{"locks",   "all",    "stewards", "raw",     "capacity",  "stewards", "helpers",
-                              "network", "direct", "leaders",  "servers", "retention", "offers"};
+                              "network", "direct", "leaders",  "servers", "retention", "offers",   "quotas"};
   return seed % 40 == 0 ? "outages" : kBases.at(seed % kBases.size());
 }
 

@@ -8,6 +8,7 @@
 #include "lock/reach.hpp"
 #include "membership/seats.hpp"
 #include "platform/fail.hpp"
+#include "region/quotas.hpp"
 
 namespace fablock::detail {
 
@@ -108,21 +109,30 @@ Readers::Wait Readers::outwait(const Call& call) {
   return Wait::met_some;
 }
 
-// Whoever joins after the roster's bell has been read finds the door shut (I8). Over a network it reads the
-// empty seats too, which spares it the round trip to stripe 0.
+// Whoever joins after the roster's bell has been read finds the door shut (I8). Over a network it reads every
+// open seat instead, which spares it the round trip to stripe 0.
 std::vector<Seat> Readers::request_every_slot() {
   Member& member = view_.member();
+  const auto request = [&](std::vector<Seat> seats) {
+    std::erase(seats, view_.me());
+    view_.request_slots(seats);
+    return seats;
+  };
   if (!view_.tuning().network()) {
     member.request_roster_bell();
     view_.fence();
     member.answer_roster_bell();  // [readers-who-joined]
+    std::vector<Seat> seats = request(member.roster.present_seats());
+    view_.fence();
+    return seats;
   }
-  std::vector<Seat> seats =
-      view_.tuning().network() ? every_seat(member.layout) : member.roster.present_seats();
-  std::erase(seats, view_.me());
-  view_.request_slots(seats);
-  view_.fence();
-  return seats;
+  for (const std::uint32_t stripe = member.layout.stripe_of(view_.index());;) {
+    const std::uint32_t open = member.roster.seats();
+    std::vector<Seat> seats = request(first_seats(open));
+    request_banks(member.fabric, member.layout, stripe);
+    view_.fence();
+    if (member.learn_open_seats(stripe) <= open) return seats;  // [readers-in-new-banks]
+  }
 }
 
 // The slot must have been requested. A torn one may hide a reader, and so may a damaged one of a seat in use.
