@@ -141,6 +141,8 @@ void Watch::add_domains(Report& report) {
 
   std::vector<DomainReport>& domains = report.domains;
   domains.resize(entries.size());
+  // The batches run on several threads, so they must not add to the map.
+  for (const DomainEntry& entry : entries) readings_.try_emplace(entry.index);
   in_batches(entries.size(), kDomainsPerBatch, [&](std::size_t first, std::size_t count) {
     std::vector<DomainIndex> indices;
     for (const DomainEntry& entry : std::span(entries).subspan(first, count)) indices.push_back(entry.index);
@@ -222,7 +224,7 @@ Party Watch::party(const SeatedSlot& slot) const {
 double Watch::rate(const DomainReport& domain, Epoch floor, Time now) {
   if (domain.damaged) return 0;
   const Reading last =
-      std::exchange(readings_[domain.entry.index], {domain.entry.generation, domain.epoch, now});
+      std::exchange(readings_.at(domain.entry.index), {domain.entry.generation, domain.epoch, now});
   if (last.at == Time() || last.generation != domain.entry.generation || last.epoch >= domain.epoch) return 0;
   // A skip to the clock's floor is one grant.
   const Epoch since = last.epoch < floor && floor <= domain.epoch ? floor - 1 : last.epoch;

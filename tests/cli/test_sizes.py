@@ -25,7 +25,7 @@ SIZELESS = {
     "key": {"--read-only"},  # It opens no region.
     "import": {"--separator", "--skip", "--null", "--decimal-comma", "--date-order"},  # For the file.
     "init": {"--hosts", "--mirrors"},
-    "serve": {"--mirror", "--cluster", "--join", "--moved", "--unmirrored"},  # It knows pages, and no domains.
+    "serve": {"--mirror", "--cluster", "--join", "--moved", "--unmirrored"},  # It knows only pages.
     "cluster": {"--servers", "--mirrors"},  # They are for a new region.
     "resize": {"--peers", "--domains", "--size", "--wait"},  # It writes a few lines of each stripe.
     "self-test": {"--first", "--second", "--rounds", "--wait", "--json"},  # It uses a few lines of memory.
