@@ -15,7 +15,8 @@
 // column with none asks nobody. Writers of older formats did so only if the decider was on another stripe. So
 // their columns ask their own stripe once, unless their head lines say that they never had such a row.
 //
-// A transaction's decider keeps its promises in its redo area instead. See redo.hpp.
+// A transaction's decider keeps its promises in its redo area instead. See redo.hpp. For a steward's commit
+// to several columns, see journalled.hpp.
 #pragma once
 
 #include "column/frame.hpp"

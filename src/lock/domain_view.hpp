@@ -111,12 +111,7 @@ class DomainView {
   }
 
   // After a long wait, so that an operator sees how long the domain has been held, and not asked for.
-  void restart_slot_age() {
-    constexpr std::uint32_t kNoticeableBeats = 8;
-    if (member_.beats - mine_.since_beat < kNoticeableBeats) return;
-    mine_.since_beat = member_.beats;
-    write_slot(mine_);
-  }
+  void restart_slot_age();
 
   void request_claim() const { request_line(fabric(), lines_.claim()); }
   Sign load_claim() const { return Sign(load_word(fabric(), lines_.claim())); }
@@ -156,7 +151,7 @@ class DomainView {
   std::optional<Heir> live_ringer(const Bell& bell) const;
   // The live seat whose slot a releaser looks at, from `cursor` on.
   std::optional<Seat> turn_from(Seat cursor) const;
-  // Where the cursor stands once it has passed one live seat.
+  // Where the cursor stands once it has passed one seat that is known to be live.
   Seat end_of_one_turn(Seat cursor) const;
   // How many live seats the cursor must pass before this one.
   std::uint32_t seats_ahead(Seat cursor) const;

@@ -57,6 +57,7 @@ class HandoverLock final : public DomainLock {
     Seat obstacle = kNoSeat;  // Whom to ask first why the record stands still.
     // The slots between these two, and the office's, came with the last look. The second is 0 if none did.
     Seat turns_begin = 0, turns_end = 0;
+    bool has_every_slot = false;  // Those of seats that seem empty too.
     bool expects_office = false;
     OwnersLines* owners_lines = nullptr;
     bool has_owners_lines = false;  // They came with the last look.
@@ -131,11 +132,11 @@ class HandoverLock final : public DomainLock {
   std::optional<Heir> finish_round();
   static bool waits_for(const std::optional<OfficeWait>& office, Cargo cargo);
   std::optional<Succession> choose_without_reading(Cargo cargo);
-  Turns load_turns(Seat end, bool heeds_office);
+  Turns load_turns(Seat end, bool heeds_office, bool has_every_slot = false);
   Succession share_turns(const Turns& turns, Seat began_at);
   bool cursor_rests();
   Seat read_turns(bool new_round, bool heeds_office);
-  std::optional<Heir> move_cursor(Seat end);
+  std::optional<Heir> move_cursor(Seat end, bool has_every_slot = false);
   std::optional<Heir> answer(const Bell& bell);
   std::optional<Heir> waiter_in(Seat seat);
   bool held_for(Duration span) const { return view_.now() - hold_.since > span; }

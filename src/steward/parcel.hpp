@@ -23,8 +23,10 @@ struct RunHeader {
   bool fenced = false;       // It is bound to a guard of the sender's life.
   bool stamped = false;      // Each row ends with a SourceStamp.
   bool joined = false;       // It has the rows of several calls, which could also be sent apart.
-  std::uint8_t unknown = 0;  // Flags of later releases, which may put fields of their own before the rows.
-  std::uint32_t bytes = 0;   // Of the packed rows.
+  std::uint8_t unknown = 0;  // A flag of later releases, which may put fields of their own before the rows.
+  // Its rows are parts of rows for several columns. The first such run is fresh, and the others follow it.
+  bool is_part = false;
+  std::uint32_t bytes = 0;  // Of the packed rows.
 
   bool has_origin = false;  // It follows the other fields, unless it is 0.
 
@@ -39,7 +41,8 @@ struct RunHeader {
     field(self.has_origin, 1);
     field(self.stamped, 1);
     field(self.joined, 1);
-    field(self.unknown, 2);
+    field(self.unknown, 1);
+    field(self.is_part, 1);
     field(self.bytes, 24);
   }
 

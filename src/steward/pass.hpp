@@ -10,6 +10,11 @@
 
 namespace fablock::detail {
 
+// For measuring a run's rows.
+inline RowPlan plan_for(const ServedColumn& column, bool is_part) {
+  return {column.framing, 0, {.partner = is_part ? column.index : 0}};
+}
+
 // From the first judge() until its batch is posted, no column may be lent or let go. Not thread-safe.
 class StewardPass {
  public:
@@ -22,7 +27,7 @@ class StewardPass {
   }
   bool has_room_for(const SoundParcel& parcel) const;
   // For a column that is ready. Whether those rows should wait while its retention prepares to make room.
-  bool awaits_a_drop(const ServedColumn& column, PackedRows rows);
+  bool awaits_a_drop(const ServedColumn& column, const RunHeader& run, PackedRows rows);
   // One sender's parcels must come side by side.
   void judge(Seat sender, const SoundParcel& parcel, Time now);
   // In its place, for a pass that is to end in write_refusals().
@@ -49,6 +54,14 @@ class StewardPass {
     OfferName name;
     bool stamped, joined;
     std::uint32_t next = kNoRun;  // In the same column.
+    // Of a part: the next column of its rows, and where `links_` has the ends of that one's.
+    DomainIndex partner = 0;
+    std::uint32_t first_link = 0;
+  };
+  struct Part {
+    RunHeader run;
+    PackedRows rows;
+    ServedColumn* column;  // It may be null.
   };
   struct GrownColumn {
     ServedColumn* column;
@@ -61,7 +74,20 @@ class StewardPass {
   bool is_full_for(const ServedColumn& column, std::uint64_t lines) const;
   RunVerdict::Kind obstacle(ServedColumn& column, Seat sender, const RunHeader& run, PackedRows rows,
                             Epoch floor, Time now);
+  // Empty if the column has room for them.
+  std::optional<RunVerdict> lack_of_room(ServedColumn& column, const RunHeader& run, std::uint64_t lines,
+                                         Time now);
   RunVerdict place(ServedColumn& column, const RunHeader& run, PackedRows rows, OfferName name, Time now);
+  RunVerdict add_run(ServedColumn& column, const RunHeader& run, const PlacedRun& placed, std::uint64_t count,
+                     std::uint64_t lines);
+  void give_verdict(ServedColumn* column, Seat sender, const RunVerdict& verdict, Time now);
+
+  // pass_parts.cpp
+  bool may_take_a_part(const ServedColumn& column) const;
+  bool may_take_parts_of(const SoundParcel& parcel) const;
+  void judge_parts(Seat sender, Epoch floor, Time now);
+  RunVerdict::Kind obstacle_to(const Part& part, Seat sender, Epoch floor, Time now);
+
   void prefetch_after(std::size_t place) const;
   void write_frames(AccessBatch& batch, const GrownColumn& grown, Position end);
   void follow_journal(AccessBatch& batch);
@@ -77,6 +103,8 @@ class StewardPass {
   std::vector<JudgedParcel> parcels_;
   std::vector<RunVerdict> verdicts_;
   std::vector<PlacedRun> runs_;
+  std::vector<Part> parts_;  // Of the rows for several columns that are being judged.
+  std::vector<Position> links_;
   std::vector<GrownColumn> grown_;  // In the order of the journal's tails.
   PassJournal journal_;
   std::uint64_t rows_ = 0, row_bytes_ = 0, frame_bytes_ = 0;

@@ -17,6 +17,7 @@
 #include <list>
 
 #include "column/retention_lines.hpp"
+#include "column/row_plan.hpp"
 #include "fabric/batch_stream.hpp"
 #include "lock/office/records.hpp"
 #include "lock/office/term.hpp"
@@ -64,7 +65,7 @@ class ServedRetention {
   // These are for a batch that is going to be posted. The second is called for each run that it commits to a
   // column that concerns_retention(), and the third after the last of those.
   void note_drops_written();
-  static void note_rows(const ServedColumn& column, PackedRows rows, bool joined);
+  static void note_rows(const ServedColumn& column, RowPlan plan, PackedRows rows, bool joined);
   void note_commit(const ServedColumn& column);
 
  private:

@@ -83,7 +83,118 @@ void give_receipts(const Jobs& jobs, Receipt receipt) {
   }
 }
 
+bool has_one_steward(const SubmitContext& context, const Job& job) {
+  const auto is_on_its_stripe = [&](const Job::Part& part) {
+    return context.stripe_of(part.column->entry()) == context.stripe_of(job.part.column->entry());
+  };
+  return context.over_network && std::ranges::all_of(job.other_parts, is_on_its_stripe);
+}
+
+// A steward makes room for all of them at once, so they are few beside the smallest column.
+Jobs claim_companions_for_a_parcel(const Job& first, const JointQueue& queue) {
+  constexpr std::size_t kMostBytes = 16 << 10, kShareOfAColumn = 16;
+  std::size_t room = kMostBytes;
+  first.for_each_part([&](const Job::Part& part) {
+    room = std::min(room, part.column->framing.bytes(part.column->least_capacity) / kShareOfAColumn);
+  });
+  const auto cost_of = [](const Job& job) { return job.bytes() + kLineBytes; };
+  std::size_t bytes = cost_of(first);
+  return queue.claim_next([&](const Job& job) {
+    return is_unbound(job) && has_same_parts(first, job) && (bytes += cost_of(job)) <= room;
+  });
+}
+
+std::shared_ptr<JointRuns> runs_for(const Jobs& jobs) {
+  auto runs = std::make_shared<JointRuns>();
+  jobs.front()->for_each_part([&](const Job::Part& part) {
+    runs->parts.push_back({{.index = part.column->index,
+                            .generation = part.column->generation,
+                            .origin = part.column->origin,
+                            .fresh = runs->parts.empty(),
+                            .marks_clean = part.on_dirty == OnDirty::mark_clean,
+                            .joined = jobs.size() > 1,
+                            .is_part = true}});
+  });
+  for (const auto& job : jobs) {
+    auto part = runs->parts.begin();
+    job->for_each_row([&](Bytes row) {
+      const auto size = static_cast<RowSize>(row.size());
+      for (const Bytes bytes : {Bytes(plain_bytes(size)), row})
+        part->rows.insert(part->rows.end(), bytes.begin(), bytes.end());
+      ++part;
+    });
+  }
+  return runs;
+}
+
+// Each token names the first column's run. The mutex is held.
+void leave_in_doubt(const SubmitContext& context, const Jobs& jobs, SentRun sent, const Error& error) {
+  const ColumnQueue& column = *jobs.front()->part.column;
+  const Token start{context.layout.salt(), column.index, column.generation, 0, column.last_tail.tail};
+  std::uint64_t lines = 0;
+  for (const auto& job : jobs) {
+    sent.lines_before = std::min<std::uint64_t>(lines, SentRun::kManyLines);
+    job->receipt = {.outcome = Outcome::unknown, .error = error, .token = token_of_sent(start, sent)};
+    lines += joint_row_units(column.framing, load_plain<RowSize>({job->rows.data(), job->rows.size()}));
+  }
+}
+
+// False if the runs have not been committed, and never will be. Otherwise the jobs have their receipts.
+bool await_verdicts(SubmitContext& context, JointRuns& runs, const Jobs& jobs) {
+  {
+    const Interruption closed = context.until_closed();
+    while (runs.has_ended == 0 && !context.stopping()) context.platform.wait(runs.has_ended, 0, kFarOff);
+  }
+  const Lock lock(context.mutex);
+  runs.abandoned = runs.has_ended == 0;
+  if (!runs.first_run) return false;
+  const auto with = [&](RunVerdict::Kind kind) {
+    return std::ranges::any_of(runs.parts,
+                               [&](const JointRuns::Part& part) { return part.verdict.kind == kind; });
+  };
+  if (runs.abandoned || runs.given_up || with(RunVerdict::in_doubt)) {
+    const Error lost(Errc::truncated, "the steward's verdict on a row for several columns has been lost");
+    leave_in_doubt(context, jobs, *runs.first_run,
+                   runs.abandoned ? closed_error() : runs.given_up.value_or(lost));
+    return true;
+  }
+  if (!with(RunVerdict::committed)) return false;
+  const auto& [header, rows, verdict] = runs.parts.front();
+  give_receipts(
+      jobs,
+      {.outcome = Outcome::committed,
+       .token = {context.layout.salt(), header.index, header.generation, verdict.epoch, verdict.position},
+       .position = verdict.position,
+       .epoch = verdict.epoch,
+       .dirty = std::ranges::any_of(runs.parts, [](const auto& part) { return part.verdict.dirty; })});
+  return true;
+}
+
 }  // namespace
+
+// A row that took the locks at its first bounce would make other rows bounce, and those follow it.
+Jobs commit_joint_at_steward(SubmitContext& context, const std::shared_ptr<Job>& first,
+                             const JointQueue& queue) {
+  constexpr std::chrono::milliseconds kLongestBouncing{500};
+  if (!is_unbound(*first) || !has_one_steward(context, *first)) return {};
+  Platform& platform = context.platform;
+  const Time began = platform.now();
+  for (bool is_first_try = true; !context.stopping(); is_first_try = false) {
+    Jobs jobs;
+    std::shared_ptr<JointRuns> runs;
+    const Result<bool> sent = attempt_in_memory([&] {
+      if (is_first_try) jobs = claim_companions_for_a_parcel(*first, queue);
+      jobs.push_front(first);
+      return queue.send(runs = runs_for(jobs));
+    });
+    if (!sent || !*sent) break;
+    if (await_verdicts(context, *runs, jobs)) return jobs;
+    const Duration bouncing = platform.now() - began;
+    if (runs->parts.front().verdict.kind != RunVerdict::send_again || bouncing >= kLongestBouncing) break;
+    platform.sleep_until(platform.now() + pacing::rest_after_a_bounce(bouncing));
+  }
+  return {};
+}
 
 Jobs commit_joint(SubmitContext& context, const std::shared_ptr<Job>& first,
                   const std::vector<Domain>& domains, const JointQueue& queue) {

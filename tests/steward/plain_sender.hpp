@@ -105,7 +105,7 @@ class PlainSender {
       for (const std::string& row : run->rows) size += sizeof(detail::RowSize) + row.size();
       if (parcel.size() == runs_in_a_parcel || outbox_.room() < size) cut();
       if (outbox_.room() < size) break;
-      run->header.fresh = !std::exchange(flying[index], true);
+      if (!run->header.is_part) run->header.fresh = !std::exchange(flying[index], true);
       run->in_flight = true;
       outbox_.begin_run(run->header);
       for (const std::string& row : run->rows) outbox_.add_row(bytes(row));

@@ -82,6 +82,7 @@ void OfficeSender::promote_bounced(Lock& lock, std::span<const RunVerdict> verdi
   for (std::size_t place = 0; place < verdicts.size(); ++place) {
     if (verdicts[place].kind == RunVerdict::committed) continue;
     const UndecidedRun& run = runs_[place];
+    if (run.joint) continue;
     if (run.light != nullptr) rows_.promote(lock, *run.light);
     rows_.promote_rows_for(lock, *run.column->open);  // [bounce-holds-light-rows]
   }

@@ -29,11 +29,18 @@ void RowQueue::run_joint(const std::shared_ptr<Job>& job) {
   job->for_each_part([&](const Job::Part& part) { domains.push_back(Access::domain(part.column->open)); });
   Jobs claimed;
   const JointQueue queue{[&](const Member& member) { refuse_outlived_behind(*job, member); },
-                         [&](JobTest takes) { return claim_behind(*job, takes, claimed); }};
-  Jobs decided = commit_joint(context_, job, domains, queue);
+                         [&](JobTest takes) { return claim_behind(*job, takes, claimed); },
+                         [&](const std::shared_ptr<JointRuns>& runs) {
+                           Lock lock(context_.mutex);
+                           return paths_.send_joint(lock, runs);
+                         }};
+  Jobs decided = commit_joint_at_steward(context_, job, queue);
+  const bool by_steward = !decided.empty();
+  if (!by_steward) decided = commit_joint(context_, job, domains, queue);
   const Time now = context_.platform.now();
   Lock lock(context_.mutex);
   for (const auto& other : claimed) other->place = Job::Place::queued;
+  for (const auto& each : decided) each->place = by_steward ? Job::Place::offered : Job::Place::written;
   end_joint(lock, std::move(decided), now);
 }
 
@@ -73,7 +80,7 @@ void RowQueue::refuse_outlived_behind(const Job& joint, const Member& member) {
 // The jobs have their receipts, and are the first in all their columns.
 void RowQueue::end_joint(Lock& lock, Jobs jobs, Time now) {
   const std::shared_ptr<Job> first = jobs.front();
-  if (first->receipt) context_.counts.grants += first->row_count;
+  if (first->receipt && first->place == Job::Place::written) context_.counts.grants += first->row_count;
   for (const auto& job : jobs)
     job->for_each_part([](const Job::Part& part) { part.column->waiting.pop_front(); });
   backlog.commit(lock, jobs);
