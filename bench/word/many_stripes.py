@@ -118,7 +118,7 @@ def main() -> None:
     parser.add_argument("--peers", type=int, default=32)
     parser.add_argument("--columns", type=int, default=16384)
     parser.add_argument("--rate", type=int, default=500_000)
-    parser.add_argument("--seconds", type=float, default=8)
+    parser.add_argument("--seconds", type=float, default=7)
     parser.add_argument("--rest", type=float, default=5, help="seconds between making the columns and the load")
     options = parser.parse_args()
     for stripes in options.stripes:

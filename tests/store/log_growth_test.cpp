@@ -157,8 +157,8 @@ TEST_F(GrowingLog, GivesItsNewSpaceBackIfTheDiskFillsUpMeanwhile) {
   EXPECT_EQ(log_bytes(rig), kMinLogBytes);
 }
 
-TEST(LongLog, IsMadeAheadOfTheLoadOnlyForAStripeThatHasManyColumns) {
-  for (const std::uint64_t columns : {1000, 1024}) {
+TEST(LongLog, IsMadeAheadOfTheLoadForTheColumnsThatItsStripeHas) {
+  for (const auto& [columns, mebibytes] : {std::pair{100U, 4U}, {1000U, 32U}, {1024U, 256U}}) {
     constexpr std::uint64_t kStride = (1018 + 6) * detail::kLineBytes;
     const StoreOptions options{.label = {{.seats = 1018,
                                           .stripes = 1,
@@ -168,7 +168,8 @@ TEST(LongLog, IsMadeAheadOfTheLoadOnlyForAStripeThatHasManyColumns) {
                                          true},
                                .memory = true,
                                .log_grows = true,
-                               .column_lines = {{kPageBytes, 40'000 * 384}, 384}};
+                               .column_lines = {{kPageBytes, 40'000 * 384}, 384},
+                               .watch = [] {}};
     const Area area(options.label, 0);
     MemoryDisk disk;
     disk.write(area.page_at(0) + kPageBytes, filled(columns * 384, 1));
@@ -177,13 +178,12 @@ TEST(LongLog, IsMadeAheadOfTheLoadOnlyForAStripeThatHasManyColumns) {
     Idle listener;
     Store store(loop, disk, options, listener);
     store.start();
-    for (int turn = 0; turn < 100; ++turn) {
+    for (int turn = 0; turn < 200; ++turn) {
       loop.run_until_idle();
       loop.advance(20ms);
     }
     TwinRecord record(disk, area.ledger_at(), area.seed());
-    EXPECT_EQ(load_ledger(record).value().log_blocks * kBlockBytes,
-              columns == 1024 ? 256 * kMebibyte : kMinLogBytes);
+    EXPECT_EQ(load_ledger(record).value().log_blocks * kBlockBytes, mebibytes * kMebibyte);
   }
 }
 
@@ -197,7 +197,7 @@ TEST(Shares, GiveQuietStripesTogetherAboutWhatOneGetsAndBusyOnesNoMoreThanTheBud
   const MemoryLimits busy = shares.limits(most, kMaxLogBytes);
   EXPECT_LE(24 * (busy.cached + busy.changed + busy.passing), shares.memory_bytes);
   shares.stripes = 6;
-  EXPECT_EQ(shares.limits(most, 512 * kMebibyte).changed, 512 * kMebibyte);
+  EXPECT_EQ(shares.limits(most, 512 * kMebibyte).changed, shares.memory_bytes / 6 / 2);
 }
 
 }  // namespace

@@ -10,8 +10,10 @@ using namespace std::chrono_literals;
 // Checkpoints should be at least so far apart.
 constexpr Duration kShortestGap = 1s, kLongestGap = 8s, kGapForEachPage = 1ms;
 constexpr std::uint64_t kManyColumns = 1024, kBlocksForAColumn = (256 << 10) / kBlockBytes;
+constexpr std::uint64_t kPagesCountedAtOnce = 2048;
 // The log cannot use new space before all of it is filled, so it takes a long way in steps.
 constexpr std::uint64_t kLargestFactor = 4;
+constexpr std::uint64_t kBlocksOfAShortLog = (16 << 20) / kBlockBytes;
 constexpr std::uint64_t kDisksForAllLogs = 8;
 // The log's writes may wait for the whole of one write.
 constexpr std::uint64_t kBlocksInAWrite = 64, kBlocksInAJob = 256;
@@ -38,20 +40,17 @@ std::optional<std::uint64_t> LogGrowth::to_record() const {
   return filling_ || filled_ == length_ ? std::nullopt : std::optional(filled_);
 }
 
-void LogGrowth::count_columns() {
-  if (!may_grow_ || wanted_ >= most_ || std::exchange(counting_, true)) return;
-  const auto columns = std::make_shared<Result<std::uint64_t>>(0);
-  loop_.offload(
-      Worker::checkpoint, [this, columns] { *columns = attempt([this] { return columns_in_file(); }); },
-      [this, columns] {
-        counting_ = false;
-        if (*columns && **columns >= kManyColumns) want(std::bit_floor(**columns * kBlocksForAColumn));
-      });
-}
-
-std::uint64_t LogGrowth::columns_in_file() const {
+void LogGrowth::count_columns(Pages& pages) {
   const auto [range, bytes_of_a_column] = options_.column_lines;
-  return disk_.data_bytes(area_.page_at(0) + range.begin, area_.page_at(0) + range.end) / bytes_of_a_column;
+  const PageNumber end = range.end / kPageBytes;
+  if (!may_grow_ || wanted_ >= most_) return;
+  for (std::uint64_t step = 0; step < kPagesCountedAtOnce; ++step, ++pages_of_columns_) {
+    const PageNumber page = uncounted_ < end ? pages.next_stored({uncounted_, end}) : end;
+    if (page == end) break;
+    uncounted_ = page + 1;
+  }
+  const std::uint64_t columns = pages_of_columns_ * kPageBytes / bytes_of_a_column;
+  want(std::bit_floor(columns * (columns < kManyColumns ? kBlocksForAColumn / 4 : kBlocksForAColumn)));
 }
 
 void LogGrowth::want(std::uint64_t blocks) {
@@ -75,7 +74,7 @@ void LogGrowth::consider_filling() {
   loop_.post([this] { fill_some(); });
 }
 
-// It leaves the disk to others for half of the time.
+// It leaves the disk to others for half of the time, unless the log is so short that writers may be waiting.
 void LogGrowth::fill_some() {
   if (filled_ == goal_) {
     filling_ = false;
@@ -90,7 +89,8 @@ void LogGrowth::fill_some() {
       [this, outcome, end, began = loop_.now()] {
         if (!*outcome) return give_up();
         filled_ = end;
-        loop_.post_at(loop_.now() + (loop_.now() - began), [this] { fill_some(); });
+        loop_.post_at(loop_.now() + (length_ < kBlocksOfAShortLog ? Duration{} : loop_.now() - began),
+                      [this] { fill_some(); });
       });
 }
 

@@ -8,6 +8,7 @@
 #include "server/core/area.hpp"
 #include "server/core/block_buffer.hpp"
 #include "server/core/log_shape.hpp"
+#include "server/core/pages.hpp"
 #include "server/core/store.hpp"
 
 namespace fablock::detail::server {
@@ -20,8 +21,8 @@ class LogGrowth {
 
   // At the store's start, and after each checkpoint.
   void look(const LogShape& shape);
-  // Those that have reached the file. A worker does it.
-  void count_columns();
+  // Now and then. It looks only at the pages beyond those that it has counted.
+  void count_columns(Pages& pages);
   // The load has made a checkpoint of so many pages necessary.
   void note_checkpoint(std::size_t pages);
   // The length, in blocks, for which there is now space, if the log lacks it.
@@ -37,8 +38,7 @@ class LogGrowth {
   void consider_filling();
   void fill_some();
   void give_up();
-  // These block.
-  std::uint64_t columns_in_file() const;
+  // It blocks.
   void write_zeros(std::uint64_t first, std::uint64_t end);
 
   EventLoop& loop_;
@@ -51,7 +51,9 @@ class LogGrowth {
   // In blocks. Each is at least the one before, while the log may grow.
   std::uint64_t length_ = 0, filled_ = 0, goal_ = 0, wanted_ = 0;
   bool may_grow_ = false;
-  bool filling_ = false, counting_ = false;
+  bool filling_ = false;
+  PageNumber uncounted_ = options_.column_lines.range.begin / kPageBytes;
+  std::uint64_t pages_of_columns_ = 0;
   std::optional<Time> last_checkpoint_;
   BlockBuffer zeros_;
 };

@@ -162,7 +162,6 @@ void Store::Parts::end_checkpoint() {
   log->trim(ledger.log_first, ledger.log_shape());
   if (!fault) log->erase_below(ledger.erase_below);
   growth.look(log->shape());
-  if (!stopping && !filling) growth.count_columns();
   follow_share();
   go_on();
   listener.on_checkpoint();
