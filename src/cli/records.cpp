@@ -1,5 +1,6 @@
 #include "cli/records.hpp"
 
+#include <algorithm>
 #include <cmath>
 
 #include "cli/output.hpp"

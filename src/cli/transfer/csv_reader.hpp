@@ -3,6 +3,7 @@
 // which line the cell began.
 #pragma once
 
+#include <algorithm>
 #include <vector>
 
 #include "cli/transfer/input_file.hpp"
@@ -15,7 +16,7 @@ struct Dialect {
 };
 
 struct CsvCell {
-  std::string_view text;
+  std::string_view text{};
   bool is_quoted = false;
   std::uint64_t line = 0;
 };

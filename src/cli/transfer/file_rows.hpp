@@ -1,6 +1,7 @@
 // The rows of a file that is being imported, whatever its format.
 #pragma once
 
+#include <algorithm>
 #include <map>
 
 #include "cli/transfer/csv_values.hpp"

@@ -2,6 +2,9 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
+#include <utility>
+
 #include "cli/retry.hpp"
 #include "platform/fail.hpp"
 #include "platform/hash.hpp"

@@ -1,5 +1,6 @@
 #include "cli/transfer/iso_time.hpp"
 
+#include <algorithm>
 #include <chrono>
 #include <limits>
 
