@@ -16,6 +16,7 @@
 #include "restore/old_jobs.hpp"
 #include "restore/region_notes.hpp"
 #include "restore/rehearsal.hpp"
+#include "server/machine/calls.hpp"
 #include "server/io/stripe_file.hpp"
 #include "server/server.hpp"
 #include "wire/url.hpp"
@@ -43,8 +44,12 @@ bool refuse_early(Pool& pool, NoteFiles& here, const RestoreOptions& options) {
 }
 
 // No note of a mirror's counts, and the restore would learn that only once it had closed every stripe.
-void require_above_for_mirrors(const std::string& url, const RestoreOptions& options) {
-  const auto is_lone = [](const std::vector<std::string>& servers) { return servers.size() == 1; };
+void require_above_for_mirrors(const std::string& url, const OpenOptions& open, const RestoreOptions& options) {
+  const auto is_lone = [&](const std::vector<std::string>& servers) {
+    using detail::server::machine::RemoteMachine;
+    const RemoteMachine first(servers.front(), word::read_secret(open.secret_file));
+    return servers.size() == 1 && !attempt([&] { first.list(std::chrono::seconds(3), RemoteMachine::Measure::no); });
+  };
   if (options.above || std::ranges::any_of(word::parse_url(url), is_lone)) return;
   fail(Errc::invalid_argument,
        "no note can say how high earlier restores raised the epochs of mirrors, so give --above: the highest "
@@ -167,7 +172,7 @@ class RestoreCommand {
     const auto pool = attempt([&] { return word::open_pool_to_replace(url, open_); });
     if (!arguments_.accept_loss) refuse_foreseen_losses(pool, kUnchanged);
     const bool in_service = pool && refuse_early(**pool, here_, options_);
-    if (word::is_remote(path_) && !in_service) require_above_for_mirrors(url, options_);
+    if (word::is_remote(path_) && !in_service) require_above_for_mirrors(url, open_, options_);
     if (word::is_remote(path_) && !in_service && !arguments_.accept_loss) {
       refuse_foreseen_losses(
           attempt([&] { return word::open_refused_stripes(url, open_); }),

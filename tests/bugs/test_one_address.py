@@ -1,5 +1,8 @@
 """Machines that serve all of their stripes on one address, and machines from which a stripe has left."""
+import contextlib
 import json
+import pathlib
+import re
 import signal
 import subprocess
 
@@ -32,6 +35,15 @@ def serve(scene, name, *options):
 def machines_of(scene, url):
     said = scene.attempt("status", "--json", "--sample", 0, url)[1]
     return {one["address"]: one for one in json.loads(said).get("machines", [])} if said.startswith("{") else {}
+
+
+def addresses_called_by(process):
+    sockets = set()
+    for descriptor in pathlib.Path(f"/proc/{process}/fd").iterdir():
+        with contextlib.suppress(FileNotFoundError):
+            sockets.add(str(descriptor.readlink()))
+    rows = [line.split() for line in pathlib.Path("/proc/net/tcp").read_text().splitlines()[1:]]
+    return {f"127.0.0.1:{int(row[2][-4:], 16)}" for row in rows if f"socket:[{row[9]}]" in sockets}
 
 
 def append_to_all(scene, url, row):
@@ -77,6 +89,52 @@ def test_machines_serve_exactly_the_mirrors_at_their_address(scene):
     assert [seen[address]["mirrors"] for address in addresses] == [[0, 1], [0, 1], [0], [1]]
     append_to_all(scene, url, "row")
     assert_all_have(scene, f"tcp://{addresses[3]}", "row")
+
+
+def test_stewards_relays_backups_and_restores_follow_the_mirrors(scene, monkeypatch):
+    (secret := scene.folder / "secret").touch(0o600)
+    secret.write_text("a secret of more than sixteen bytes")
+    monkeypatch.setenv("FABLOCK_SECRET_FILE", str(secret))
+    cluster = Machines(scene).init(peers=16).start().settle()
+    relay = scene.spawn("relay", cluster.url)
+    relay.hear()
+    # Among 16 peers, every row goes to a steward.
+    sender = scene.python("""
+        table, *others = (fablock.Table(sys.argv[1], independent=True) for _ in range(16))
+        columns = [table.column(name) for name in sys.argv[2:]]
+        for line in sys.stdin:
+            for submission in [column.submit(line.encode()) for column in columns]:
+                submission.wait()
+            print("sent")
+    """, cluster.url, *COLUMNS)
+    rows = []
+
+    def send():
+        sender.say(rows.append(f"row{len(rows)}") or rows[-1])
+        sender.expect("sent")
+
+    send()
+    heirs = [new_address(scene) for _ in range(3)]
+    for number, address in enumerate(heirs):
+        serve(scene, f"heir{number}", "--join", cluster.url, "--listen", address)
+    eventually(lambda: sum(one["up"] for one in machines_of(scene, cluster.url).values()) == 6)
+    scene.fablock("drain", cluster.url, *cluster.addresses[0])
+    cluster.stop()
+    url = f"tcp://{heirs[0]}"
+
+    def rows_go_through_the_relay_to_the_servers_stewards():
+        send()
+        leaders = {address for address, one in machines_of(scene, url).items() if one["leads"]}
+        said = scene.attempt("metrics", url)[1]
+        offices = re.findall(r"^fablock_office_rows_total{(.*)} [1-9]", said, re.M)
+        beside_leaders = re.findall(r'^fablock_office_info{.*rank="beside', said, re.M)
+        return leaders and leaders <= addresses_called_by(relay.pid) and len(offices) == len(beside_leaders) == 3
+
+    eventually(rows_go_through_the_relay_to_the_servers_stewards)
+    sender.end()
+    scene.fablock("backup", url, scene.folder / "backup")
+    scene.fablock("restore", "--above", 1 << 41, url)
+    assert_all_have(scene, url, *rows)
 
 
 def test_rollback_is_refused_through_any_machine(scene):

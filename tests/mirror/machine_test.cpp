@@ -5,6 +5,8 @@
 #include <fstream>
 
 #include "fablock/column.hpp"
+#include "fabric/word/word_pool.hpp"
+#include "platform/system.hpp"
 #include "server/io/stripe_file.hpp"
 #include "server/machine/roster.hpp"
 #include "server/machine/survey.hpp"
@@ -133,6 +135,33 @@ TEST_P(Machines, AreFollowedByAClientUntilAllInItsUrlHaveGone) {
   start(4);
   append(table);
   append(open(url(5)));
+}
+
+// Its links make no call until it is asked something.
+TEST_P(Machines, AreFoundByAnIdleClientThatKnowsNoneOfAStripesMirrors) {
+  append(open(url()));
+  for (Number number = 0; number < 3; ++number) start(3 + number), move(0, number, number, 3 + number);
+  word::WordPool pool(detail::system_platform(), detail::system_network(), url(), secret(), /*restoring=*/false, nullptr,
+                      detail::system_platform().now() + 60s);
+  for (Number number = 0; number < 3; ++number) stop(number), start(number), settle();
+  for (Number number = 0; number < 3; ++number) move(1, number, number, 3 + number);
+  for (Number number = 0; number < 3; ++number) stop(number);
+  EXPECT_THAT(pool.servers(1), ElementsAre(addresses_[0], addresses_[1], addresses_[2]));
+  EXPECT_TRUE(eventually([&] { return bool(detail::attempt([&] { pool.disk_use(); })); }));
+  EXPECT_THAT(pool.servers(1), ElementsAre(addresses_[3], addresses_[4], addresses_[5]));
+}
+
+TEST_P(Machines, ThatWereDrainedWhileTheyWereDownFindOutByThemselves) {
+  append(open(url()));
+  stop(0);
+  start(3);
+  for (std::uint32_t stripe = 0; stripe < kStripes; ++stripe) move(stripe, 0, 0, 3);
+  machine(1).forget(addresses_[0]);
+  ASSERT_TRUE(eventually([&] { return survey(url(3), secret()).machines.size() == 3; }));
+  std::this_thread::sleep_for(500ms);  // The others have then given up telling it.
+  start(0);
+  EXPECT_TRUE(eventually([&] { return stripes_at(0).empty(); }));
+  append(open(url(0)));
 }
 
 TEST_P(Machines, RestartWithWhatTheyNowHoldEvenIfTheirDiskIsLost) {

@@ -12,6 +12,7 @@ using mirror::Standing;
 using Measure = RemoteMachine::Measure;
 
 constexpr Duration kBetweenLooks = 100ms;
+constexpr Duration kTimeToStart = 1s;
 // A core that takes longer is listed as it last was.
 constexpr Duration kWaitForCores = 500ms;
 
@@ -57,7 +58,7 @@ Bytes Machine::answer(Call call, word::Reader request) {
     }
     case Call::tell: {
       const Atlas told = Atlas::take(request);
-      change_roster([&](Roster& roster) { return roster.atlas.merge(told); });
+      change_roster([&](Roster&) { return hear(told); });
       save_roster();
       Bytes own;
       const Lock lock(mutex_);
@@ -254,9 +255,22 @@ void Machine::pass_on_addresses(std::uint32_t stripe, HeldMirror& held) {
   }
 }
 
+// True if that is news which must be kept and passed on. The caller holds the mutex.
+bool Machine::hear(const Atlas& atlas) { return roster_.atlas.merge(atlas) && roster_.atlas.has_grown(); }
+
+// A machine that was drained while it was down has heard of nothing, and nobody calls it any more. The caller
+// holds the mutex.
+bool Machine::seems_left_behind() const {
+  const auto is_cut_out = [](const auto& it) {
+    return it.second->is_replaced() || it.second->latest().status.numbers.report.standing == Standing::starting;
+  };
+  return !place_.stripe && std::ranges::all_of(running_, is_cut_out);
+}
+
 void Machine::keep_watch() {
   Courier courier(process_->secret(), label_.id);
   std::future<void> tidying;
+  const Time asks_from = std::chrono::steady_clock::now() + kTimeToStart;
   for (Lock lock(mutex_); !is_ending_;
        ending_.wait_for(lock, kBetweenLooks, [this] { return is_ending_.load(); })) {
     try {
@@ -270,9 +284,10 @@ void Machine::keep_watch() {
       }
       if (is_untidy && (!tidying.valid() || tidying.wait_for(0s) == std::future_status::ready))
         tidying = std::async(std::launch::async, [this] { tidy_up(); });
-      if (roster_.atlas.has_grown()) {
+      const bool asks = std::chrono::steady_clock::now() > asks_from && seems_left_behind();
+      if (roster_.atlas.has_grown() || asks) {
         for (const Atlas& brought : courier.go_round(roster_.atlas, edition_, address_))
-          edition_ += roster_.atlas.merge(brought) ? 1 : 0;
+          edition_ += hear(brought) ? 1 : 0;
       }
     } catch (const std::exception&) {  // The process is short of threads or of memory, so it tries again.
     }

@@ -102,9 +102,12 @@ bool Machine::is_served_elsewhere(const Claims& claims, const Claims::Door& door
 void Machine::take_up(const Claims& claims) {
   for (const auto& [stripe, claim] : claims.mirrors) {
     if (roster_.left[stripe]) continue;
-    Assignment& held = roster_.held.try_emplace(stripe, claim).first->second;
-    if (held.holding.mirror == claim.holding.mirror) held.addresses = claim.addresses;
+    Assignment& held = roster_.held[stripe];
+    held = {{stripe, claim.holding.mirror, /*listens=*/false, held.holding.preferred}, claim.addresses};
   }
+  const auto has_left = [this](const auto& claim) { return !roster_.held.contains(claim.first); };
+  if (const auto gone = std::ranges::count_if(claims.mirrors, has_left); gone != 0)
+    options_.report(text(gone, " of the ", claims.mirrors.size(), " mirrors in its command have left this machine"));
   for (auto& [stripe, held] : roster_.held) {
     if (!claims.has_door(held.address())) held.addresses[held.holding.mirror] = address_;
     for (const Number other : mirror::others(held.holding.mirror)) {

@@ -61,6 +61,8 @@ class Machine : private Desk::Owner {
   void pass_on_addresses(std::uint32_t stripe, HeldMirror& held);
   std::optional<mirror::Start> heir_of(std::uint32_t stripe) const;
   void tidy_up();
+  bool hear(const Atlas& atlas);
+  bool seems_left_behind() const;
 
   const word::ServerOptions options_;
   const mirror::Place place_;
