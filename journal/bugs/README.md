@@ -1113,6 +1113,7 @@ The first is only partly fixed.
 - [mirrors-never-try-second-address](mirrors-never-try-second-address.md)
 - [move-to-other-stripes-old-port-closes-region](move-to-other-stripes-old-port-closes-region.md)
 - [moved-mirror-delays-pledge](moved-mirror-delays-pledge.md)
+- [moved-stripe-blocks-restart](moved-stripe-blocks-restart.md)
 - [named-index-vanishes-through-pyarrow](named-index-vanishes-through-pyarrow.md)
 - [nested-job-blocks-unrelated-dirty-run](nested-job-blocks-unrelated-dirty-run.md)
 - [ninth-restore-loses-idle-cursor](ninth-restore-loses-idle-cursor.md)
@@ -1165,6 +1166,7 @@ The first is only partly fixed.
 - [reconnecting-restore-is-refused-by-itself](reconnecting-restore-is-refused-by-itself.md)
 - [refill-after-lost-ledger-keeps-deleted-rows](refill-after-lost-ledger-keeps-deleted-rows.md)
 - [refused-batch-drops-kept-rows](refused-batch-drops-kept-rows.md)
+- [refused-key-asks-for-epoch](refused-key-asks-for-epoch.md)
 - [refused-live-restore-revokes-peers](refused-live-restore-revokes-peers.md)
 - [refused-offer-drops-kept-rows](refused-offer-drops-kept-rows.md)
 - [refused-pass-puts-head-inside-a-row](refused-pass-puts-head-inside-a-row.md)

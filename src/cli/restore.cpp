@@ -16,8 +16,8 @@
 #include "restore/old_jobs.hpp"
 #include "restore/region_notes.hpp"
 #include "restore/rehearsal.hpp"
-#include "server/machine/calls.hpp"
 #include "server/io/stripe_file.hpp"
+#include "server/machine/calls.hpp"
 #include "server/server.hpp"
 #include "wire/url.hpp"
 
@@ -44,11 +44,13 @@ bool refuse_early(Pool& pool, NoteFiles& here, const RestoreOptions& options) {
 }
 
 // No note of a mirror's counts, and the restore would learn that only once it had closed every stripe.
-void require_above_for_mirrors(const std::string& url, const OpenOptions& open, const RestoreOptions& options) {
+void require_above_for_mirrors(const std::string& url, const OpenOptions& open,
+                               const RestoreOptions& options) {
   const auto is_lone = [&](const std::vector<std::string>& servers) {
     using detail::server::machine::RemoteMachine;
     const RemoteMachine first(servers.front(), word::read_secret(open.secret_file));
-    return servers.size() == 1 && !attempt([&] { first.list(std::chrono::seconds(3), RemoteMachine::Measure::no); });
+    return servers.size() == 1 &&
+           !attempt([&] { first.list(std::chrono::seconds(3), RemoteMachine::Measure::no); });
   };
   if (options.above || std::ranges::any_of(word::parse_url(url), is_lone)) return;
   fail(Errc::invalid_argument,

@@ -83,14 +83,18 @@ class Machines : public testing::TestWithParam<bool> {
     }));
   }
 
-  // It returns once the machine that had the mirror, if that runs, has let go of it by itself.
-  void move(std::uint32_t stripe, Number number, std::size_t from, std::size_t to) {
+  void place(std::uint32_t stripe, Number number, std::size_t to) const {
     machine(to).start({stripe, number}, listing(to).atlas.addresses(stripe));
     ASSERT_TRUE(eventually([&] {
       machine(to).promote(stripe);
       return !listing(to).find(stripe)->holding.listens;
     }));
-    ASSERT_TRUE(eventually([&] { return !servers_[from] || listing(from).find(stripe) == nullptr; }));
+  }
+
+  // It returns once the machine that had the mirror has let go of it by itself.
+  void move(std::uint32_t stripe, Number number, std::size_t from, std::size_t to) const {
+    place(stripe, number, to);
+    ASSERT_TRUE(eventually([&] { return listing(from).find(stripe) == nullptr; }));
     settle();
   }
 
@@ -141,8 +145,8 @@ TEST_P(Machines, AreFollowedByAClientUntilAllInItsUrlHaveGone) {
 TEST_P(Machines, AreFoundByAnIdleClientThatKnowsNoneOfAStripesMirrors) {
   append(open(url()));
   for (Number number = 0; number < 3; ++number) start(3 + number), move(0, number, number, 3 + number);
-  word::WordPool pool(detail::system_platform(), detail::system_network(), url(), secret(), /*restoring=*/false, nullptr,
-                      detail::system_platform().now() + 60s);
+  word::WordPool pool(detail::system_platform(), detail::system_network(), url(), secret(),
+                      /*restoring=*/false, nullptr, detail::system_platform().now() + 60s);
   for (Number number = 0; number < 3; ++number) stop(number), start(number), settle();
   for (Number number = 0; number < 3; ++number) move(1, number, number, 3 + number);
   for (Number number = 0; number < 3; ++number) stop(number);
@@ -155,7 +159,7 @@ TEST_P(Machines, ThatWereDrainedWhileTheyWereDownFindOutByThemselves) {
   append(open(url()));
   stop(0);
   start(3);
-  for (std::uint32_t stripe = 0; stripe < kStripes; ++stripe) move(stripe, 0, 0, 3);
+  for (std::uint32_t stripe = 0; stripe < kStripes; ++stripe) place(stripe, 0, 3);
   machine(1).forget(addresses_[0]);
   ASSERT_TRUE(eventually([&] { return survey(url(3), secret()).machines.size() == 3; }));
   std::this_thread::sleep_for(500ms);  // The others have then given up telling it.
@@ -187,11 +191,7 @@ TEST_P(Machines, LetGoOfMirrorsThatWereReplacedWhileTheyWereDownAndCanTakeThemAg
   append(open(url()), 1 << 20);
   stop(0);
   start(3);
-  machine(3).start({0, 0}, listing(3).atlas.addresses(0));
-  ASSERT_TRUE(eventually([&] {
-    machine(3).promote(0);
-    return !listing(3).find(0)->holding.listens;
-  }));
+  place(0, 0, 3);
   const auto stored_bytes = [&] {
     const detail::Medium medium(file(0));
     const detail::server::Area area(detail::read_label(medium), 0);

@@ -262,7 +262,8 @@ bool Machine::hear(const Atlas& atlas) { return roster_.atlas.merge(atlas) && ro
 // holds the mutex.
 bool Machine::seems_left_behind() const {
   const auto is_cut_out = [](const auto& it) {
-    return it.second->is_replaced() || it.second->latest().status.numbers.report.standing == Standing::starting;
+    return it.second->is_replaced() ||
+           it.second->latest().status.numbers.report.standing == Standing::starting;
   };
   return !place_.stripe && std::ranges::all_of(running_, is_cut_out);
 }

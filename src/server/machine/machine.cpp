@@ -107,7 +107,8 @@ void Machine::take_up(const Claims& claims) {
   }
   const auto has_left = [this](const auto& claim) { return !roster_.held.contains(claim.first); };
   if (const auto gone = std::ranges::count_if(claims.mirrors, has_left); gone != 0)
-    options_.report(text(gone, " of the ", claims.mirrors.size(), " mirrors in its command have left this machine"));
+    options_.report(
+        text(gone, " of the ", claims.mirrors.size(), " mirrors in its command have left this machine"));
   for (auto& [stripe, held] : roster_.held) {
     if (!claims.has_door(held.address())) held.addresses[held.holding.mirror] = address_;
     for (const Number other : mirror::others(held.holding.mirror)) {
