@@ -5,12 +5,12 @@ Loans, wide holds, leases and shared holds all want bits of the record or the sl
 | Line | Bits | For | Where they come from |
 |---|---|---|---|
 | Record | 1 | `owed`: the office is next at the end of this round | `biased` in an owned record, which means serving today. So serving must go before loans come |
-| Record | 1 | `shared`: readers may be inside | The top bit of the request, which keeps 45. An office's request is all ones, so the migration must leave no record that an office owns |
+| Record | 1 | `shared`: readers may be inside | The top bit of the request, which keeps 45. An office's request is all ones, so [that value is never read as shared](shared-holds.md), and nothing is migrated |
 | Slot | 1 | `wide`: this hold may write to another stripe | The 16 free bits |
 | Slot | 1 | The holder is a keeper of `fablock run` | The same |
 | Slot | 8 | The holder's lease, on a logarithmic scale, rounded up | The same |
-| Slot | 3 | `reading`, `for_reading`, and the companion of `inherited` | The same |
-| Slot | 3 | Spare. So are the first ten above, since [narrow holds](narrow-holds.md) needed none | |
+| Slot | 4 | `reading`, `for_reading`, `awaits_readers` and `inherited_clean` | The same |
+| Slot | 2 | Spare. So are the first ten above, since [narrow holds](narrow-holds.md) needed none | |
 | The office's slot | A state | `waiting` | The bit that a seat's slot uses for it |
 | The catalogue's root | 3 checked words | The quotas of seats, domains and bytes | Its free lines |
 | Each stripe | 16 words | A word for each bank of 64 seats | The office's space |

@@ -86,4 +86,4 @@ The disks' bytes varied too much with the checkpoints to tell the last two steps
 ## Left for later
 
 - A parcel takes about 88 bytes for a row on its way in, of which 16 are the run's header and the row's size. Varints would save about 10.
-- [The record's bit for shared holds](bits-of-format-6.md) needs a migration that leaves no record to an office. There is no such step yet.
+- [The record's bit for shared holds](bits-of-format-6.md) was thought to need a migration that leaves no record to an office. [It needed none](shared-holds.md).

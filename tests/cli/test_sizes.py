@@ -151,6 +151,7 @@ def revoking(large):
         assert said == "1\n"
     large.run("run", LAST_HELD, "--mark-clean", "--size", "64K", "--lease", 120, "--", "true")
     large.dirty.remove(LAST_HELD)
+    assert large.run("run", LAST_HELD, "-s", "--lease", 120, "--", "printenv", "FABLOCK_DIRTY") == "0\n"
 
 
 def helpers(large):

@@ -49,6 +49,11 @@ TEST_P(SeatInANewBank, KeepsItsLockFromAnOfficeThatHasNotHeardOfIt) {
   EXPECT_FALSE(steward.take(20ms));
 }
 
+TEST_P(SeatInANewBank, KeepsItsSharedHoldFromAWriterThatHasNotHeardOfIt) {
+  const Guard held = join_in_a_new_bank().domain.lock_shared().value();
+  EXPECT_THAT(ann.domain.try_lock(), FailsWith(Errc::busy));
+}
+
 TEST_P(SeatInANewBank, LeavesItsDomainDirtyIfItDies) {
   const Peer& newcomer = join_in_a_new_bank();
   const Guard held = newcomer.lock();

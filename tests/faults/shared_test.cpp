@@ -263,6 +263,16 @@ TEST_P(Shared, AMutexRecoversAloneBeforeItsReadersEnter) {
   EXPECT_THROW(mutex.lock(), Error);
 }
 
+// Format 5 gave the office a request of all ones, and its records are not rewritten.
+TEST(SharedFormat, TheOfficesRecordsAreNeverShared) {
+  for (const detail::Request request : {detail::kOfficesRequest, detail::kLoansRequest}) {
+    const Record record{.request = request};
+    EXPECT_EQ(detail::unpack<Record>(pack(record)), record);
+  }
+  const Record last{.owned = true, .request = detail::kLastRequest, .shared = true};
+  EXPECT_EQ(detail::unpack<Record>(pack(last)), last);
+}
+
 TEST(SharedCosts, AHoldWritesOnlyItsOwnSlot) {
   Trio trio;
   for (const Peer* peer : trio.peers) read(*peer);
