@@ -38,6 +38,7 @@ struct LocalLock {
   Time granted_at{};
   Duration waited{};
   Epoch passed = 0;
+  bool is_for_reading = false;
   bool stays_in_footprint = false;
   bool owed = false;   // Its release has been put off.
   Stripes behind = 0;  // See Hold::release_behind().

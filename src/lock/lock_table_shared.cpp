@@ -11,10 +11,7 @@ void Hold::require_the_lock() const {
 Hold Hold::into_shared(const Grant& outcome, Time deadline) {
   LocalLock& local = *local_;
   LockTable& table = *local.table;
-  const Result<> joined =
-      attempt([&] { table.member().or_end([&] { local.lock->become_reader(); }, {Errc::invalid_argument}); });
-  if (!joined) release_by(outcome, deadline);  // The destructor would leave it dirty.
-  joined.value();
+  table.member().or_end([&] { local.lock->become_reader(); }, {Errc::invalid_argument});
   Hold shared(local, outcome, table.begin_reading(local, table.engage(local)));
   const Result<> released = attempt([&] {
     const ScopedDeadline bounded(table.member().fabric, deadline);

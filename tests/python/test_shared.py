@@ -90,9 +90,9 @@ def test_a_backup_waits_for_no_reader_and_its_restore_has_none(region, table, ot
     with table.lock("a") as guard:
         guard.write(0, b"kept")
     with other.lock("a", shared=True):
-        assert [reader["seat"] for reader in json.loads(command("describe", region, "a", "--json"))["readers"]] == [
-            other.identity.seat]
+        readers = json.loads(command("describe", region, "a", "--json"))["readers"]
+        assert [reader["seat"] for reader in readers] == [other.identity.seat]
         assert not table.back_up(tmp_path / "copy", PATIENCE)
-    command("restore", tmp_path / "copy")
+    command("restore", *(["--above", 100] if region.startswith("tcp://") else []), tmp_path / "copy")
     with fablock.Table(tmp_path / "copy") as restored, restored.lock("a", PATIENCE) as guard:
         assert guard.read(0, 4) == b"kept"
