@@ -13,6 +13,7 @@ from audit.wire import LARGEST_READ, Connection, reading
 
 LINE, PAGE = 64, 4096
 LINES_BEFORE_SLOTS = 6
+FIRST_PEERS_AT, QUOTAS = 21, 49 * LINE
 LINES_IN_A_RUN = LARGEST_READ // LINE
 SAMPLE = 32
 
@@ -54,14 +55,24 @@ class Lines:
 
     def records_held_by(self, seat: int, life: int) -> list[int]:
         first = self._stripes[0]
-        seats, domains, stripes = struct.unpack_from("<III", first.ask(first.run(reading(0, LINE))), 24)
-        size = (LINES_BEFORE_SLOTS + seats) * LINE
+        seats, domains, stripes, shape = struct.unpack_from("<IIII", first.ask(first.run(reading(0, LINE))), 24)
         in_a_stripe = domains // stripes + 1  # The catalogue's lock is one more.
-        start = (first.table_bytes - in_a_stripe * size) // PAGE * PAGE
-        records = [i % stripes * first.stripe_bytes + start + i // stripes * size for i in range(domains + 1)]
-        to_slot = (LINES_BEFORE_SLOTS + seat) * LINE
-        slots = self.look([record + to_slot for record in records]).cells
-        return [line - to_slot for line, slot in slots.items() if slot & LIFE == life and slot & INSIDE]
+        fixed, of_slots = LINES_BEFORE_SLOTS * LINE, seats * LINE
+
+        def places(end: int, size: int) -> list[int]:
+            start = (end - in_a_stripe * size) // PAGE * PAGE
+            return [i % stripes * first.stripe_bytes + start + i // stripes * size for i in range(domains + 1)]
+
+        if shape >> FIRST_PEERS_AT:  # A region for servers has a quota, and its slots lie apart.
+            domains = struct.unpack_from("<I", first.ask(first.run(reading(QUOTAS, LINE))), 8)[0]
+            first_slots = places(first.table_bytes, of_slots)
+            records = places(first_slots[0], fixed)
+        else:
+            records = places(first.table_bytes, fixed + of_slots)
+            first_slots = [record + fixed for record in records]
+        record_of = {slot + seat * LINE: record for slot, record in zip(first_slots, records)}
+        slots = self.look(list(record_of)).cells
+        return [record_of[line] for line, slot in slots.items() if slot & LIFE == life and slot & INSIDE]
 
     def await_freed(self, records: list[int], deadline: int) -> tuple[int, int, list[int]]:
         """When one was last known not to be free and dirty, when all had been seen so, and their epochs."""

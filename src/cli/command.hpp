@@ -52,6 +52,9 @@ std::string spell_out_flock_option(const std::string& word);
 // Raises the limit on open files as far as it may go.
 void allow_many_connections();
 
+// From now on three mirrors serve each stripe of that new file, and never one server alone.
+void mark_as_mirrored(const std::string& path);
+
 struct RegionArguments {
   std::string path;
   OpenOptions options;

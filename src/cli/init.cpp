@@ -75,15 +75,9 @@ int init(InitArguments& arguments) {
     detail::fail(Errc::already_exists, formatted.error().what(), " (--force destroys what is there)");
   }
   formatted.value();
-  const detail::NoteFiles notes(arguments.region);
-  notes.link();
+  detail::NoteFiles(arguments.region).link();
   if (mirrored) {
-    notes.outdate(0);  // The file may be sent to the mirrors, and its note stay behind.
-    const detail::Medium file(arguments.region);
-    detail::Label label = detail::read_label(file);
-    label.mirrored = true;
-    detail::write_label(file, label);
-    file.sync();
+    mark_as_mirrored(arguments.region);
   } else if (!detail::word::is_remote(arguments.region)) {
     warn_of_hidden_errors(detail::Medium(arguments.region));
   }
@@ -91,6 +85,15 @@ int init(InitArguments& arguments) {
 }
 
 }  // namespace
+
+void mark_as_mirrored(const std::string& path) {
+  detail::NoteFiles(path).outdate(0);  // The file may be sent to the mirrors, and its note stay behind.
+  const detail::Medium file(path);
+  detail::Label label = detail::read_label(file);
+  label.mirrored = true;
+  detail::write_label(file, label);
+  file.sync();
+}
 
 Action declare_init(CLI::App& command) {
   const auto arguments = std::make_shared<InitArguments>();

@@ -5,6 +5,7 @@
 #include <sysexits.h>
 
 #include "cli/command.hpp"
+#include "cli/new_region.hpp"
 #include "cli/restore_files.hpp"
 #include "cli/stopped_server.hpp"
 #include "fabric/file/boot_stamp.hpp"
@@ -32,6 +33,7 @@ struct RestoreArguments {
   std::string save_to;
   bool accept_loss = false;
   bool json = false;
+  NewRegion to{};
 };
 
 // Fails if the restore would, while the region still works. One that refuses to be looked at is out of
@@ -94,6 +96,15 @@ class RestoreCommand {
             .note = [this](std::uint64_t id, std::span<const Loss> losses) { files_.note(id, losses); }} {}
 
   void run() {
+    if (!arguments_.to.path.empty()) return restore_to_new_region();
+    restore_in_place();
+    report(path_, all_losses(restored_));
+    files_.forget(restored_.table_id);
+    files_.forget(pool_id_);
+  }
+
+ private:
+  void restore_in_place() {
     if (word::is_remote(path_)) {
       restore_through_servers(path_);
     } else {
@@ -101,23 +112,64 @@ class RestoreCommand {
       is_copy_ = is_copy(Medium(path_));
       opens_by_path(path_) ? restore_mapped_file() : restore_servers_file();
     }
-    const std::vector<Loss> losses = all_losses(restored_);
-    report(losses);
-    files_.forget(restored_.table_id);
-    files_.forget(pool_id_);
   }
 
- private:
+  void restore_to_new_region() {
+    if (word::is_remote(path_) || Medium(path_).is_device())
+      fail(Errc::invalid_argument, "--to reads a file: take a backup of ", path_, " first, and restore that");
+    check_new_region(arguments_.to);
+    mend_label(Medium(path_));
+    is_copy_ = is_copy(Medium(path_));
+    if (opens_by_path(path_)) {
+      const std::shared_ptr<Pool> pool = open_file_alone(path_, open_);
+      ask_marks(*pool);
+      return copy_restored(*pool);
+    }
+    const word::LocalServers servers = serve_file();
+    survey_servers(servers.url());
+    const auto in_service = attempt([&] { return word::open_pool_to_replace(servers.url(), open_); });
+    copy_restored(in_service ? **in_service : *word::open_refused_stripes(servers.url(), open_));
+  }
+
+  // The source is restored only in memory. The new region is then restored as any backup is, which checks the
+  // copy, and leaves the notes and marks that later restores go by.
+  void copy_restored(Pool& source) {
+    const NewRegion& to = arguments_.to;
+    const bool is_original = !is_copy_ || is_served_original_;
+    if (is_original) refuse_if_in_own_job(source);
+    refuse_losses_in(source);
+    OverlayPool overlay(source);
+    if (is_original) end_old_jobs(system_platform(), overlay);
+    RegionNotes notes(here_, source);
+    restored_ = restore_in_overlay(system_platform(), overlay, notes, options_);
+    if (std::filesystem::is_character_file(to.path)) {
+      restored_.floors = write_new_device(to, overlay, named_hosts(source), options_).floors;
+    } else {
+      write_new_file(to, overlay, named_hosts(source));
+      const RestoreArguments of_copy{
+          .region = {to.path, open_}, .above = restored_.floors.epoch, .save_to = {}};
+      RestoreCommand copy(of_copy);
+      copy.restore_in_place();
+      restored_.floors = copy.restored_.floors;
+      if (to.mirrors > 1) mark_as_mirrored(to.path);
+    }
+    report(to.path, all_losses(restored_));
+  }
+
+  void ask_marks(Pool& pool) {
+    const auto [has_all_writes, mark] = writes_kept_by(pool, here_.folders());
+    options_.ordered_writes = has_all_writes;
+    if (mark)
+      pool_losses_ = {
+          {{}, text("the file lacks writes, or may: the mark ", *mark, " remembers later state")}};
+    options_.lacks_writes = !pool_losses_.empty();
+  }
+
   void restore_mapped_file() {
     if (const auto pool = attempt([&] { return open_pool(path_, open_); }); pool && !is_copy_)
       refuse_if_in_own_job(**pool);
     const auto look = [&](Pool& pool) {
-      const auto [has_all_writes, mark] = writes_kept_by(pool, here_.folders());
-      options_.ordered_writes = has_all_writes;
-      if (mark)
-        pool_losses_ = {
-            {{}, text("the file lacks writes, or may: the mark ", *mark, " remembers later state")}};
-      options_.lacks_writes = !pool_losses_.empty();
+      ask_marks(pool);
       refuse_losses_in(pool);
       require_writable_mark();
       refuse_early(pool, here_, options_);
@@ -137,16 +189,17 @@ class RestoreCommand {
     Marks(medium, read_label(medium).id).require_writable();
   }
 
-  void restore_servers_file() {
+  word::LocalServers serve_file() {
     require_every_stripe(path_);
     is_served_original_ = jobs_of_stopped_server(path_).has_value();
-    const word::LocalServers servers({.region = path_,
-                                      .secret_file = open_.secret_file,
-                                      .restores_a_copy = is_copy_,
-                                      .threads = 1,
-                                      .table_id_in = table_id_in});
-    restore_through_servers(servers.url());
+    return word::LocalServers({.region = path_,
+                               .secret_file = open_.secret_file,
+                               .restores_a_copy = is_copy_,
+                               .threads = 1,
+                               .table_id_in = table_id_in});
   }
+
+  void restore_servers_file() { restore_through_servers(serve_file().url()); }
 
   void restore_through_servers(const std::string& url) {
     const bool remote = word::is_remote(path_);
@@ -163,14 +216,18 @@ class RestoreCommand {
     });
   }
 
-  // Refuses the restore for all that can be seen before the servers are shut. True if they are in service.
-  bool look_at_servers(const std::string& url) {
+  void survey_servers(const std::string& url) {
     const word::StripeSurvey survey = word::survey_stripes(url, open_);
     pool_id_ = survey.pool_id;
     for (const std::string& sentence : survey.losses) pool_losses_.push_back({{}, sentence});
     files_.recall(pool_id_, pool_losses_);
     options_.lacks_writes = !pool_losses_.empty();
     options_.ordered_writes = !options_.lacks_writes;
+  }
+
+  // Refuses the restore for all that can be seen before the servers are shut. True if they are in service.
+  bool look_at_servers(const std::string& url) {
+    survey_servers(url);
     const auto pool = attempt([&] { return word::open_pool_to_replace(url, open_); });
     if (!arguments_.accept_loss) refuse_foreseen_losses(pool, kUnchanged);
     const bool in_service = pool && refuse_early(**pool, here_, options_);
@@ -231,10 +288,10 @@ class RestoreCommand {
     return losses;
   }
 
-  void report(std::span<const Loss> losses) const {
+  void report(const std::string& region, std::span<const Loss> losses) const {
     const std::optional<std::string>& saved_to = files_.saved_to();
     if (arguments_.json) {
-      return print_json({{"region", path_},
+      return print_json({{"region", region},
                          {"restored", true},
                          {"dirty_domains", restored_.domains},
                          {"epochs_above", restored_.floors.epoch},
@@ -245,7 +302,7 @@ class RestoreCommand {
     if (saved_to)
       print(fmt::format("the rows that were {} are in {}\n", losses.empty() ? "never committed" : "taken out",
                         *saved_to));
-    print(fmt::format("restored {}: every life is revoked, {} {} dirty, and epochs go on above {}\n", path_,
+    print(fmt::format("restored {}: every life is revoked, {} {} dirty, and epochs go on above {}\n", region,
                       restored_.domains, restored_.domains == 1 ? "domain is" : "domains are",
                       restored_.floors.epoch));
   }
@@ -280,9 +337,11 @@ Action declare_restore(CLI::App& command) {
       ->type_name("FILE");
   command.add_flag("--accept-loss", arguments->accept_loss,
                    "Go on even if data is lost; without it, such a restore only lists the losses");
+  add_new_region(command, arguments->to);
   add_json_flag(command, arguments->json);
   add_examples(command,
-               {"fablock restore pool", "fablock restore tcp://one:7411,two:7411 --secret-file secret"});
+               {"fablock restore pool", "fablock restore tcp://one:7411,two:7411 --secret-file secret",
+                "fablock restore monday --to larger --peers 256 --mirrors 3"});
   return [arguments] {
     RestoreCommand(*arguments).run();
     return EX_OK;

@@ -237,25 +237,34 @@ void create_pool(const std::string& region, const PoolSpec& spec, bool overwrite
 
 PoolSpec served_spec(const std::string& region) { return word::served_spec(region); }
 
+std::vector<std::string> named_hosts(const Pool& pool) {
+  const auto* const direct = dynamic_cast<const DirectPool*>(&pool);
+  return direct != nullptr ? direct->named_hosts() : std::vector<std::string>();
+}
+
 void create_backup_file(const std::string& path, const Pool& source, const std::function<void(Pool&)>& fill) {
+  const auto* const served = dynamic_cast<const word::WordPool*>(&source);
+  const BackupSource kind = served == nullptr    ? BackupSource::path
+                            : served->mirrored() ? BackupSource::mirrors
+                                                 : BackupSource::lone_servers;
+  create_backup_file(path, source.spec(), named_hosts(source), kind, fill);
+}
+
+void create_backup_file(const std::string& path, const PoolSpec& spec, const std::vector<std::string>& hosts,
+                        BackupSource source, const std::function<void(Pool&)>& fill) {
   if (path.empty() || word::is_remote(path)) fail(Errc::invalid_argument, "a backup needs a file's path");
   const auto fail_taken = [&] { fail(Errc::already_exists, path, " exists: a backup needs a new file"); };
   if (std::error_code unknown; std::filesystem::exists(path, unknown)) fail_taken();
   delete_abandoned_drafts(std::filesystem::absolute(path).parent_path());
   const std::string draft = text(path, kDraftSuffix, std::hex, system_platform().random() | 1ULL << 63);
-  const auto* const direct = dynamic_cast<const DirectPool*>(&source);
-  const auto* const served = dynamic_cast<const word::WordPool*>(&source);
   const auto stamp_and_fill = [&](Pool& pool) {
     stamp_as_backup(Medium(draft));
-    if (served != nullptr)
-      stamp_backup_source(Medium(draft),
-                          served->mirrored() ? BackupSource::mirrors : BackupSource::lone_servers);
+    if (source != BackupSource::path) stamp_backup_source(Medium(draft), source);
     fill(pool);
   };
   const Result<> made = attempt([&] {
     const UseLock not_abandoned(Medium(draft, O_CREAT | O_EXCL), Use::shared);
-    create_pool(draft, source.spec(), /*overwrite=*/false, stamp_and_fill,
-                direct != nullptr ? direct->named_hosts() : std::vector<std::string>());
+    create_pool(draft, spec, /*overwrite=*/false, stamp_and_fill, hosts);
     if (link(draft.c_str(), path.c_str()) == 0) return;
     // Where there are no hard links, the name is claimed first. A rename alone would replace another's file.
     if (!Descriptor(open(path.c_str(), O_CREAT | O_EXCL | O_WRONLY | O_CLOEXEC, 0600)))
@@ -369,7 +378,8 @@ bool opens_by_path(const std::string& path) {
 void restore_file(const std::string& path, const OpenOptions& options,
                   const std::function<void(Pool&)>& rewrite, const std::function<void(Pool&)>& look) {
   if (Medium(path).is_device())
-    fail(Errc::invalid_argument, path, " is a DAX device, which cannot be restored");
+    fail(Errc::invalid_argument, path,
+         " is a DAX device, which cannot be restored in place: restore a backup with --to");
   std::shared_ptr<FilePool> pool = open_alone(path, options, look);
   Marks(pool->file().medium(), pool->file().label().id).require_writable();
   const bool saved = pool->file().save() && !pool->file().may_hide_refused_write();
@@ -391,6 +401,10 @@ void restore_file(const std::string& path, const OpenOptions& options,
   stamp_this_boot(medium);
   pool->file().closing()->close([&] { return pool->file().save(); });
   if (has_unsaved_pages(medium)) fail_unsaved(medium);
+}
+
+std::shared_ptr<Pool> open_file_alone(const std::string& path, const OpenOptions& options) {
+  return pool_at(path, options, Use::exclusive);
 }
 
 WritesKept writes_kept_by(Pool& pool, const std::vector<std::string>& folders) {

@@ -44,6 +44,11 @@ void create_pool(
 // The same for a file like `source`, which is refused until it has been restored. It takes its name, which
 // must be free, only once it is whole and on disk.
 void create_backup_file(const std::string& path, const Pool& source, const std::function<void(Pool&)>& fill);
+// The same for a file of any shape.
+void create_backup_file(const std::string& path, const PoolSpec& spec, const std::vector<std::string>& hosts,
+                        BackupSource source, const std::function<void(Pool&)>& fill);
+// Those to which a `direct` pool was told to give its seats.
+std::vector<std::string> named_hosts(const Pool& pool);
 
 // Runs the tests of a file or a device that a join runs, and fails as that would. It writes nothing.
 void require_joinable(Pool& pool);
@@ -92,6 +97,9 @@ bool opens_by_path(const std::string& path);
 void restore_file(
     const std::string& path, const OpenOptions& options, const std::function<void(Pool&)>& rewrite,
     const std::function<void(Pool&)>& look = [](Pool&) {});
+
+// Opens such a file as restore_file() does, and keeps every other writer out, but changes nothing.
+std::shared_ptr<Pool> open_file_alone(const std::string& path, const OpenOptions& options);
 
 // What a file's stamp and marks say of its writes. Ask in restore_file()'s `look`.
 struct WritesKept {

@@ -145,7 +145,7 @@ std::unique_ptr<Member> try_seats(const Applicant& applicant, Fabric& observer, 
   return nullptr;
 }
 
-// The seats that an applicant may take now. Those of the tools follow those of the peers.
+// What the quotas say now. The applicant may take only one of the first `seats`.
 struct Admission {
   std::uint32_t peers, seats, open_seats, domains;
 };
@@ -156,21 +156,32 @@ Admission read_admission(const Applicant& applicant, Fabric& observer) {
   const std::uint32_t open = read_open_seats(observer, layout, 0);
   const Quotas quotas = load_quotas(observer, layout);
   const std::uint32_t peers = std::min(quotas.peers, open);
-  const std::uint32_t spare = applicant.is_tool ? layout.geometry().tool_seats : 0;
-  return {peers, std::min(peers + spare, open), open, quotas.domains};
+  return {peers, std::min(peers + layout.geometry().tool_seats, open), open, quotas.domains};
 }
 
-// Each joiner has an order of its own, so that two who collide once do not go on colliding.
-std::vector<Seat> free_seats(std::span<const Vacancy> vacancies, std::uint32_t peers, Seat first,
-                             std::uint64_t draw) {
-  auto stride = static_cast<std::uint32_t>(draw % peers);
-  while (std::gcd(stride, peers) != 1) ++stride;
+// The seats for tools follow those of the peers. On `direct` the hosts have equal shares of all the seats,
+// and the last of each share is for that host's tools.
+bool is_for_tools(const Layout& layout, const Admission& admission, Seat seat) {
+  if (layout.for_servers()) return seat >= admission.peers;
+  const std::uint32_t shares = layout.geometry().tool_seats;
+  return (seat + 1) * shares / layout.seats() != seat * shares / layout.seats();
+}
+
+// Each joiner has an order of its own, so that two who collide once do not go on colliding. A tool leaves the
+// seats for tools to the last, for the next one.
+std::vector<Seat> free_seats(const Applicant& applicant, const Admission& admission,
+                             std::span<const Vacancy> vacancies, Seat first, std::uint64_t draw) {
+  auto stride = static_cast<std::uint32_t>(draw % admission.seats);
+  while (std::gcd(stride, admission.seats) != 1) ++stride;
   std::vector<Seat> seats;
-  for (std::uint32_t i = 0; i < vacancies.size(); ++i) {
-    const Seat seat = i < peers ? (first + i * stride) % peers : i;
+  for (std::uint32_t i = 0; i < admission.seats; ++i) {
+    const Seat seat = (first + i * stride) % admission.seats;
     const Vacancy& vacancy = vacancies[seat];
     if (vacancy.life && (vacancy.door != vacancy.life || vacancy.needs_mending())) seats.push_back(seat);
   }
+  const auto for_tools = std::ranges::stable_partition(
+      seats, [&](Seat seat) { return !is_for_tools(applicant.layout, admission, seat); });
+  if (!applicant.is_tool) seats.erase(for_tools.begin(), for_tools.end());
   return seats;
 }
 
@@ -227,7 +238,7 @@ std::unique_ptr<Member> take_seat(Applicant applicant, Seat first, const std::fu
     admission = read_admission(applicant, *observer);
     const std::vector<Vacancy> vacancies = read_vacancies(applicant, *observer, admission.seats);
     applicant.peers_seen = static_cast<std::uint32_t>(std::ranges::count_if(vacancies, &Vacancy::taken));
-    const std::vector<Seat> candidates = free_seats(vacancies, admission.peers, first, draw);
+    const std::vector<Seat> candidates = free_seats(applicant, admission, vacancies, first, draw);
     if (auto member = try_seats(applicant, *observer, candidates, vacancies)) {
       member->roster.note_open_seats(admission.open_seats);
       member->domains_at_join = admission.domains;

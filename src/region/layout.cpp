@@ -10,7 +10,6 @@ namespace {
 constexpr std::uint64_t kMaxRegionBytes = std::uint64_t{1} << 44;
 constexpr std::uint32_t kMaxStripes = 64;
 constexpr std::uint32_t kMaxSpareLines = 8 * kMaxPeers;
-constexpr std::uint32_t kMaxToolSeats = 64;
 // A rebuilding of the catalogue writes them all. With a million domains, a chain then has eight.
 constexpr std::size_t kBucketLinesForServers = (1 << 20) / kLineBytes;
 

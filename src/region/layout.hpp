@@ -9,6 +9,8 @@ namespace fablock::detail {
 using DomainIndex = std::uint32_t;
 inline constexpr DomainIndex kCatalogueIndex = 0;
 
+inline constexpr std::uint32_t kMaxToolSeats = 64;
+
 // What the header records.
 struct Geometry {
   std::uint64_t table_id = 0;  // Random. Salts every checksum, so that an old table's lines are garbage.
@@ -18,7 +20,7 @@ struct Geometry {
   std::uint32_t spare_lines = 0;  // Extra zeroed lines a domain, for a lock protocol that needs them.
   std::uint64_t size = 0;
   Duration dead_after{};
-  std::uint32_t tool_seats = 0;  // So many seats, after those of the peers, are kept for the tools.
+  std::uint32_t tool_seats = 0;  // So many seats are kept for the tools. See membership/join.cpp.
   // Not 0 in a region for servers, where it is the first quota of peers. See region/quotas.hpp.
   std::uint32_t first_peers = 0;
 

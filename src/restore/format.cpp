@@ -119,8 +119,9 @@ Layout layout_for(const std::string& region, FormatOptions options, bool for_ser
       wide = plan(LayoutKind::for_servers);
     }
     if (served.seats == wide.seats() && served.table_bytes == wide.table_bytes()) return wide;
+    if (served.seats == options.peers) return plan(LayoutKind::exact);  // An earlier release made it.
   }
-  return plan(for_servers ? LayoutKind::for_servers : LayoutKind::exact);
+  return plan(for_servers ? LayoutKind::for_servers : LayoutKind::with_tools);
 }
 
 }  // namespace

@@ -6,7 +6,6 @@
 #include "catalogue/catalogue.hpp"
 #include "migrate/preview.hpp"
 #include "region/header.hpp"
-#include "restore/overlay.hpp"
 
 namespace fablock::detail {
 namespace {
@@ -73,13 +72,18 @@ Restored rehearse_until_agreed(Platform& platform, Pool& pool, RestoreNotes& not
 Restored rehearse_restore(Platform& platform, Pool& pool, RestoreNotes& notes,
                           const RestoreOptions& options) {
   OverlayPool overlay(pool);
-  ReadOnlyNotes unchanged(notes);
   RestoreOptions quiet = options;
   quiet.save = {};
-  quiet.note = {};
-  quiet.rehearsal = true;
   quiet.rehearsed = false;
-  return restore_table(platform, overlay, unchanged, quiet);
+  return restore_in_overlay(platform, overlay, notes, quiet);
+}
+
+Restored restore_in_overlay(Platform& platform, OverlayPool& overlay, RestoreNotes& notes,
+                            RestoreOptions options) {
+  ReadOnlyNotes unchanged(notes);
+  options.note = {};
+  options.rehearsal = true;
+  return restore_table(platform, overlay, unchanged, options);
 }
 
 Restored rehearse_restore_in_service(Platform& platform, Pool& pool, RestoreNotes& notes,

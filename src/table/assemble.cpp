@@ -24,6 +24,16 @@ bool drain_offices(Member& member, Seat seat, Life life) {
   return true;
 }
 
+// Too many hosts are refused when the pool is made.
+Geometry with_tool_seats(Geometry asked, std::size_t hosts, const Protocol& protocol) {
+  const std::size_t added = std::max<std::size_t>(hosts, 1);
+  if (added > std::min(asked.seats, kMaxToolSeats) || asked.seats + added > kMaxPeers) return asked;
+  asked.tool_seats = added;
+  asked.seats += asked.tool_seats;
+  asked.spare_lines = protocol.spare_lines(asked.seats);
+  return asked;
+}
+
 // A fifth of the layout is set aside for the table, the offices and the like. Past 15 TiB the servers' own
 // state would take the file beyond what ext4 allows.
 Geometry widened_for_servers(const Geometry& asked, const Protocol& protocol) {
@@ -56,7 +66,9 @@ Layout plan_layout(Platform& platform, const FormatOptions& options, const Proto
                        .spare_lines = protocol.spare_lines(std::min(options.peers, kMaxPeers)),
                        .size = options.size,
                        .dead_after = std::clamp(options.dead_after, -kTooLong, kTooLong)};
-  return Layout(kind == LayoutKind::for_servers ? widened_for_servers(asked, protocol) : asked);
+  if (kind == LayoutKind::for_servers) return Layout(widened_for_servers(asked, protocol));
+  return Layout(kind == LayoutKind::with_tools ? with_tool_seats(asked, options.hosts.size(), protocol)
+                                               : asked);
 }
 
 PoolSpec pool_spec(const Layout& layout, const FormatOptions& options) {

@@ -11,6 +11,7 @@ namespace fablock::detail {
 
 enum class LayoutKind : std::uint8_t {
   exact,        // It has what the options ask for, and no more.
+  with_tools,   // It also has a seat for tools on each host, unless that would make too many.
   for_servers,  // It is the largest, and the options are its first quotas. See region/quotas.hpp.
 };
 

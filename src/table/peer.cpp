@@ -9,7 +9,6 @@
 #include "platform/memory.hpp"
 #include "reclaim/sweeper.hpp"
 #include "region/header.hpp"
-#include "region/quotas.hpp"
 #include "table/fence.hpp"
 #include "table/in_the_way.hpp"
 #include "table/link_watch.hpp"
@@ -290,8 +289,7 @@ void Peer::live_one_life() {
     present_pool_->resume();
   }
   const Identity last = identity();
-  const Seat first =
-      last.life != 0 ? last.seat : static_cast<Seat>(platform_.random() % highest_quotas(layout_).peers);
+  const Seat first = last.life != 0 ? last.seat : static_cast<Seat>(platform_.random() % layout_.seats());
   const Occupant me{.process = platform_.process(), .host = host_, .lifeline = platform_.lifeline()};
   Assistant assistant(platform_);  // It starts before anybody can miss a beat, and ends after.
   const auto tenure = std::make_shared<Tenure>(present_pool_,
