@@ -186,8 +186,9 @@ def test_revoke_ends_every_peer_of_a_host(region):
     assert all(holder.wait(PATIENCE) != 0 for holder in holders)
 
 
-@pytest.mark.parametrize("arguments", [[], ["16"], ["-1"], ["one"]])
+@pytest.mark.parametrize("arguments", [[], ["17"], ["-1"], ["one"]])
 def test_revoke_needs_a_real_seat(regions, arguments):
+    """The region has seats 0 to 15 for its peers, and seat 16 for the tools."""
     fablock("revoke", regions(), *arguments, status=EX_USAGE)
 
 

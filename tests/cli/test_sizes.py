@@ -27,6 +27,7 @@ SIZELESS = {
     "init": {"--hosts", "--mirrors"},
     "serve": {"--mirror", "--cluster", "--join", "--moved", "--unmirrored"},  # It knows only pages.
     "cluster": {"--servers", "--mirrors"},  # They are for a new region.
+    "restore": {"--hosts", "--force"},  # They are for a device.
     "resize": {"--peers", "--domains", "--size", "--wait"},  # It writes a few lines of each stripe.
     "self-test": {"--first", "--second", "--rounds", "--wait", "--json"},  # It uses a few lines of memory.
 }
@@ -185,6 +186,13 @@ def backing_up(large):
         expect_rows(large, on=copy)
 
 
+def reshaping(large):
+    new = large.folder / "pool-reshaped"
+    shape = "--peers", 100, "--domains", 5000, "--size", "16G", "--stripes", 3, "--mirrors", 1, "--fabric", "shim"
+    assert not large.report("restore", "--above", 2**46, "--to", new, *shape, on=large.folder / "pool-copy0")["losses"]
+    expect_rows(large, on=new)
+
+
 def salvaging(large):
     """One row of the last batch of columns is damaged in the restored copy."""
     copy, name = large.folder / "pool-copy0", "c4098"
@@ -221,7 +229,7 @@ def formatting(large):
 
 
 STEPS = [listing, status, metrics, reading, helpers, consuming, appending, copying, dropping, revoking,
-         listing, status, metrics, backing_up, salvaging, clustering, formatting]
+         listing, status, metrics, backing_up, reshaping, salvaging, clustering, formatting]
 
 
 def options_in_help(*command):

@@ -148,6 +148,22 @@ def test_a_format_that_cannot_fence_a_host_leaves_the_region_working(boot: Boot)
     assert grant(alpha, "job") == "dirty 0"
 
 
+def test_a_backup_goes_back_onto_its_device(boot: Boot) -> None:
+    alpha = boot("alpha")
+    alpha.run(f"{INIT} && echo kept | fablock append {DAX} rows && fablock backup {DAX} /tmp/backup")
+    lost = json.loads(alpha.run(f"echo lost | fablock append --json {DAX} rows").splitlines()[-1])
+    restore = f"fablock restore /tmp/backup --above 1 --to {DAX}"
+    assert "--force" in alpha.run(restore, status=73)
+    alpha.run(f"{restore} --force --domains 1 --size 256K", status=73)
+    assert alpha.run(f"fablock cat {DAX} rows").split() == ["kept", "lost"]
+    alpha.run(f"{restore} --force --peers 100")
+    beta = boot("beta")
+    more = json.loads(beta.run(f"echo more | fablock append --json {DAX} rows").splitlines()[-1])
+    assert more["epoch"] > lost["epoch"] and more["position"] > lost["position"]
+    assert alpha.run(f"fablock cat {DAX} rows").split() == ["kept", "more"]
+    alpha.run(f"fablock check {DAX}")
+
+
 def test_cloned_machine_takes_paused_holder_for_dead(boot: Boot) -> None:
     original = boot("alpha", serial=1)
     original.run(INIT)
