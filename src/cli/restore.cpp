@@ -127,8 +127,10 @@ class RestoreCommand {
     }
     const word::LocalServers servers = serve_file();
     survey_servers(servers.url());
-    const auto in_service = attempt([&] { return word::open_pool_to_replace(servers.url(), open_); });
-    copy_restored(in_service ? **in_service : *word::open_refused_stripes(servers.url(), open_));
+    const auto pool = attempt([&] { return word::open_pool_to_replace(servers.url(), open_); });
+    if (pool.is(Errc::refused))
+      fail(Errc::refused, path_, " cannot be read until it has been restored in place (", pool.error().what(), ")");
+    copy_restored(*pool.value());
   }
 
   // The source is restored only in memory. The new region is then restored as any backup is, which checks the
@@ -142,18 +144,29 @@ class RestoreCommand {
     if (is_original) end_old_jobs(system_platform(), overlay);
     RegionNotes notes(here_, source);
     restored_ = restore_in_overlay(system_platform(), overlay, notes, options_);
-    if (std::filesystem::is_character_file(to.path)) {
-      restored_.floors = write_new_device(to, overlay, named_hosts(source), options_).floors;
-    } else {
-      write_new_file(to, overlay, named_hosts(source));
-      const RestoreArguments of_copy{
-          .region = {to.path, open_}, .above = restored_.floors.epoch, .save_to = {}};
-      RestoreCommand copy(of_copy);
-      copy.restore_in_place();
-      restored_.floors = copy.restored_.floors;
-      if (to.mirrors > 1) mark_as_mirrored(to.path);
+    const Restored again = std::filesystem::is_character_file(to.path)
+                               ? write_new_device(to, overlay, named_hosts(source), options_)
+                               : restore_new_file(overlay, named_hosts(source));
+    restored_.floors = again.floors;
+    // A row that is damaged stays so, and both restores name it.
+    for (const Loss& loss : again.losses) {
+      if (std::ranges::count(restored_.losses, loss) == 0) restored_.losses.push_back(loss);
     }
     report(to.path, all_losses(restored_));
+  }
+
+  Restored restore_new_file(Pool& restored, const std::vector<std::string>& hosts) const {
+    const NewRegion& to = arguments_.to;
+    write_new_file(to, restored, hosts);
+    const RestoreArguments of_copy{.region = {to.path, open_},
+                                   .above = restored_.floors.epoch,
+                                   .save_to = arguments_.save_to,
+                                   .accept_loss = !restored_.losses.empty()};
+    RestoreCommand copy(of_copy);
+    copy.restore_in_place();
+    copy.files_.forget(copy.restored_.table_id);
+    if (to.mirrors > 1) mark_as_mirrored(to.path);
+    return copy.restored_;
   }
 
   void ask_marks(Pool& pool) {

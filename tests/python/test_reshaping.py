@@ -35,6 +35,11 @@ def reshape(path, *options, name="new"):
 
 def unpack(archive, name, folder):
     subprocess.run(["tar", "-xf", released.FOLDER / archive, "--no-same-owner", "-C", folder, name], check=True)
+    if name == "served":  # It is a copy until a server has taken it for the original.
+        assert "restored in place" in run("restore", folder / name, "--to", folder / "new").stderr
+        server, _ = released.serve(str(folder / name), "--moved")
+        with server:
+            server.terminate()
     return folder / name
 
 
@@ -80,22 +85,23 @@ def test_positions_and_times_are_kept_and_the_source_is_left_alone(old):
         table.remove("gone")
         column.keep(seconds=3600)
         first = column.append(b"first")
-        released_at = time.time()
+        appended_at = time.time()
         deadline = time.monotonic() + 60
         while column.position_at(time.time() + 1) <= first.position:
             assert time.monotonic() < deadline
             time.sleep(0.05)
-        marked = column.position_at(time.time() + 1)
+    del column  # It would keep the file open.
     before = pathlib.Path(old).read_bytes()[2 << 20:]
     new = reshape(old, *SHAPES["larger"])
     assert shape_of(new) == [100, 5000, 1 << 40] and pathlib.Path(old).read_bytes()[2 << 20:] == before
     with fablock.Table(new) as table:
         column = table.column("timed")
         assert list(column.read(first.position)) == [b"first"]
-        assert (column.position_at(released_at - 60), column.position_at(time.time() + 1)) >= (first.position, marked)
+        assert column.position_at(appended_at - 60) <= first.position < column.position_at(time.time() + 1)
         later = column.append(b"second")
         assert later.epoch > first.epoch and later.position > first.position
         assert list(table.column("gone").read()) == []
+    del column
     # A later restore of the source goes on above the new region.
     assert json.loads(run("restore", "--json", old).stdout)["epochs_above"] > later.epoch
 
@@ -143,4 +149,4 @@ def test_a_loss_is_listed_first(old):
     refused = run("restore", old, "--to", old + ".new")
     assert "rows: " in refused.stderr and "--accept-loss" in refused.stderr
     assert "rows: " in run("restore", old, "--to", old + ".new", "--accept-loss").stdout
-    assert run("cat", old + ".new", "rows").stdout == "first row"
+    assert run("cat", "--skip-damaged", old + ".new", "rows").stdout == "first row"
