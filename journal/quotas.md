@@ -37,8 +37,6 @@ The design gave every seat a ring of 2 MiB. For 256 peers that would have double
 
 ## What is still larger
 
-FIGURES
-
 A peer that joined before the quota of domains rose past 16,384 in a stripe keeps one sweeping thread for that stripe, and its helpers, until its next life. Raising `--peers` above the quota's need costs what such a region always did.
 
 ## Seats for the tools

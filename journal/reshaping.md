@@ -15,4 +15,3 @@ A shape that is too small is found before any row is copied. For a file the draf
 
 What is not carried over is the counts of refused rows and of timeouts, which only `fablock metrics` shows. Nothing stops the old region from being used again. That is as for any restored copy, and the manual says so.
 
-TIMES

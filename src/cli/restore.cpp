@@ -129,7 +129,8 @@ class RestoreCommand {
     survey_servers(servers.url());
     const auto pool = attempt([&] { return word::open_pool_to_replace(servers.url(), open_); });
     if (pool.is(Errc::refused))
-      fail(Errc::refused, path_, " cannot be read until it has been restored in place (", pool.error().what(), ")");
+      fail(Errc::refused, path_, " cannot be read until it has been restored in place (", pool.error().what(),
+           ")");
     copy_restored(*pool.value());
   }
 
