@@ -29,6 +29,9 @@ SIZELESS = {
     "cluster": {"--servers", "--mirrors"},  # They are for a new region.
     "restore": {"--hosts", "--force"},  # They are for a device.
     "resize": {"--peers", "--domains", "--size", "--wait"},  # It writes a few lines of each stripe.
+    # These two know mirrors, and no domains.
+    "rebalance": {"--dry-run", "--give-up-after"},
+    "drain": {"--dry-run", "--give-up-after"},
     "self-test": {"--first", "--second", "--rounds", "--wait", "--json"},  # It uses a few lines of memory.
 }
 

@@ -14,7 +14,7 @@ Listening::Listening(Network& network, Number self, std::uint64_t place, const A
       links_(links),
       tuning_(tuning),
       owner_(owner) {
-  for (const Number other : others(self)) calls_[other].address = addresses[other];
+  for (const Number other : others(self)) hints_[other].given = addresses[other];
 }
 
 void Listening::tick() {
@@ -23,12 +23,19 @@ void Listening::tick() {
   for (Number mirror = 0; mirror < kMirrors; ++mirror) {
     Call& call = calls_[mirror];
     if (call.connection != 0 && ++call.silent > tuning_.dead_connection) close(mirror);
-    if (call.connection == 0 && !call.address.empty() && ticks_ >= call.next_dial) {
-      call.connection = network_.connect(call.address, *this);
-      network_.send(call.connection, word::message(word::Verb::mirror));
-    }
+    if (call.connection == 0 && ticks_ >= call.next_dial) dial(mirror);
     if (call.outline || call.silent == 0) report_to(mirror);
   }
+}
+
+void Listening::dial(Number mirror) {
+  auto& [given, heard, heard_is_next] = hints_[mirror];
+  Call& call = calls_[mirror];
+  call.address = given.empty() || (heard_is_next && !heard.empty()) ? heard : given;
+  heard_is_next = !heard_is_next;
+  if (call.address.empty()) return;
+  call.connection = network_.connect(call.address, *this);
+  network_.send(call.connection, word::message(word::Verb::mirror));
 }
 
 // A follower is spared the clients, and the mirror that is to be replaced will soon be spared everything.
@@ -121,20 +128,15 @@ void Listening::take(Number mirror, word::Reader message) {
 void Listening::hear(Number mirror, const Outline& outline, word::Reader addresses) {
   if (outline.report.mirror != mirror) fail(Errc::refused, "it is mirror ", outline.report.mirror);
   calls_[mirror].outline = outline;
-  for (Number other = 0; other < kMirrors; ++other) {
-    // A mirror that answers is where it is, whatever the others say.
-    if (const std::string address = addresses.take_text(); !calls_[other].outline) readdress(other, address);
+  for (Hints& hints : hints_) {
+    if (std::string address = addresses.take_text(); address != own_address_) hints.heard = std::move(address);
   }
   const Start& start = outline.report.starts[self_];
   moves_ = std::max(moves_.value_or(0), start.moves);
   if (start.place == place_ && start.moves == moves_) granted_ = start;
 }
 
-void Listening::readdress(Number mirror, const std::string& address) {
-  if (address == own_address_ || address == calls_[mirror].address) return;
-  calls_[mirror].address = address;
-  if (calls_[mirror].silent > tuning_.report) close(mirror);
-}
+void Listening::readdress(Number mirror, const std::string& address) { hints_[mirror].given = address; }
 
 void Listening::on_closed(ConnectionId connection, const Error& why) {
   const Number mirror = number_of(connection);
@@ -145,7 +147,7 @@ void Listening::on_closed(ConnectionId connection, const Error& why) {
 void Listening::close(Number mirror) {
   Call& call = calls_[mirror];
   if (call.connection != 0) network_.close(call.connection);
-  call = {.address = call.address, .next_dial = ticks_ + tuning_.redial};
+  call = {.address = {}, .next_dial = ticks_ + tuning_.redial};
   if (source_ && source_->leader() == mirror) source_.reset();
 }
 

@@ -35,11 +35,17 @@ class Listening : private Network::Handler {
 
   // The start by which the stripe has given it the mirror's place, once it has heard of one.
   const std::optional<Start>& granted() const { return granted_; }
-  const std::string& address(Number mirror) const { return calls_[mirror].address; }
+  // Where that mirror answers, or else where it was last said to be.
+  const std::string& address(Number mirror) const { return calls_[mirror].outline ? calls_[mirror].address : hints_[mirror].given; }
   // What it is doing, for an operator.
   std::string describe() const;
 
  private:
+  // Either may be out of date, so they are called by turns.
+  struct Hints {
+    std::string given, heard;
+    bool heard_is_next = false;
+  };
   struct Call {
     std::string address;
     ConnectionId connection = 0;
@@ -53,6 +59,7 @@ class Listening : private Network::Handler {
   Number number_of(ConnectionId connection) const;
   void take(Number mirror, word::Reader message);
   void hear(Number mirror, const Outline& outline, word::Reader addresses);
+  void dial(Number mirror);
   void close(Number mirror);
   void choose_source();
   void report_to(Number mirror);
@@ -65,6 +72,7 @@ class Listening : private Network::Handler {
   Links& links_;
   const Tuning& tuning_;
   Owner& owner_;
+  std::array<Hints, kMirrors> hints_;
   std::array<Call, kMirrors> calls_;
   std::optional<Follower> source_;
   std::optional<Start> granted_;
