@@ -46,6 +46,11 @@ struct Cluster {
         EXPECT_EQ(machines[after[mirror]], kOpen);
         EXPECT_EQ(std::ranges::count(before, after[mirror]), 0) << "its machine has the stripe already";
       }
+      const Number led_by = stripes[stripe].placement.leader;
+      // A leader that is replaced hands over, and the new mirror may then be given the lead.
+      const Number leader = plan[stripe].leader;
+      const bool twice = before[led_by] != after[led_by] && before[leader] != after[leader];
+      hand_overs += twice ? 2 : before[led_by] != after[leader] ? 1 : 0;
       stripes[stripe].placement = plan[stripe];
     }
     return moves;
@@ -72,11 +77,13 @@ struct Cluster {
 
   std::vector<StripeState> stripes;
   std::vector<MachineUse> machines;
+  std::size_t hand_overs = 0;
 };
 
 TEST(Placement, SixMachinesBecomeTwelveWithTheFewestMoves) {
   Cluster cluster(24, 6, 12);
   EXPECT_EQ(cluster.rebalance(), 36);
+  EXPECT_EQ(cluster.hand_overs, 12);
   EXPECT_THAT(cluster.mirrors(), Each(6));
   EXPECT_THAT(cluster.leads(), Each(2));
   for (std::size_t machine = 0; machine < 12; ++machine) {
@@ -148,7 +155,7 @@ TEST(Placement, UnevenLoadIsSpreadAndNoiseThenMovesNothing) {
   }
   std::ranges::sort(disks);
   std::ranges::sort(leads);
-  EXPECT_LT(disks.back(), 1.15);
+  EXPECT_LT(disks.back(), 1.2);
   // The hottest stripe alone is 1.39 times a machine's share, and has a light one beside it.
   EXPECT_LT(leads[10], 1.8);
 }

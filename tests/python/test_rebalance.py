@@ -202,7 +202,9 @@ def test_three_machines_become_six_and_then_all_three_go(cluster):
         added = cluster.join(3)
         assert "The plan has 9 moves" in cluster.plan()
         assert cluster.counts() == dict.fromkeys(first, STRIPES)
+        backup = cluster.start("backup", cluster.url, cluster.folder / "backup")
         assert "[9/9]" in command("rebalance", cluster.url).stdout
+        assert backup.wait(PATIENCE) == 0
         assert cluster.counts() == dict.fromkeys(first + added, 3)
         assert "The plan has 0 moves" in cluster.plan()
         load.goes_on()
@@ -225,6 +227,8 @@ def test_three_machines_become_six_and_then_all_three_go(cluster):
     for address in added + first:
         cluster.serve(address)
     assert cluster.counts() == dict.fromkeys(added, STRIPES)
+    load.audit()
+    command("restore", "--above", 10**9, cluster.url)
     load.audit()
 
 

@@ -129,7 +129,8 @@ void Listening::hear(Number mirror, const Outline& outline, word::Reader address
   if (outline.report.mirror != mirror) fail(Errc::refused, "it is mirror ", outline.report.mirror);
   calls_[mirror].outline = outline;
   for (Hints& hints : hints_) {
-    if (std::string address = addresses.take_text(); address != own_address_) hints.heard = std::move(address);
+    if (std::string address = addresses.take_text(); address != own_address_)
+      hints.heard = std::move(address);
   }
   const Start& start = outline.report.starts[self_];
   moves_ = std::max(moves_.value_or(0), start.moves);

@@ -36,7 +36,9 @@ class Listening : private Network::Handler {
   // The start by which the stripe has given it the mirror's place, once it has heard of one.
   const std::optional<Start>& granted() const { return granted_; }
   // Where that mirror answers, or else where it was last said to be.
-  const std::string& address(Number mirror) const { return calls_[mirror].outline ? calls_[mirror].address : hints_[mirror].given; }
+  const std::string& address(Number mirror) const {
+    return calls_[mirror].outline ? calls_[mirror].address : hints_[mirror].given;
+  }
   // What it is doing, for an operator.
   std::string describe() const;
 

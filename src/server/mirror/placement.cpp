@@ -16,6 +16,7 @@ using Plan = std::vector<Placement>;
 constexpr double kIdleBytesASecond = 256 << 10, kIdleStoredBytes = 64 << 20;
 // So two copies are worth it if they even out two machines that differ by 35% of the average load.
 constexpr double kPriceOfACopy = 0.03;
+constexpr double kPriceOfAHandOver = 0.02;
 constexpr double kLeastGain = 1e-6;
 // The leads are dealt afresh only if the busiest machine is then left with less than this share of its load.
 constexpr double kWorthANewDeal = 0.9;
@@ -35,6 +36,8 @@ std::vector<std::size_t> heaviest_first(const std::vector<double>& weights) {
   std::ranges::stable_sort(order, std::greater(), [&](std::size_t stripe) { return weights[stripe]; });
   return order;
 }
+
+std::size_t leading(const Placement& placement) { return placement.machines[placement.leader]; }
 
 bool has(const Placement& placement, std::size_t machine) {
   return std::ranges::count(placement.machines, machine) != 0;
@@ -100,10 +103,18 @@ class MirrorPlanner {
     return 2 * weight * (loads_[from] - loads_[to] - weight);
   }
 
-  // A mirror that is to be copied anyway may go to another machine for nothing.
+  bool leads(std::size_t stripe, std::size_t machine) const {
+    return leading(stripes_[stripe].placement) == machine;
+  }
+
+  // A mirror that is to be copied anyway may go to another machine for nothing. A leader must hand over
+  // first.
   double price(Slot slot, std::size_t to) const {
-    const Placement& now = stripes_[slot.stripe].placement;
-    return (has(now, to) ? 0 : kPriceOfACopy) - (has(now, machine_of(slot)) ? 0 : kPriceOfACopy);
+    const auto worth = [&](std::size_t machine) {
+      return (has(stripes_[slot.stripe].placement, machine) ? kPriceOfACopy : 0) +
+             (leads(slot.stripe, machine) ? kPriceOfAHandOver : 0);
+    };
+    return worth(machine_of(slot)) - worth(to);
   }
 
   void move(Slot slot, std::size_t to) {
@@ -133,16 +144,17 @@ class MirrorPlanner {
     return static_cast<int>(shared);
   }
 
-  // While the counts are uneven, it parts the machines that share many stripes. A dead machine's mirrors are
-  // then copied from many others, and the leads can be evened among all.
+  // While the counts are uneven, it moves followers, and parts the machines that share many stripes. A dead
+  // machine's mirrors are then copied from many others, and the leads can be evened among all.
   bool make_best_move() {
     std::optional<std::pair<Slot, std::size_t>> best;
-    std::tuple most(1, 0, kLeastGain);
+    std::tuple most(1, false, 0, kLeastGain);
     for (const Slot slot : movable()) {
       const std::size_t from = machine_of(slot);
       for (std::size_t to = 0; to < machines_.size(); ++to) {
         const int gap = count(from) - count(to);
-        const std::tuple gain(gap, gap > 1 ? acquaintance(slot, from) - acquaintance(slot, to) : 0,
+        const std::tuple gain(gap, gap > 1 && !leads(slot.stripe, from),
+                              gap > 1 ? acquaintance(slot, from) - acquaintance(slot, to) : 0,
                               gain_of_shift(weights_[slot.stripe], from, to) - price(slot, to));
         if (gain <= most || !may_go(slot, to)) continue;
         most = gain;
@@ -205,7 +217,6 @@ class LeadPlanner {
   }
 
  private:
-  static std::size_t leading(const Placement& placement) { return placement.machines[placement.leader]; }
   bool is_open(std::size_t machine) const { return machines_[machine] == MachineUse::open; }
 
   double busiest(const Plan& plan) const {
