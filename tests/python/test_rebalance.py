@@ -22,7 +22,8 @@ EX_USAGE, EX_UNAVAILABLE, EX_TEMPFAIL = 64, 69, 75
 
 
 def command(*arguments, status=0):
-    done = subprocess.run(["fablock", *map(str, arguments)], capture_output=True, text=True, timeout=4 * PATIENCE)
+    done = subprocess.run(["fablock", *map(str, arguments)], capture_output=True, text=True,
+                          timeout=4 * PATIENCE)
     assert status is None or done.returncode == status, done.stdout + done.stderr
     return done
 
@@ -35,8 +36,8 @@ class Cluster:
         self.ports, self.started, self.servers, self.options = [], [], {}, {}
         first = [self.reserve_address() for _ in range(3)]
         self.url = "tcp://" + "+".join(first)
-        command("init", self.file(first[0]), "--mirrors", 3, "--stripes", STRIPES, "--peers", 8, "--domains", 64,
-                "--size", "1G", "--dead-after-ms", 120_000)
+        command("init", self.file(first[0]), "--mirrors", 3, "--stripes", STRIPES, "--peers", 8,
+                "--domains", 64, "--size", "1G", "--dead-after-ms", 120_000)
         for mirror, address in enumerate(first):
             self.serve(address, "--mirror", mirror, "--cluster", self.url)
 
@@ -87,7 +88,8 @@ class Cluster:
         found = []
 
         def settled():
-            found[:] = json.loads(command("status", "--json", self.url, status=None).stdout or "{}").get("mirrors", [])
+            said = command("status", "--json", self.url, status=None).stdout
+            found[:] = json.loads(said or "{}").get("mirrors", [])
             return found and all(it["role"] in ("leader", "follower") and not it["note"] for it in found)
 
         eventually(settled)
@@ -144,7 +146,8 @@ class Load:
     def write(self, table, way):
         columns = [table.column(name) for name in self.names]
         for turn in self.turns():
-            rows = [f"{way} {turn} {part} ".encode().ljust(200, b".") for part in range(1 if way == "append" else 10)]
+            parts = range(1 if way == "append" else 10)
+            rows = [f"{way} {turn} {part} ".encode().ljust(200, b".") for part in parts]
             column = columns[turn % len(columns)]
             column.append(rows[0]) if way == "append" else column.submit_many(rows).wait()
             self.written[self.names[turn % len(columns)], way] += rows
@@ -190,7 +193,8 @@ class Load:
         with fablock.Table(self.cluster.url, independent=True) as table:
             for name in self.names:
                 rows = [bytes(row) for row in table.column(name).read()]
-                assert sorted(rows, key=lambda row: row[0]) == self.written[name, "append"] + self.written[name, "submit"]
+                rows.sort(key=lambda row: row[0])
+                assert rows == self.written[name, "append"] + self.written[name, "submit"]
             counted = [int(bytes(row)) for row in table.column("counter").read()]
             assert counted == list(range(len(self.written["counter", ""]))) and counted
         command("check", self.cluster.url)
@@ -237,7 +241,7 @@ def test_it_finishes_whatever_is_killed_meanwhile(cluster):
     with Load(cluster):
         machines = list(cluster.servers) + cluster.join(3)
         for turn in range(6):
-            tools = [cluster.start("rebalance", cluster.url, stdout=subprocess.PIPE, stderr=subprocess.DEVNULL)
+            tools = [cluster.start("rebalance", cluster.url, stdout=subprocess.PIPE)
                      for _ in range(1 + turn % 2)]
             tools[0].stdout.readline()
             time.sleep(chance.uniform(0, 0.6))
@@ -261,7 +265,8 @@ def test_what_cannot_be_done_is_refused_and_changes_nothing(cluster):
     [added] = cluster.join(1)
     assert "The plan has 6 moves" in command("drain", "--dry-run", cluster.url, first[0]).stdout
     cluster.kill(added)
-    assert f"fablock drain {cluster.url} {added}" in command("rebalance", cluster.url, status=EX_UNAVAILABLE).stderr
+    refusal = command("rebalance", cluster.url, status=EX_UNAVAILABLE).stderr
+    assert f"fablock drain {cluster.url} {added}" in refusal
     for _ in range(2):
         assert "The plan has 0 moves" in cluster.drain(added)
     assert cluster.counts() == dict.fromkeys(first, STRIPES)

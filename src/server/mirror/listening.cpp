@@ -45,7 +45,7 @@ void Listening::choose_source() {
     if (!outline || outline->can_feed == 0) return 0;
     return outline->report.standing == Standing::leader ? 1 : mirror == self_ ? 3 : 2;
   };
-  const Number best = std::ranges::max({Number{0}, Number{1}, Number{2}}, {}, merit);
+  const Number best = std::ranges::max(kNumbers, {}, merit);
   // The others get a moment to answer too.
   if (source_ || merit(best) == 0) choose_at_ = ticks_ + 2 * tuning_.report;
   const auto has_answered = [](const Call& call) { return call.outline.has_value(); };

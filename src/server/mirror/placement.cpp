@@ -208,7 +208,8 @@ class LeadPlanner {
   LeadPlanner(std::span<const StripeState> stripes, std::span<const MachineUse> machines)
       : machines_(machines),
         weights_(shares_of(stripes, &StripeState::bytes_a_second, kIdleBytesASecond)),
-        order_(heaviest_first(weights_)) {}
+        order_(heaviest_first(weights_)),
+        lightest_first_(order_.rbegin(), order_.rend()) {}
 
   Plan plan(Plan kept) const {
     Plan fresh = deal(kept, /*keeps=*/false);
@@ -234,7 +235,7 @@ class LeadPlanner {
         const std::size_t machine = placement.machines[mirror];
         return std::tuple(!is_open(machine), keeps ? 0 : loads[machine], mirror != placement.leader);
       };
-      placement.leader = std::ranges::min({Number{0}, Number{1}, Number{2}}, {}, burden);
+      placement.leader = std::ranges::min(kNumbers, {}, burden);
       loads[leading(placement)] += weights_[stripe];
     }
     for (bool changed = true; changed;) {
@@ -262,12 +263,12 @@ class LeadPlanner {
         }
         return true;
       }
-      for (auto stripe = order_.rbegin(); stripe != order_.rend(); ++stripe) {
-        if (leading(plan[*stripe]) != reached[next]) continue;
-        for (const Number follower : others(plan[*stripe].leader)) {
-          const std::size_t machine = plan[*stripe].machines[follower];
+      for (const std::size_t stripe : lightest_first_) {
+        if (leading(plan[stripe]) != reached[next]) continue;
+        for (const Number follower : others(plan[stripe].leader)) {
+          const std::size_t machine = plan[stripe].machines[follower];
           if (!is_open(machine) || machine == first || reached_by[machine]) continue;
-          reached_by[machine] = {*stripe, follower};
+          reached_by[machine] = {stripe, follower};
           reached.push_back(machine);
         }
       }
@@ -277,7 +278,7 @@ class LeadPlanner {
 
   std::span<const MachineUse> machines_;
   std::vector<double> weights_;
-  std::vector<std::size_t> order_;
+  std::vector<std::size_t> order_, lightest_first_;
 };
 
 }  // namespace
