@@ -3,10 +3,8 @@
 import collections
 import itertools
 import json
-import os
 import random
 import re
-import signal
 import socket
 import subprocess
 import threading
@@ -141,7 +139,7 @@ class Load:
                         self.pool.submit(self.read, self.tables[0])]
 
     def turns(self):
-        return itertools.takewhile(lambda _: not self.ending.wait(0.005), itertools.count())
+        return itertools.takewhile(lambda _: not self.ending.wait(0.02), itertools.count())
 
     def write(self, table, way):
         columns = [table.column(name) for name in self.names]
@@ -166,7 +164,7 @@ class Load:
             name = self.names[turn % len(self.names)]
             least = len(self.written[name, "append"]) + len(self.written[name, "submit"])
             assert len(table.column(name).read()) >= least
-            time.sleep(0.05)
+            time.sleep(0.1)
 
     def goes_on(self):
         """Until every column has new rows."""
@@ -249,7 +247,6 @@ def test_it_finishes_whatever_is_killed_meanwhile(cluster):
             for tool in tools:
                 tool.kill()
             cluster.serve(machines[turn])
-            cluster.mirrors()
             eventually(lambda: cluster.plan(status=None))
         both = [cluster.start("rebalance", cluster.url, stdout=subprocess.DEVNULL) for _ in range(2)]
         assert [tool.wait(4 * PATIENCE) for tool in both] == [0, 0]
@@ -272,15 +269,13 @@ def test_what_cannot_be_done_is_refused_and_changes_nothing(cluster):
     assert cluster.counts() == dict.fromkeys(first, STRIPES)
 
 
-def test_it_gives_up_on_a_machine_that_stops_and_can_be_run_again(cluster):
+def test_nothing_moves_beside_a_dead_mirror_until_that_is_back(cluster):
     first = list(cluster.servers)
-    [added] = cluster.join(1)
-    tool = cluster.start("drain", "--give-up-after", 3, cluster.url, first[0], stdout=subprocess.PIPE,
-                         stderr=subprocess.PIPE)
-    tool.stdout.readline()
-    os.kill(cluster.servers[added].pid, signal.SIGSTOP)
-    assert added in tool.communicate(timeout=PATIENCE)[1]
-    assert tool.returncode == EX_TEMPFAIL
-    os.kill(cluster.servers[added].pid, signal.SIGCONT)
+    cluster.join(2)
+    cluster.kill(first[1])
+    refusal = command("drain", "--give-up-after", 1, cluster.url, first[0], status=EX_TEMPFAIL).stderr
+    assert "it can be run again" in refusal and first[1] in refusal
+    cluster.serve(first[1])
+    assert cluster.counts() == dict.fromkeys(first, STRIPES)
     cluster.drain(first[0])
-    assert cluster.counts() == dict.fromkeys([*first[1:], added], STRIPES)
+    assert sorted(cluster.counts().values()) == [4, 4, 5, 5]

@@ -25,7 +25,8 @@ constexpr int kMostRefusals = 50;
 }  // namespace
 
 void Rebalancer::run(Clock::duration patience) {
-  for (Result<> asked;; asked = detail::attempt([&] { view_.refresh(RemoteMachine::Measure::no); })) {
+  Clock::duration look_took{};
+  for (Result<> asked;;) {
     if (asked && !follows_plan()) plan_again();
     if (asked && step()) return;
     if (!asked && !asked.is(Errc::unavailable)) asked.value();
@@ -34,8 +35,12 @@ void Rebalancer::run(Clock::duration patience) {
                    ", so it gives up. Nothing is lost, and it can be run again",
                    asked ? hindrances() : detail::text(": ", asked.error().what()));
     }
-    std::this_thread::sleep_for(kBetweenLooks);
+    // Servers that are slow to answer are asked less often.
+    std::this_thread::sleep_for(std::clamp<Clock::duration>(look_took, kBetweenLooks, 5 * kBetweenLooks));
     collect_outcomes();
+    const Clock::time_point began = Clock::now();
+    asked = detail::attempt([&] { view_.refresh(RemoteMachine::Measure::no); });
+    look_took = Clock::now() - began;
   }
 }
 
@@ -206,15 +211,17 @@ bool Rebalancer::tend_lead(std::uint32_t stripe) {
   if (view_.machine_of(stripe, its.leader) != its.to[its.leader] || !view_.is_whole(stripe, its.leader))
     return false;
   std::vector<std::string> machines;
-  bool are_told = true;
-  for (Number number = 0; number < kMirrors; ++number) {
+  std::set<unsigned> ranks;  // Of the planned leader, as each mirror has been told.
+  for (const Number number : mirror::kNumbers) {
     const ClusterView::Entry* const entry = view_.find(stripe, number);
     if (entry == nullptr) continue;
     machines.push_back(view_.machine_of(stripe, number));
-    are_told &= mirror::rank_of(its.leader, entry->holding.preferred, stripe) == 0;
+    ranks.insert(mirror::rank_of(its.leader, entry->holding.preferred, stripe));
   }
   task.is_led |= view_.leader(stripe) == its.leader;
-  if (task.is_led && are_told) return true;
+  task.was_preferred |= ranks == std::set{0U};
+  // If they have since agreed on another, another tool has chosen that, and the two must not take turns.
+  if (ranks.size() == 1 && task.was_preferred && (task.is_led || !ranks.contains(0))) return true;
   if (Clock::now() < task.ask_again) return false;
   if (task.asked_to_lead == kMostRequestsToLead) {
     if (all_have_moved_ && !std::exchange(task.is_led, true))

@@ -24,7 +24,7 @@ class Rebalancer {
   struct Task {
     std::array<bool, mirror::kMirrors> has_moved{};
     std::uint64_t copied_bytes = 0;
-    bool has_begun = false;
+    bool has_begun = false, was_preferred = false;
     bool is_led = false;  // By the planned leader, at some moment. It may move on if that machine is slow.
     int asked_to_lead = 0, refusals = 0;
     Clock::time_point ask_again{};
