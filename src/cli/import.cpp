@@ -70,7 +70,10 @@ class Loading {
   }
 
  private:
+  // A growth holds up other writers, so only a dataset that has nothing but this file's rows gets one.
   bool grow() const {
+    const RowRange rows = dataset_.bounds().value();
+    if (rows.end - rows.first != done_) return false;
     return bool(across_lives([&] { return dataset_.domain().grow(2 * dataset_.domain().size()); }));
   }
 
@@ -158,7 +161,7 @@ int import_file(const ImportArguments& arguments) {
   if (total != 0) {
     const std::string source = choose_import_source(dataset, file, checksum, arguments.again);
     earlier = Loading(dataset, file, *rows, total, arguments.progress)
-                  .run(source, known.empty() && arguments.size == 0);
+                  .run(source, /*may_grow=*/arguments.size == 0);
   }
   report(arguments, known.empty() ? rows->schema() : Schema(), total, earlier);
   return EX_OK;
@@ -215,7 +218,8 @@ Action declare_import(CLI::App& command) {
           "--type", set_types, "A new column's type, such as zip=string. It may be repeated")
       ->type_name("CHOICE")
       ->allow_extra_args(false);
-  add_size_option(command, "--size", arguments->size, "A new dataset's size, if it should not grow to fit");
+  add_size_option(command, "--size", arguments->size,
+                  "The size of a new dataset, which then does not grow to fit");
   declare_csv_options(command, reading);
   command.add_flag("--again", arguments->again, "Add the rows even if this file has been imported before");
   command.add_flag("--progress", arguments->progress, "Show progress even if standard error is no terminal");

@@ -181,8 +181,11 @@ def test_a_full_dataset_stops_it_and_it_goes_on_after_a_growth(command):
     text = numbers(20_000)
     assert "run this again to go on" in command.load(text, "--size", "1M", status=73)
     assert "has changed since" in command.load(text + "7,x\n", status=73)
-    command("grow", "it", "8M")
     assert "were in already" in command.load(text) and command("cat", "it") == text
+    more = numbers(30_000)
+    assert "fablock grow" in command.load(more, status=73), "it has other rows now, so it does not grow"
+    command("grow", "it", "16M"), command.load(more)
+    assert command("cat", "it") == text + more.partition("\n")[2]
 
 
 def test_a_new_dataset_grows_to_fit(command, local):
