@@ -34,10 +34,18 @@ Geometry with_tool_seats(Geometry asked, std::size_t hosts, const Protocol& prot
   return asked;
 }
 
+// A format maps the whole file, and the thread sanitizer leaves a process only about 1 TiB of addresses.
+#ifdef __SANITIZE_THREAD__
+constexpr unsigned kHalvingsOfTheLayout = 5;
+#else
+constexpr unsigned kHalvingsOfTheLayout = 0;
+#endif
+
 // A fifth of the layout is set aside for the table, the offices and the like. Past 15 TiB the servers' own
 // state would take the file beyond what ext4 allows.
 Geometry widened_for_servers(const Geometry& asked, const Protocol& protocol) {
-  constexpr std::uint64_t kLeastBytes = std::uint64_t{8} << 40, kMostPaddedBytes = std::uint64_t{15} << 40;
+  constexpr std::uint64_t kLeastBytes = std::uint64_t{8} << 40 >> kHalvingsOfTheLayout;
+  constexpr std::uint64_t kMostPaddedBytes = std::uint64_t{15} << 40;
   constexpr std::uint32_t kToolSeats = 2;
   require_in_range(asked);
   if (asked.size / Layout::kPageBytes < asked.domains) {
@@ -48,7 +56,7 @@ Geometry widened_for_servers(const Geometry& asked, const Protocol& protocol) {
   wide.first_peers = asked.seats;
   wide.seats = kMaxPeers;
   wide.tool_seats = kToolSeats;
-  wide.domains = kMaxDomains;
+  wide.domains = std::max(asked.domains, kMaxDomains >> kHalvingsOfTheLayout);
   wide.spare_lines = protocol.spare_lines(kMaxPeers);
   wide.size = std::max(asked.size, std::clamp(asked.size + asked.size / 4, kLeastBytes, kMostPaddedBytes));
   return wide;

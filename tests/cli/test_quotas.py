@@ -58,13 +58,13 @@ def test_quotas_rise_beside_a_running_peer(regions):
     assert "resize --peers" in refusal("append", region, "events")
     fablock("resize", region, "--peers", 200)
     assert "resize --domains" in refusal("append", region, "events")
-    fablock("resize", region, "--domains", 100_000)
+    fablock("resize", region, "--domains", 30_000)
     assert "resize --size" in refusal("append", region, "events")
-    fablock("resize", region, "--size", "4T", "--peers", 2)
+    fablock("resize", region, "--size", "200G", "--peers", 2)
     fablock("append", region, "events", stdin=b"row")
     status = region.status()
-    assert [status[key] for key in ("max_peers", "max_domains", "size_bytes")] == [200, 100_000, 4 << 40]
-    assert status["totals"]["free_bytes"] == (4 << 40) - (2 << 20)
+    assert [status[key] for key in ("max_peers", "max_domains", "size_bytes")] == [200, 30_000, 200 << 30]
+    assert status["totals"]["free_bytes"] == (200 << 30) - (2 << 20)
     assert "at most" in refusal("resize", region, "--size", "9T")
     assert holder.poll() is None and rows(region, "events") == b"row"
     fablock("check", region)

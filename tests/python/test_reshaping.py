@@ -11,7 +11,7 @@ import test_released as released
 import test_released_annexes as annexes
 
 SHAPES = {
-    "larger": ["--peers", 100, "--domains", 5000, "--size", "1T", "--stripes", 5],
+    "larger": ["--peers", 100, "--domains", 5000, "--size", "128G", "--stripes", 5],
     "direct": ["--fabric", "direct"],
     "mirrored": ["--mirrors", 3],
 }
@@ -93,7 +93,7 @@ def test_positions_and_times_are_kept_and_the_source_is_left_alone(old):
     del column  # It would keep the file open.
     before = pathlib.Path(old).read_bytes()[2 << 20:]
     new = reshape(old, *SHAPES["larger"])
-    assert shape_of(new) == [100, 5000, 1 << 40] and pathlib.Path(old).read_bytes()[2 << 20:] == before
+    assert shape_of(new) == [100, 5000, 128 << 30] and pathlib.Path(old).read_bytes()[2 << 20:] == before
     with fablock.Table(new) as table:
         column = table.column("timed")
         assert list(column.read(first.position)) == [b"first"]
