@@ -213,7 +213,8 @@ void StewardService::work_on_office(const Worker& worker, const OfficeMap& map) 
            (region.served == nullptr || region.served->term(map.stripe()) <= lead);
   };
   const Rank rank = options_.beside.empty() ? Rank::standalone : Rank::beside_leader;
-  Standby{platform_, *region.pool, map, rank, with_pool, leads}.run(stop);
+  Standby{platform_, *region.pool, map, rank, with_pool, leads, options_.beside.empty() ? nullptr : &machine_}
+      .run(stop);
 }
 
 void StewardService::note_failure_of(Worker& worker, const std::function<void()>& body) {

@@ -8,6 +8,7 @@
 #include "daemon/network_with_door.hpp"
 #include "daemon/platform_with_own_tasks.hpp"
 #include "platform/signal.hpp"
+#include "platform/threads.hpp"
 #include "steward/standby.hpp"
 #include "wire/messages.hpp"
 #include "wire/secret.hpp"
@@ -84,6 +85,7 @@ class StewardService {
   std::atomic<bool> stopping_ = false;
   std::atomic<bool> ended_ = false;
   std::atomic<unsigned> serving_ = 0;  // The offices that it holds, or is taking.
+  MachineStewards machine_{usable_cores()};
   std::mutex mutex_;
   // Only the keeper changes these, and under the mutex. The region is opened afresh for one that has failed,
   // and the others go on as they are.

@@ -67,7 +67,7 @@ class Watcher {
     const std::unique_ptr<Stewardship> held = take(pool);
     if (!held) return;
     was_revoked_ = false;
-    Steward steward(held->term());
+    Steward steward(held->term(), standby_.machine);
     steward.run(stop_, idle_limit(pool));
     if (standby_.is_entitled()) steward.resign(platform_.now() + kLongestResignation);
   }

@@ -7,6 +7,7 @@
 #include <stop_token>
 
 #include "lock/office/term_lines.hpp"
+#include "steward/gathering.hpp"
 
 namespace fablock::detail {
 
@@ -19,6 +20,7 @@ struct Standby {
   std::function<void(const std::function<void(Pool&)>&)> with_pool;
   // False once its rank is no longer true.
   std::function<bool()> is_entitled = [] { return true; };
+  MachineStewards* machine = nullptr;  // If it is beside a server.
 
   // Returns when it is stopped, or no longer entitled. If it still is, it lets go of its columns first.
   // It outlasts outages and its own revocation. It fails if the region must be opened again.

@@ -8,12 +8,15 @@
 
 namespace fablock::detail {
 
+struct MachineStewards;
+
 // It uses no stripe but its own. Any call throws Errc::revoked once its life has ended.
 // After any failure, destroy it and the term: the next holder finishes what is left. Not thread-safe.
 class Steward {
  public:
-  // It reads where each sender had got to, in a few round trips. The term must outlive it.
-  explicit Steward(Term& term);
+  // It reads where each sender had got to, in a few round trips. The term must outlive it, and so must the
+  // machine, if it shares one with other stewards.
+  explicit Steward(Term& term, MachineStewards* machine = nullptr);
   Steward(const Steward&) = delete;
   ~Steward();
 
