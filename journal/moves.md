@@ -37,6 +37,7 @@ A listener takes only applied entries, so it needs no term and no Raft, and **an
 
 - A leader trims what all three mirrors have. The listener is always a little behind, so at its start it would have needed a second copy. It therefore tells all three mirrors its position, and they keep the entries after that, for 30 s after its connection ends too.
 - Pages go at 1 MiB a tick, and a quarter of that while the source's disk or checkpoint is behind. The figure is a guess. It does not see the new machine's disk, and two fills from one machine each get the whole rate.
+- A new store's log starts at 4 MiB and grows with the load, which has stalled new clusters. So after a copy of 8 MiB or more a listener asks for the place only once its log has not grown for a second, or after 30 s. What that gains was not measured.
 
 ## What the search found
 

@@ -102,6 +102,17 @@ TEST_F(Moves, TheCopyGoesOnThroughAChangeOfLeader) {
   EXPECT_GT(world_.now() - began, 10 * setup.tuning.tick) << "the pages are not paced";
 }
 
+TEST_F(Moves, AfterALargeCopyTheListenerGivesItsLogTimeToGrow) {
+  search::Setup setup;
+  setup.tuning.large_copy_bytes = 1;
+  begin(setup);
+  Host& listener = filled_listener(1);
+  promote_for(listener, 800ms);
+  EXPECT_TRUE(listener.listening());
+  promote_for(listener, 300ms);
+  EXPECT_TRUE(listener.whole());
+}
+
 TEST_F(Moves, AListenerThatRestartsTakesNoSecondCopy) {
   begin();
   Host& listener = filled_listener(1);

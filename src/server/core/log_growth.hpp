@@ -28,6 +28,7 @@ class LogGrowth {
   // The length, in blocks, for which there is now space, if the log lacks it.
   std::optional<std::uint64_t> to_record() const;
 
+  bool is_under_way() const { return goal_ != length_; }
   // However small the disk is.
   std::size_t wanted_bytes() const { return wanted_ * kBlockBytes; }
   // Of the disk, which it has yet to take.

@@ -118,6 +118,7 @@ class Store {
   // It has as many changed pages as it should keep, and a checkpoint is writing some of them.
   bool memory_is_full() const;
   const MemoryLimits& memory_limits() const;
+  bool log_is_growing() const;
   // Grows while checkpoints get anywhere.
   std::uint64_t checkpoint_pieces() const;
 

@@ -19,6 +19,8 @@ Listening::Listening(Network& network, Number self, std::uint64_t place, const A
 
 void Listening::tick() {
   ++ticks_;
+  if (replica_.state() != Replica::State::intact) filled_at_ = grown_at_ = ticks_;
+  if (replica_.store().log_is_growing()) grown_at_ = ticks_;
   choose_source();
   for (Number mirror = 0; mirror < kMirrors; ++mirror) {
     Call& call = calls_[mirror];
@@ -55,13 +57,19 @@ void Listening::choose_source() {
                   calls_[best].connection);
 }
 
+// A new store has a short log, which would hold up the writers while it grew to suit their load.
+bool Listening::has_settled() const {
+  if (replica_.state() != Replica::State::intact) return false;
+  return replica_.copied_bytes() < tuning_.large_copy_bytes || ticks_ > grown_at_ + tuning_.steady_log ||
+         ticks_ > filled_at_ + tuning_.longest_settling;
+}
+
 // It will need both others for its start, so it asks for the place only while it hears them.
 void Listening::report_to(Number mirror) {
   const auto is_heard = [this](Number other) {
     return calls_[other].outline && calls_[other].silent <= tuning_.report;
   };
-  const bool is_ready =
-      replica_.state() == Replica::State::intact && source_ && std::ranges::all_of(others(self_), is_heard);
+  const bool is_ready = has_settled() && source_ && std::ranges::all_of(others(self_), is_heard);
   const StoreOptions& store = replica_.store().options();
   const Listen listen{
       .region = store.label.id,
@@ -159,7 +167,8 @@ void Listening::hang_up() {
 std::string Listening::describe() const {
   if (!source_) return "waits for a mirror to copy the stripe from" + trouble_;
   const std::string source = text("mirror ", source_->leader(), " (", address(source_->leader()), ")");
-  if (replica_.state() == Replica::State::intact) return "has a copy, and keeps up with " + source;
+  if (has_settled()) return "has a copy, and keeps up with " + source;
+  if (replica_.state() == Replica::State::intact) return "has a copy, and waits for its log to grow";
   return text("is copying the stripe from ", source, ": ", replica_.copied_bytes() >> 20, " MiB so far");
 }
 

@@ -64,6 +64,7 @@ class Listening : private Network::Handler {
   void dial(Number mirror);
   void close(Number mirror);
   void choose_source();
+  bool has_settled() const;
   void report_to(Number mirror);
 
   Network& network_;
@@ -82,6 +83,7 @@ class Listening : private Network::Handler {
   std::uint32_t replaces_ = 0;          // The same, when it was last promoted.
   std::string trouble_;
   Ticks ticks_ = 0, asks_until_ = 0, choose_at_ = 0;
+  Ticks filled_at_ = 0, grown_at_ = 0;
 };
 
 }  // namespace fablock::detail::server::mirror

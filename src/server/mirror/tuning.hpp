@@ -105,6 +105,9 @@ struct Tuning {
 
   // A listener's copy has this many bytes of pages in a tick, which is 100 MiB a second.
   std::size_t listener_bytes_in_a_tick = 1 << 20;
+  // After a copy of this size, it waits until its log has not grown for a while, but not for ever.
+  std::size_t large_copy_bytes = 8 << 20;
+  Ticks steady_log = 100, longest_settling = 3000;
   // A mirror is replaced only while its listener and the third mirror lack no more of the log than this.
   std::size_t close_behind_bytes = 8 << 20;
   // A listener asks for the place for so long after it was told to, and a leader tries so long to pass the
