@@ -1,4 +1,5 @@
 #include "capacity/backup.hpp"
+#include "capacity/copy_ahead.hpp"
 #include "column/annex.hpp"
 #include "column/offsets.hpp"
 #include "fabric/lines.hpp"
@@ -133,7 +134,11 @@ void Client::grow_domain(const Domain& domain) {
   const std::uint64_t size = std::min(domain.size() + 1 + world_.random(kDomainBytes / 2), 8 * kDomainBytes);
   if (world_.random(2) == 0) {
     const Deadline deadline = pick_deadline();
-    if (!changed(domain.grow(size, deadline), deadline, {Errc::timeout, Errc::deleted})) return;
+    // These columns are small, so the size from which rows are copied ahead is too.
+    const Result<> grown = world_.random(4) == 0
+                               ? domain.grow(size, deadline)
+                               : detail::grow_copying_ahead(domain, size, deadline, world_.random(256));
+    if (!changed(grown, deadline, {Errc::timeout, Errc::deleted})) return;
   } else {
     std::optional<Guard> guard = take(domain, pick_deadline());
     if (!guard || !succeeded(guard->grow(size))) return;

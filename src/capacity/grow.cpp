@@ -1,5 +1,6 @@
 // Growing a domain: what must be copied, and where to. catalogue/growth.hpp has the commit.
 #include "capacity/copy.hpp"
+#include "capacity/copy_ahead.hpp"
 #include "catalogue/erase.hpp"
 #include "catalogue/growth.hpp"
 #include "column/gaps.hpp"
@@ -28,14 +29,10 @@ Growth plan_for_rows(const Owner& owner, std::uint64_t size) {
     fail(Errc::corrupt, "the column '", ring.entry.name, "' claims more rows than its extent holds");
   const bool has_gap = lines != bounds.tail - bounds.head;
   const DomainEntry longer = with_size(ring.entry, has_gap ? size_that_keeps_gaps(ring, size) : size);
-  const Ring in_place{ring.fabric, ring.layout, longer};
-  const bool same_places = lines == 0 || in_place.capacity() == ring.capacity() ||
-                           (ring.place(bounds.head) + lines <= ring.capacity() &&
-                            in_place.place(bounds.head) == ring.place(bounds.head));
   return {.size = longer.extent.size,
           // Dropped rows that wait to be erased go with the old extent.
-          .may_stay = same_places && !ring.read_head_line().erasing,
-          .copy = [&ring, bounds, lines](const DomainEntry& grown) {
+          .may_stay = keeps_its_places(ring, bounds, longer.extent.size) && !ring.read_head_line().erasing,
+          .copy = [&ring, bounds, lines](const DomainEntry& grown, bool /*is_copied_ahead*/) {
             if (grown.extent.address != ring.entry.extent.address)
               copy_lines(ring, {ring.fabric, ring.layout, grown}, bounds.head, lines);
           }};
@@ -52,15 +49,15 @@ Growth plan_for_dataset(const Owner& owner, std::uint64_t size) {
   const Ring& ring = owner.ring;
   return {.size = log.size,
           .may_stay = log.may_stay && stays_beside_log(ring, {ring.fabric, ring.layout, grown}),
-          .copy = [&ring, copy_log = log.copy](const DomainEntry& moved) {
+          .copy = [&ring, copy_log = log.copy](const DomainEntry& moved, bool /*is_copied_ahead*/) {
             if (moved.extent.address == ring.entry.extent.address) return;
             copy_beside_log(ring, {ring.fabric, ring.layout, moved});
-            copy_log(moved);
+            copy_log(moved, false);
           }};
 }
 
 Growth plan_for_plain_data(Holding& holding, const Ring& ring, std::uint64_t size) {
-  const auto copy = [&holding, &ring](const DomainEntry& grown) {
+  const auto copy = [&holding, &ring](const DomainEntry& grown, bool /*is_copied_ahead*/) {
     Pool& pool = holding.tenure().member->pool;
     const Extent& old = ring.entry.extent;
     const std::uint64_t old_bytes = LineRange(0, old.size).end;
@@ -76,7 +73,7 @@ Growth plan_for_plain_data(Holding& holding, const Ring& ring, std::uint64_t siz
 }
 
 void grow_held(Holding& holding, Owner& owner, std::uint64_t size, Time deadline, CallDoubt& doubt,
-               InAnOutage outage) {
+               InAnOutage outage, CopyAhead* ahead = nullptr) {
   const DomainEntry& entry = holding.entry();
 
   if (size <= entry.extent.size) return owner.ring.fabric.complete();
@@ -85,11 +82,12 @@ void grow_held(Holding& holding, Owner& owner, std::uint64_t size, Time deadline
   Growth growth = entry.dataset                  ? plan_for_dataset(owner, size)
                   : owner.tail() == entry.origin ? plan_for_plain_data(holding, owner.ring, size)
                                                  : plan_for_rows(owner, size);
-  growth.copy = [&, copy = std::move(growth.copy)](const DomainEntry& grown) {
+  if (ahead != nullptr && ahead->has_copy()) ahead->hand_to(growth, owner.ring, owner.bounds());
+  growth.copy = [&, copy = std::move(growth.copy)](const DomainEntry& grown, bool is_copied_ahead) {
     ++owner.memory.drafts;  // A draft lies past the tail, and is left behind.
     member.fabric.catch_up(entry.extent.address);
     holding.warn_of_growth();
-    copy(grown);
+    copy(grown, is_copied_ahead);
     member.fabric.complete();
     doubt.begin();
   };
@@ -148,14 +146,25 @@ Result<> Guard::grow(std::uint64_t size, Deadline deadline) {
 }
 
 Result<> Domain::grow(std::uint64_t size, Deadline deadline) const {
+  return grow_copying_ahead(*this, size, deadline, kBytesCopiedUnderLocks);
+}
+
+Result<> detail::grow_copying_ahead(const Domain& domain, std::uint64_t size, Deadline deadline,
+                                    std::uint64_t bytes_under_locks) {
+  OpenDomain& open = *Access::open(domain);
   CallDoubt doubt;
-  return doubt.run([&] {
+  return doubt.run([&]() -> Result<> {
+    const Time asked = deadline.from(open.peer().platform().now());
+    CopyAhead ahead(open, std::min(size, open.peer().layout().stripe_bytes()), bytes_under_locks);
+    const Result<Duration> copying = open.peer().call([&] { return ahead.run(asked); });
+    if (!copying) return copying.error();
     return with_all_locked_for_catalogue(
-        std::array{Column(*this)}, deadline, doubt, [&](std::span<Guard> guards, Time until) {
+        std::array{Column(domain)}, asked == kNever ? asked : asked + *copying, doubt,
+        [&](std::span<Guard> guards, Time until) {
           Holding& holding = holding_of(guards.front());
           Owner owner(holding);
           owner.repair(until);
-          grow_held(holding, owner, size, until, doubt, InAnOutage::gives_up);
+          grow_held(holding, owner, size, until, doubt, InAnOutage::gives_up, &ahead);
         });
   });
 }

@@ -6,6 +6,7 @@
 #include "catalogue/extent_allocator.hpp"
 #include "catalogue/offer_space.hpp"
 #include "catalogue/offices.hpp"
+#include "catalogue/spare_extent.hpp"
 #include "region/quotas.hpp"
 
 namespace fablock::detail {
@@ -33,6 +34,7 @@ void check_words(Change& view, DomainIndex highest, Faults& faults) {
     const Line& line = view.line(state_line(layout, index));
     note_damage(faults, [&] { decode_state(layout, index, line), decode_link(layout, index, line); });
   }
+  note_damage(faults, [&] { spare_of(view); });
   note_damage(faults, [&] { check_clock_floor(view.fabric(), layout); });
   note_damage(faults, [&] { default_domain_bytes(view.fabric(), layout); });
   for (std::uint32_t stripe = 0; stripe < layout.geometry().stripes; ++stripe) {

@@ -6,6 +6,7 @@
 #include "catalogue/lines.hpp"
 #include "catalogue/offer_space.hpp"
 #include "catalogue/offices.hpp"
+#include "catalogue/spare_extent.hpp"
 #include "platform/fail.hpp"
 
 namespace fablock::detail {
@@ -55,6 +56,7 @@ Address ExtentAllocator::class_line(std::size_t size_class) const {
 }
 
 Address ExtentAllocator::line_of(Node node) const {
+  if (node == kSpare) return kSpareLine + kLineBytes;
   if (node == kOffers) return offers_line(layout_, stripe_) + kLineBytes;
   if (node == kOffices) return office_space_line(layout_, stripe_) + kLineBytes;
   return node == kOrigin ? indices_line() + kLineBytes : neighbours_line(layout_, node);
@@ -173,7 +175,7 @@ void ExtentAllocator::insert(Node node, Node host, Address address, std::uint64_
 std::optional<Address> ExtentAllocator::enlarge(const DomainEntry& entry, std::uint64_t pages,
                                                 bool may_stay) {
   const Links own = links(entry.index);
-  const bool stays = may_stay && pages <= pages_for(entry.extent.size) + own.gap_pages;
+  const bool stays = may_stay && has_room_after(entry, pages);
   const Node host = stays ? entry.index : find_gap(pages);
   if (host == 0) return {};
   const Address address = stays ? entry.extent.address : links(host).gap_address;
@@ -182,11 +184,38 @@ std::optional<Address> ExtentAllocator::enlarge(const DomainEntry& entry, std::u
   return address;
 }
 
+bool ExtentAllocator::has_room_after(const DomainEntry& entry, std::uint64_t pages) {
+  return pages <= pages_for(entry.extent.size) + gap_pages(entry.index);
+}
+
+std::optional<Address> ExtentAllocator::take_spare(std::uint64_t pages) {
+  const Node host = find_gap(pages);
+  if (host == 0) return {};
+  const Address address = links(host).gap_address;
+  insert(kSpare, host, address, pages);
+  return address;
+}
+
+void ExtentAllocator::free_spare(const Extent& spare) {
+  remove({.name = {}, .index = kSpare, .extent = spare});
+}
+
+// Either may lie just before the other.
+void ExtentAllocator::trade_for_spare(const DomainEntry& entry, const Extent& spare) {
+  const Node before_spare = links(kSpare).before;
+  free_spare(spare);
+  const Node before_old = links(entry.index).before;
+  remove(entry);
+  insert(kSpare, before_old, entry.extent.address, pages_for(entry.extent.size));
+  insert(entry.index, before_spare == entry.index ? kSpare : before_spare, spare.address,
+         pages_for(spare.size));
+}
+
 void ExtentAllocator::remove(const DomainEntry& entry) {
   const Links old = links(entry.index);
   require(old.before != 0, "has no place for a domain's extent");
   resize_gap(entry.index, 0);
-  count_pages(0, pages_for(entry.extent.size));
+  if (entry.index < kOrigin) count_pages(0, pages_for(entry.extent.size));
   set(old.before, &Links::after, old.after);
   set_before(old.after, old.before);
   resize_gap(old.before, links(old.before).gap_pages + pages_for(entry.extent.size) + old.gap_pages);
@@ -211,6 +240,9 @@ std::vector<DomainEntry> ExtentAllocator::in_order(std::span<const DomainEntry> 
     extents.push_back({.name = "(offers)", .index = kOffers, .extent = offers});
   if (const Extent offices = office_extent(change_.fabric(), layout_, stripe_); offices.size != 0)
     extents.push_back({.name = "(offices)", .index = kOffices, .extent = offices});
+  if (const auto spare = spare_of(change_);
+      spare && spare->extent.address / layout_.stripe_bytes() == stripe_)
+    extents.push_back({.name = "(spare)", .index = kSpare, .extent = spare->extent});
   std::ranges::copy_if(domains, std::back_inserter(extents),
                        [&](const DomainEntry& entry) { return layout_.stripe_of(entry.index) == stripe_; });
   std::stable_sort(extents.begin(), extents.end(), [](const auto& one, const auto& other) {

@@ -14,10 +14,11 @@ inline std::uint64_t pages_for(std::uint64_t bytes) {
 
 class ExtentAllocator {
  public:
-  // An extent's place in the lists: a domain's index, kOrigin, kOffers, kOffices, or 0 for none.
+  // An extent's place in the lists: a domain's index, kOrigin, kOffers, kOffices, kSpare, or 0 for none.
   using Node = std::uint64_t;
   static constexpr Node kOffers = kMaxDomains + 2;
   static constexpr Node kOffices = kMaxDomains + 3;
+  static constexpr Node kSpare = kMaxDomains + 4;
 
   // It leaves the `avoided` indices free.
   ExtentAllocator(Change& change, std::uint32_t stripe, std::span<const DomainIndex> avoided = {})
@@ -48,6 +49,14 @@ class ExtentAllocator {
   // Gives the domain that many pages in place of its own, and returns their address. They start where its own
   // do, if they may and can, and otherwise overlap none of them. Empty if there is no room.
   std::optional<Address> enlarge(const DomainEntry& entry, std::uint64_t pages, bool may_stay);
+  // Whether its own extent can get that long.
+  bool has_room_after(const DomainEntry& entry, std::uint64_t pages);
+
+  // See spare_extent.hpp. The first gives its address, unless there is no room.
+  std::optional<Address> take_spare(std::uint64_t pages);
+  void free_spare(const Extent& spare);
+  // The domain gets those pages, and its own become the spare extent.
+  void trade_for_spare(const DomainEntry& entry, const Extent& spare);
 
   // Makes the lists anew, whatever they held. No index above `highest` has had a domain.
   void rebuild(std::span<const DomainEntry> domains, DomainIndex highest);

@@ -70,6 +70,7 @@ FoundDomains find_many(const Member& member, std::span<const std::string> names)
   FoundDomains found{std::vector<std::optional<DomainEntry>>(names.size())};
   if (names.size() < kManyNames || !member.pool.costs().network) return found;
   const Result<DomainIndex> highest = attempt([&] { return highest_index(member.fabric, member.layout); });
+  found.saw_all = highest && *highest == 0;
   if (highest.is(Errc::corrupt) || *highest == 0 || *highest > names.size() * kPackedEntriesWorthAName)
     return found;
 
@@ -92,7 +93,8 @@ FoundDomains find_many(const Member& member, std::span<const std::string> names)
     lacking.push_back(pack);
     entries += indices;
   }
-  if (entries > wanted.missing() * kEntriesWorthAName) lacking.clear();
+  found.saw_all = entries <= wanted.missing() * kEntriesWorthAName;
+  if (!found.saw_all) lacking.clear();
   for (std::span rest(lacking); !rest.empty() && wanted.missing() != 0;) {
     const std::span some = rest.first(std::min(rest.size(), kPacksPerScan));
     std::map<PackNumber, DomainIndex> live;

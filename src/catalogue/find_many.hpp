@@ -11,6 +11,7 @@ namespace fablock::detail {
 struct FoundDomains {
   std::vector<std::optional<DomainEntry>> entries;  // For each name.
   std::set<PackNumber> stale_packs{};               // Those that lacked many of their entries.
+  bool saw_all = false;                             // It has looked at every entry.
 };
 
 // It only saves time, so the caller must look for the missing names in their chains. It leaves out a domain

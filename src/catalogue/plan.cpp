@@ -1,5 +1,6 @@
 #include "catalogue/plan.hpp"
 
+#include "catalogue/spare_extent.hpp"
 #include "catalogue/unsettled.hpp"
 #include "fabric/silence_limit.hpp"
 #include "region/quotas.hpp"
@@ -22,6 +23,13 @@ void recover(Member& member, const Root& found, DomainIndex highest) {
   if (done.is(Errc::timeout) || !*done) throw StripeNotReady();
 }
 
+// A recovery erases it, and needs every stripe. So in an outage it waits for a later change.
+bool has_abandoned_spare(Member& member, Plan& plan) {
+  const Result<std::optional<SpareExtent>> spare = attempt([&] { return spare_of(plan.change); });
+  return spare && *spare && member.fabric.trouble().empty() &&
+         member.ask_revoked((*spare)->seat, (*spare)->life);
+}
+
 Plan begin_plan(const Member& member, DomainIndex highest, std::span<const std::string_view> names) {
   if (!can_lose_one_stripe(member)) return {member, highest, names};
   const SeenThrough through_a_failover(member.platform, member.fabric, end_of_a_failover(member));
@@ -34,7 +42,7 @@ Plan begin_plan(const Member& member, DomainIndex highest, std::span<const std::
 
 Plan::Plan(const Member& member, DomainIndex highest, std::span<const std::string_view> names)
     : change(member.fabric, member.layout), highest(highest) {
-  std::vector<Address> lines{kRootLine};
+  std::vector<Address> lines{kRootLine, kSpareLine};
   for (const std::string_view name : names)
     lines.push_back(bucket_line(member.layout, bucket_of(member.layout, name)));
   if (member.pool.costs().network) {
@@ -59,7 +67,8 @@ Plan make_plan(Member& member, const Hold& catalogue, std::span<const std::strin
   const DomainIndex highest = tail_of(catalogue.grant().cargo);
   Plan plan = begin_plan(member, highest, names);
   const bool is_striped = member.layout.geometry().stripes > 1;
-  const bool whole = !plan.root.changing() && (plan.root.unsettled.stripes & stripes) == 0;
+  const bool whole = !plan.root.changing() && (plan.root.unsettled.stripes & stripes) == 0 &&
+                     !has_abandoned_spare(member, plan);
   const Result<> filled = attempt([&] {
     // A few of a stripe's links lie in the stripe itself.
     std::optional<SeenThrough> through_a_failover;

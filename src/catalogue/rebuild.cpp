@@ -8,6 +8,7 @@
 #include "catalogue/offices.hpp"
 #include "catalogue/packs.hpp"
 #include "catalogue/redo_space.hpp"
+#include "catalogue/spare_extent.hpp"
 #include "catalogue/truncation.hpp"
 
 namespace fablock::detail {
@@ -111,8 +112,15 @@ bool recover_catalogue(Pool& pool, Fabric& fabric, const Layout& layout, DomainI
                        const TryStripes& try_stripes) {
   Root root = read_root(fabric, layout);
   Change change(fabric, layout);
+  std::optional<SpareExtent> abandoned = spare_of(change);
+  if (abandoned && pool.revoked_through(abandoned->seat) < abandoned->life)
+    abandoned.reset();  // [spare-outlasts-recovery]
+  if (abandoned) clear_spare(change);
   const std::vector<DomainEntry> entries = plan_rebuilding(change, highest);
   const auto work_on_stripes = [&] {
+    if (abandoned)
+      erase(pool, fabric,
+            first_pages(abandoned->extent, abandoned->extent.size));  // [abandoned-spare-is-erased]
     finish_truncation(fabric, layout, root, entries);
     for (DomainIndex index = 1; index <= highest; ++index) finish_erasing(pool, change, index);
     change.write_to_other_stripes();

@@ -7,6 +7,7 @@
 #include "catalogue/erase.hpp"
 #include "catalogue/offer_space.hpp"
 #include "catalogue/offices.hpp"
+#include "catalogue/spare_extent.hpp"
 #include "restore/extents.hpp"
 #include "restore/mend.hpp"
 #include "restore/records.hpp"
@@ -72,6 +73,8 @@ class Salvager {
     keep_sound_offers();
     keep_sound_offices();
     spare_reused_pages();
+    if (const auto spare = attempt([&] { return spare_of(view_); }); !spare.is(Errc::corrupt) && *spare)
+      found_.leftovers.push_back((*spare)->extent);
     keep_free_leftovers();
     name_unread_stripes();
     return std::move(found_);

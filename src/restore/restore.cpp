@@ -23,6 +23,7 @@
 #include "catalogue/offices.hpp"
 #include "catalogue/rebuild.hpp"
 #include "catalogue/side_by_side.hpp"
+#include "catalogue/spare_extent.hpp"
 #include "fabric/bulk.hpp"
 #include "migrate/migrate.hpp"
 #include "migrate/preview.hpp"
@@ -195,6 +196,7 @@ class Restorer {
     post_new_seats(*fabric_, layout_);
     post_new_baton(*fabric_, layout_);
     post_no_clock_floor(*fabric_);
+    post_line(*fabric_, kSpareLine, {});
     restore_region_clock(*fabric_, layout_);
     reset_lock(*fabric_, layout_, kCatalogueIndex, floors_.epoch, {.value = salvage_.highest});
     if (!salvage_.offers_intact) post_no_offer_space(*fabric_, layout_, salvage_.stripes_without_offers);
