@@ -25,9 +25,11 @@ bool HandoverLock::ask_office(const Call& call) {
 // is in such a hurry, since a dash may have shut its door.
 bool HandoverLock::needs_repair(Manner manner) {
   if (record_.delegated() || view_.met_the_office()) return false;
-  const bool may_hurry = record_.let_go() && !record_.lent_to_another(view_.me());
+  // Nobody will enter on a grant that has crossed the withdrawal of this seat's earlier request.
+  const bool is_own_stray = record_.owned && record_.seat == view_.me() && record_.request < attempt_.request;
+  const bool may_hurry = is_own_stray || (record_.let_go() && !record_.lent_to_another(view_.me()));
   if (may_hurry && std::exchange(attempt_.hurried, record_.holder_epoch()) != record_.holder_epoch())
-    return attempt_.asking.begun() || stuck();
+    return (attempt_.asking.begun() && !is_own_stray) || stuck();
   if (!out_of_patience(manner)) return false;
   if (view_.record_torn()) say_outside(true);  // [outside]
   return stuck();
