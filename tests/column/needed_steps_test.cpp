@@ -150,8 +150,11 @@ class NeededColumnStepBesideANeighbour : public NeededColumnStep {
   void expect_secured(Address line, const std::function<void()>& read) {
     const Line words = detail::read_line(memory, line);
     process.before_read(line, [&] {
-      neighbour->store(line, std::as_bytes(std::span(words)));
-      detail::write_line(memory, line, {~words[0]});
+      // The cache may write a store back at once, and then it hides nothing.
+      do {
+        detail::write_line(memory, line, {~words[0]});
+        neighbour->store(line, std::as_bytes(std::span(words)));
+      } while (detail::read_line(memory, line) != Line{~words[0]});
     });
     read();
     EXPECT_EQ(detail::read_line(memory, line), words);
