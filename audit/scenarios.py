@@ -3,6 +3,7 @@
 import random
 import re
 import time
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, closing
 from dataclasses import asdict, dataclass
 from functools import partial
@@ -16,7 +17,7 @@ from audit.faults.link import Link
 from audit.faults.schedule import Fault, World, among, strike
 from audit.faults.server import ROOMY_MIB, SMALL_MIB, Server, copy_disk, format_region, url
 from audit.record import Recorder
-from audit.workload import LONGER_LEASE, SPARE_DOMAINS, STEADY_HOST
+from audit.workload import COLUMNS, LONGER_LEASE, SPARE_DOMAINS, STEADY_HOST, run_command
 
 ROLES = {
     "alpha": ["c++", "c++"],
@@ -142,8 +143,20 @@ def build_world(
     return world, reached_by
 
 
-def has_offers(folder: Path) -> bool:
-    return any(re.search(rb'"offered":[1-9]', path.read_bytes()) for path in folder.glob("*.jsonl"))
+def keep_rows_waiting(world: World) -> None:
+    """Two commands pass the hot column between them, and leave no gap."""
+    words = "run", "--host", STEADY_HOST, "--wait", 10, world.region, COLUMNS[0], "--", "sleep", 0.12
+    with ThreadPoolExecutor(2) as holders:
+        list(holders.map(lambda _: run_command(*words), range(4)))
+
+
+def has_offers(folder: Path, world: World) -> bool:
+    """On memory a steward comes only for rows that other holders keep waiting, so this sees to that."""
+    if any(re.search(rb'"offered":[1-9]', path.read_bytes()) for path in folder.glob("*.jsonl")):
+        return True
+    if not world.servers and not world.cluster:
+        keep_rows_waiting(world)
+    return False
 
 
 def run_scenario(
@@ -169,8 +182,8 @@ def run_scenario(
                 world.fleet.chore("sweep", world.region)
             if time.monotonic() > end:
                 break
-        if scenario.streams and scenario.back_end() == "servers":
-            await_condition(partial(has_offers, folder), "a row to be offered")
+        if scenario.streams:
+            await_condition(partial(has_offers, folder, world), "a row to be offered")
         world.fleet.stop()
         world.fleet.finish(world.region)
     remove_disks(folder)

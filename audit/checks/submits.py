@@ -177,12 +177,12 @@ def nothing_lands_after_a_revocation(history: History, verdict: Verdict) -> None
 
 
 def rows_are_offered(history: History, verdict: Verdict) -> None:
-    """Through servers, a scenario of streams must reach a steward. On memory one comes only under load."""
+    """A scenario of streams must reach a steward."""
     counts = [call for call in history.calls("counts") if call.ok]
     for call in counts:
         verdict.require(call["offered"] <= call["rows"], "more rows were offered than committed", call)
     last = {call.client: call for call in counts}.values()
     offered, rows = (sum(call[name] for call in last) for name in ("offered", "rows"))
-    expected = history.setting("streams", False) and history.has_servers()
+    expected = history.setting("streams", False)
     verdict.require(offered > 0 or not expected, "no row was offered")
     verdict.worst = f"{offered} of {rows} offered"
