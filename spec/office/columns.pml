@@ -95,7 +95,9 @@ let_go:
 #endif
 withdraw_office:
     atomic {
+#ifdef DAMAGE
       holder = (holder == THE_OFFICE && !IS_DELEGATED(record) -> NOBODY : holder);  /* Damage hides a hand-back. */
+#endif
       office_slot = CLEAR; free_epoch = 0; goto moved
     }
 

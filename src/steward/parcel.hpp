@@ -28,9 +28,16 @@ struct RunHeader {
   bool is_part = false;
   std::uint32_t bytes = 0;  // Of the packed rows.
 
-  bool has_origin = false;  // It follows the other fields, unless it is 0.
+  // A guard of this other life binds it, unless the life is 0. It is not committed once that has been
+  // revoked.
+  Seat guards_seat = 0;
+  Life guards_life = 0;
 
-  static constexpr std::size_t kLeastBytes = 12, kMostBytes = kLeastBytes + sizeof origin;
+  bool has_origin = false;  // It follows the other fields, unless it is 0.
+  bool has_guard = false;   // That seat and life follow too, after the origin.
+
+  static constexpr std::size_t kLeastBytes = 12,
+                               kMostBytes = kLeastBytes + sizeof origin + sizeof(Seat) + sizeof(Life);
 
   static void fields(auto& self, auto&& field) {
     field(self.index, 22);
@@ -43,20 +50,31 @@ struct RunHeader {
     field(self.joined, 1);
     field(self.unknown, 1);
     field(self.is_part, 1);
-    field(self.bytes, 24);
+    field(self.bytes, 23);
+    field(self.has_guard, 1);
   }
 
-  std::size_t stored_bytes() const { return has_origin ? kMostBytes : kLeastBytes; }
+  std::size_t stored_bytes() const {
+    return has_guard ? kMostBytes : kLeastBytes + (has_origin ? sizeof origin : 0);
+  }
   // `stored` has at least kLeastBytes.
   static RunHeader load(std::span<const std::byte> stored) {
     auto run = load_packed<RunHeader, kLeastBytes>(stored);
-    if (run.has_origin && stored.size() >= kMostBytes)
-      run.origin = load_plain<std::uint64_t>(stored.subspan(kLeastBytes));
+    if (!(run.has_origin || run.has_guard) || stored.size() < run.stored_bytes()) return run;
+    run.origin = load_plain<std::uint64_t>(stored.subspan(kLeastBytes));
+    if (run.has_guard) {
+      const auto guard =
+          load_plain<std::array<std::uint32_t, 2>>(stored.subspan(kLeastBytes + sizeof origin));
+      run.guards_seat = guard[0];
+      run.guards_life = guard[1];
+    }
     return run;
   }
   void store(std::byte* into) const {
     store_packed<kLeastBytes>(*this, into);
-    if (has_origin) std::memcpy(into + kLeastBytes, &origin, sizeof origin);
+    if (has_origin || has_guard) std::memcpy(into + kLeastBytes, &origin, sizeof origin);
+    const std::array guard{guards_seat, guards_life};
+    if (has_guard) std::memcpy(into + kLeastBytes + sizeof origin, guard.data(), sizeof guard);
   }
 };
 

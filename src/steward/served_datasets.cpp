@@ -51,13 +51,13 @@ ServedDatasets::ServedDatasets(Term& term)
       fabric_(term.fabric()),
       map_(term.map()),
       stream_(open_stream(term.fabric(), map_.stripe())),
-      batch_(term.pool().spec(), map_.stripe()) {}
+      batch_(term.pool().spec(), map_.stripe()),
+      surveys_(platform_, kMostSurveys) {}
 
-void ServedDatasets::move_in(ServedColumn& column, const DomainEntry& entry) {
+void ServedDatasets::move_in(ServedColumn& column, const DomainEntry& entry,
+                             const std::optional<HeadLine>& line) {
   column.limit -= std::min<Position>(column.limit, kManifestLines);
   const HeldColumn& held = *column.held;
-  const Result<HeadLine> line =
-      attempt([&] { return decode_head_line(map_.layout(), entry, held.lines()[0]); });
   const bool is_plain = line && held.tail() > line->head && held.tail() <= column.limit &&
                         held.tail() - line->head <= column.capacity &&
                         held.tail() + 2 * column.capacity < kMaxPosition;
@@ -68,11 +68,9 @@ void ServedDatasets::move_in(ServedColumn& column, const DomainEntry& entry) {
   }
 }
 
-// A write for which a survey gives up waiting still lands ahead of the dataset's release.
 void ServedDatasets::move_out(ServedColumn& column) {
   const Shared dataset = std::exchange(column.dataset, nullptr);
-  if (dataset && dataset->has_survey)
-    surveys_.remove_if([&](const Survey& survey) { return survey.dataset == dataset; });
+  if (dataset && dataset->has_survey) surveys_.await_those_of(dataset);
 }
 
 void ServedDatasets::give_up(ServedDataset& dataset) {
@@ -110,11 +108,7 @@ void ServedDatasets::make_due(const Shared& dataset) {
 
 bool ServedDatasets::advance(Time now, bool copying) {
   copying_ = copying;
-  bool moved = surveys_.remove_if([&](Survey& survey) {
-    if (!survey.done) return false;
-    see_survey(survey, now);
-    return true;
-  }) != 0;
+  bool moved = surveys_.collect([&](Survey& survey) { see_survey(survey, now); });
   for (std::size_t tidied = 0, left = due_.size(); !copying && left != 0 && tidied < kMostTidiedAtOnce;
        --left) {
     const Shared dataset = due_.front();
@@ -124,7 +118,7 @@ bool ServedDatasets::advance(Time now, bool copying) {
     if (dataset->found && !dataset->needs_survey) {
       tidy(dataset, now);
       ++tidied;
-    } else if (surveys_.size() < kMostSurveys) {
+    } else if (!surveys_.is_full()) {
       start_survey(dataset);
     } else {
       make_due(dataset);
@@ -142,12 +136,12 @@ void ServedDatasets::start_survey(const Shared& dataset) {
   const DomainEntry& entry = dataset->entry;
   const Bounds bounds{dataset->head_line.head, dataset->tail()};
   const bool has_frames = dataset->found.has_value();
-  Survey& survey = surveys_.emplace_back(
+  Survey survey{
       dataset,
       SurveyOrders{bounds,
                    dataset->head_line.has_annex ? annex_in(layout, map_.space(), entry.index) : Annex{},
                    dataset->stored, dataset->expired, dataset->needs_room_in_ring},
-      LogImage(layout, entry, bounds.head), AccessBatch(pool_.spec(), map_.stripe()));
+      LogImage(layout, entry, bounds.head), AccessBatch(pool_.spec(), map_.stripe())};
   if (has_frames) {
     survey.image.put(bounds.head, dataset->image->frames());
   } else {
@@ -156,7 +150,7 @@ void ServedDatasets::start_survey(const Shared& dataset) {
   const Ring ring{fabric_, layout, entry, &pool_};
   const ReadSlot read =
       ring.add_read(survey.batch, bounds.head, (has_frames ? 1 : bounds.tail - bounds.head) * kLineBytes);
-  const auto work = [this, &survey, ring, read, has_frames, ticket = stream_->post(survey.batch)] {
+  const auto work = [this, ring, read, has_frames, ticket = stream_->post(survey.batch)](Survey& survey) {
     std::ignore = attempt_in_memory([&] {
       const Time deadline = platform_.now() + kLongestSurvey;
       if (ticket.wait({.deadline = deadline}) != WaitEnd::done) return;
@@ -164,17 +158,14 @@ void ServedDatasets::start_survey(const Shared& dataset) {
       const ScopedDeadline bounded(fabric_, deadline);
       survey.found = survey_dataset(ring, survey.image.ring(), survey.orders);
     });
-    survey.done = true;
   };
   dataset->needs_survey = dataset->needs_room_in_ring = false;
-  dataset->has_survey = bool(attempt([&] { survey.activity = platform_.start_task(work); }));
-  if (dataset->has_survey) return;
-  surveys_.pop_back();
-  give_up(*dataset);
+  dataset->has_survey = surveys_.start(std::move(survey), work);
+  if (!dataset->has_survey) give_up(*dataset);
 }
 
 void ServedDatasets::see_survey(Survey& survey, Time now) {
-  ServedDataset& dataset = *survey.dataset;
+  ServedDataset& dataset = *survey.column;
   dataset.has_survey = false;
   if (!survey.found || (survey.orders.needs_room && !survey.found->made_room)) return give_up(dataset);
   if (survey.found->made_room) platform_.mark("steward.dropped", dataset.entry.index);
@@ -183,12 +174,12 @@ void ServedDatasets::see_survey(Survey& survey, Time now) {
   dataset.stored = dataset.found->stored;
   dataset.needed_at = now;
   if (!std::exchange(dataset.is_listed, true))
-    with_images_.emplace_back(now + kTimeToKeepAnImage, survey.dataset);
+    with_images_.emplace_back(now + kTimeToKeepAnImage, survey.column);
   // A later word of the timekeeper must not put off the packing.
   const bool needs_another = std::exchange(dataset.needs_survey, false);
-  if (!copying_) tidy(survey.dataset, now);
+  if (!copying_) tidy(survey.column, now);
   dataset.needs_survey |= needs_another;
-  if (copying_ || needs_another) make_due(survey.dataset);
+  if (copying_ || needs_another) make_due(survey.column);
 }
 
 void ServedDatasets::tidy(const Shared& dataset, Time now) {

@@ -9,10 +9,10 @@
 #pragma once
 
 #include <deque>
-#include <list>
 
 #include "fabric/batch_stream.hpp"
 #include "lock/office/term.hpp"
+#include "steward/column_tasks.hpp"
 #include "steward/dataset_survey.hpp"
 #include "steward/log_image.hpp"
 
@@ -26,8 +26,9 @@ class ServedDatasets {
  public:
   explicit ServedDatasets(Term& term);
 
-  // For a dataset that has just been taken, once the column has its limit.
-  void move_in(ServedColumn& column, const DomainEntry& entry);
+  // For a dataset that has just been taken, once the column has its limit. The line is empty if it is
+  // damaged.
+  void move_in(ServedColumn& column, const DomainEntry& entry, const std::optional<HeadLine>& line);
   // Comes before the office may let go of it.
   void move_out(ServedColumn& column);
   // It comes between two passes. False if it did nothing. It does nothing while a backup is `copying`.
@@ -48,19 +49,11 @@ class ServedDatasets {
   using Shared = std::shared_ptr<ServedDataset>;
 
   struct Survey {
-    Survey(Shared its_dataset, SurveyOrders its_orders, LogImage its_image, AccessBatch its_batch)
-        : dataset(std::move(its_dataset)),
-          orders(std::move(its_orders)),
-          image(std::move(its_image)),
-          batch(std::move(its_batch)) {}
-
-    Shared dataset;
+    Shared column;
     SurveyOrders orders;
     LogImage image;
     AccessBatch batch;
     std::optional<Surveyed> found{};  // Empty if it failed.
-    std::atomic<bool> done{false};
-    std::unique_ptr<Activity> activity{};
   };
 
   void make_due(const Shared& dataset);
@@ -85,7 +78,7 @@ class ServedDatasets {
   std::deque<std::pair<Time, Shared>> with_images_;  // With the time at which each is next looked at.
   std::uint64_t parcel_ = 0;
   bool copying_ = false;
-  std::list<Survey> surveys_;
+  ColumnTasks<Survey> surveys_;
 };
 
 }  // namespace fablock::detail

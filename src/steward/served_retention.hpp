@@ -14,7 +14,6 @@
 #pragma once
 
 #include <deque>
-#include <list>
 
 #include "column/retention_lines.hpp"
 #include "column/row_plan.hpp"
@@ -80,8 +79,6 @@ class ServedRetention {
   struct OffsetTask {
     Shared column;
     std::optional<Position> reached{};  // Empty if it failed.
-    std::atomic<bool> done{false};
-    std::unique_ptr<Activity> activity{};
   };
 
   // Empty as for room_for().
@@ -113,7 +110,7 @@ class ServedRetention {
   std::vector<Shared> due_, dropping_;
   bool copying_ = false, is_in_use_ = false;
   ServedDatasets datasets_;
-  std::list<OffsetTask> tasks_;
+  ColumnTasks<OffsetTask> tasks_;
 };
 
 }  // namespace fablock::detail

@@ -173,6 +173,17 @@ bool Fence::has_lost_guard() const {
          std::ranges::any_of(bonds_->all, [](const Bond& bond) { return bond.lost_domain().has_value(); });
 }
 
+bool Fence::is_lent_only_by(const LifeGuards* life) const {
+  return !concerns_other_tables() || std::ranges::all_of(bonds_->all, [&](const Bond& bond) {
+    return bond.own || bond.life.get() == life || !bond.binding_domain();
+  });
+}
+
+// On memory a lock is cheap.
+bool Fence::has_one_lender() const {
+  return bonds_->all.front().life->over_network && is_lent_only_by(find_lender());
+}
+
 bool Fence::has_narrow_guard() const {
   return std::ranges::any_of(bonds_->all, [](const Bond& bond) { return bond.narrow_stripes() != 0; });
 }
@@ -321,7 +332,7 @@ void Fence::note_in_doubt(DomainIndex column, Epoch epoch, Grantee grantee) cons
 void Fence::note_sent_in_doubt() const {
   if (!bonds_) return;
   for (const Bond& bond : bonds_->all) {
-    if (bond.own && bond.kind == Kind::open_guards) bond.life->leftovers.note_sent_rows();
+    if (bond.same_memory && bond.kind == Kind::open_guards) bond.life->leftovers.note_sent_rows();
   }
 }
 

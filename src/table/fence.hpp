@@ -5,6 +5,7 @@
 // guard's
 //     life. After a revocation the guard's domain is reclaimed only once it has landed or never can: see
 //     lock/office/drain.hpp.
+//     So is a row that a steward commits for another Table of the process: its run names that life.
 // F2  A change that takes its own locks, and is bound to no guard of its own peer, takes them in the life of
 //     the other Table's guard. Every other Table's life is also asked while the change's domain is held. If
 //     it still has access, no successor has begun, and whatever one does to that domain comes after the
@@ -56,8 +57,11 @@ class Fence {
   bool is_cancelled() const { return bonds_ && bonds_->unlocking.stop_requested(); }
   // Whether a steward may commit it, once it no longer awaits the widening that confirm() makes.
   bool may_be_sent() const {
-    return !(bonds_ && (bonds_->other_tables || has_lost_guard())) && !is_cancelled();
+    return !(bonds_ && ((bonds_->other_tables && !has_one_lender()) || has_lost_guard())) && !is_cancelled();
   }
+  bool concerns_other_tables() const { return bonds_ && bonds_->other_tables; }
+  // Whether no guard of another table binds it any more, but those of that life, which may be null.
+  bool is_lent_only_by(const LifeGuards* life) const;
   bool awaits_widening() const { return bonds_ && has_narrow_guard(); }
   std::stop_token unlocking() const { return bonds_ ? bonds_->unlocking : std::stop_token(); }
 
@@ -144,6 +148,7 @@ class Fence {
 
   bool own_bond_besides(LifeId life) const;
   bool has_lost_guard() const;
+  bool has_one_lender() const;
   bool has_narrow_guard() const;
   bool any_unlocking() const;
   LifeGuards* find_lender() const;

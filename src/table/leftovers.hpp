@@ -29,6 +29,8 @@ class Leftovers {
   // Once the rows are known, lower its value to the highest Fence::mark() among them.
   using Sending = std::shared_ptr<std::atomic<std::uint64_t>>;
   Sending begin_sending();
+  // The same with another life's result, for rows that guards of this one bind too.
+  void join_sending(const Sending& sending) { list({.sending = sending}); }
   // The same for a change that may take any time on a sound server, and may be another life's.
   void note_long_change(const Sending& sending);
   // All such rows that are on their way now.

@@ -123,6 +123,7 @@ class LifeGuards : public std::enable_shared_from_this<LifeGuards> {
   const LifeId id;
   const bool over_network;
   Leftovers leftovers;
+  std::atomic<bool> has_declared_rows{false};  // Another peer has done so for it: see lock/office/drain.hpp.
 
  private:
   struct alignas(kLineBytes) Shard {

@@ -3,11 +3,13 @@ import re
 import statistics
 import time
 
+import pytest
+
 from files import flip, peek, stretches
 from known import promised, promised_outcome
 from links import Link, serve_stripes
 from peers import STUCK, Peer
-from scene import eventually
+from scene import eventually, within
 from servers import Server, url_of
 
 SUBMIT_TO_ALL = "[column.submit(b'row') for column in columns * 3], table.flush()"
@@ -129,3 +131,30 @@ def test_damaged_cursor_hangs_sender(scene):
     sender.run("columns = [table.column(f'c{n}') for n in range(16)]")
     for _ in range(20):
         promised_outcome(sender.attempt(SUBMIT_TO_ALL, 2 * STUCK), bug="hung")
+
+
+def test_second_revoke_misses_sent_row(scene):
+    """While a steward may commit a row of a life that has ended, no revocation of its program succeeds."""
+    for attempt in range(10):
+        server = Server(scene, scene.region(name=f"region{attempt}"), "--memory", "--no-steward").start()
+        link = Link(scene, server)
+        scene.spawn("steward", link.url)
+        sender = busy_sender(scene, server.url, 8)
+        sender.begin(f"while True: {SUBMIT_TO_ALL}")
+        time.sleep(0.5)
+        link.on_request = lambda _, data: b"row" in data and link.requests.clear()
+        if not within(2, lambda: link.is_cut):
+            continue  # The sender serves itself.
+        sender.process.pause()
+        revoke = "revoke", "--pid", sender.process.pid, server.url
+        if "a steward may still commit" not in scene.attempt(*revoke, "-w", 0)[1]:
+            continue  # The sender has revoked the steward already.
+        assert (again := scene.attempt(*revoke, "-w", 0))[0] == 75 and "a steward" in again[1], again
+        scene.fablock(*revoke, "-w", 60)
+        rows = [scene.fablock("cat", server.url, f"c{number}") for number in range(8)]
+        link.on_request = lambda *_: None
+        link.mend()
+        time.sleep(0.5)
+        assert [scene.fablock("cat", server.url, f"c{number}") for number in range(8)] == rows
+        return
+    pytest.skip("no pass was caught on its way")

@@ -46,12 +46,12 @@ TEST_P(GuardedSender, TakesNoColumnsLock) {
   EXPECT_EQ(append_counts(scene.leader.table).grants, 0U);
 }
 
-TEST_P(GuardedSender, TakesTheLockForAnotherTablesGuard) {
+TEST_P(GuardedSender, TakesTheLockForAnotherTablesGuardOnlyOnMemory) {
   Leading scene(options());
   const Peer second{scene.process, scene.process.open().value()};
   detail::Submitter::of(detail::Access::peer(second.table)).offices.use_for_every_row();
   EXPECT_TRUE(second.column("x").submit(bytes("row"))->wait().value());
-  EXPECT_EQ(append_counts(second.table).offered, 0U);
+  EXPECT_EQ(append_counts(second.table).offered, GetParam() ? 1U : 0U);
 }
 
 TEST_P(GuardedSender, HasATrueReceiptAndStaysAheadOfItsSuccessorWhereverItIsRevoked) {

@@ -237,7 +237,28 @@ TEST(LateSteward, UnrelatedGuardKeepsRowsFromSteward) {
   time_rows_under_a_guard_of(sender);  // The steward has to take the columns first.
   const Duration usual = time_rows_under_a_guard_of(sender);
   ASSERT_EQ(append_counts(sender.table).offered, 2U * kColumns);
-  expect_late(time_rows_under_a_guard_of(second), 2 * usual, 1500ms);
+  time_rows_under_a_guard_of(second);  // That life has to declare such rows first.
+  EXPECT_LT(time_rows_under_a_guard_of(second), 2 * usual);
+  EXPECT_EQ(append_counts(sender.table).offered, 4U * kColumns);
+}
+
+// The steward beats and does not let go, and then the server falls silent. Each alone keeps the call within
+// the 250 ms that a silent server may add to its deadline.
+TEST(LateSteward, LockBehindAStewardAndASilentServerIsLateTwice) {
+  StewardScene scene({.servers = {{.round_trip = 6ms}}});
+  const detail::DomainEntry x = scene.column("x");
+  const Domain domain = scene.owner.table.find("x").value();
+  TestSteward& steward = scene.start_steward();
+  scene.verdict_of(scene.add_sender().send(x, {"row"}));
+  scene.world.on_mark([&](sim::Process& process, std::string_view branch, std::uint64_t) {
+    if (&process == &steward.process && branch.starts_with("office."))
+      process.platform().sleep_until(scene.world.now() + 10s);
+  });
+  const Time began = scene.world.now();
+  scene.world.at(began + 190ms, [&] { scene.world.servers().server(0).pause_for(2s); });
+  EXPECT_TRUE(domain.lock(1ms).is(Errc::timeout));
+  expect_late(scene.world.now() - began, 270ms, 600ms);
+  scene.world.shut_down();
 }
 
 Duration time_a_close_in_silence(bool used_a_steward) {

@@ -52,13 +52,19 @@ struct OfficeDrain::Mailbox {
   std::optional<Life> opening;  // Empty if it is damaged, and so may be anybody's.
   Life farewell;
   TermLine term;
+  std::optional<Life> declaration;  // It is 0 if it does not count, and empty if it is damaged.
 
   bool may_be_open(Life after, Life up_to) const {
     return opening ? *opening > after && *opening <= up_to : after < up_to;
   }
   bool is_final(const EndedLives& lives, Parcels parcels) const {
-    if (!may_be_open(lives.swept, lives.revoked) || !term.open) return true;
-    if (farewell >= opening.value_or(lives.revoked)) return true;
+    // A later life's declaration may hide an earlier one's.
+    const Life declared = std::min(declaration.value_or(lives.revoked), lives.revoked);  // [declared-is-open]
+    const bool awaits_own =
+        may_be_open(lives.swept, lives.revoked) && farewell < opening.value_or(lives.revoked);
+    const bool awaits_others =
+        (term.takes_fenced_rows || term.holder.life == 0) && declared > lives.swept && farewell < declared;
+    if (!term.open || (!awaits_own && !awaits_others)) return true;
     if (term.holder.life == 0) return false;  // [damaged-term]
     return term.rank == Rank::passer_by || (parcels == Parcels::fenced && !term.takes_fenced_rows);
   }
@@ -154,12 +160,12 @@ bool OfficeDrain::is_overdue(const EndedLives& lives) const {
 }
 
 bool OfficeDrain::is_final_in(const OfficeMap& map, const EndedLives& lives) {
-  return press_all(read_mailboxes({&map, 1}, lives.seat), lives, Parcels::all);
+  return press_all(read_mailboxes({&map, 1}, lives.seat, false), lives, Parcels::all, false);
 }
 
 bool OfficeDrain::is_final(const EndedLives& lives, Parcels parcels) {
   const std::vector<OfficeMap> offices = every_office();
-  return press_all(read_mailboxes(offices, lives.seat), lives, parcels);
+  return press_all(read_mailboxes(offices, lives.seat, true), lives, parcels);
 }
 
 std::optional<OfficeMap> OfficeDrain::first_office_beside(DomainIndex index) {
@@ -234,7 +240,7 @@ bool OfficeDrain::are_fenced_rows_final(DomainIndex index, const Roster& roster)
 // If a later life has just opened a mailbox, it sends again what this wipes.
 bool OfficeDrain::finish(const EndedLives& lives, Life leaving) {
   const std::vector<OfficeMap> offices = every_office();
-  const std::vector<Mailbox> mailboxes = read_mailboxes(offices, lives.seat);
+  const std::vector<Mailbox> mailboxes = read_mailboxes(offices, lives.seat, true);
   const auto is_in_use = [&](const Mailbox& mailbox) { return mailbox.may_be_open(lives.revoked, leaving); };
   if (std::ranges::any_of(mailboxes, is_in_use) || !press_all(mailboxes, lives, Parcels::all)) return false;
   for (const Mailbox& mailbox : mailboxes) {
@@ -259,23 +265,26 @@ std::vector<OfficeMap> OfficeDrain::every_office() {
   return offices;
 }
 
-std::vector<OfficeDrain::Mailbox> OfficeDrain::read_mailboxes(std::span<const OfficeMap> offices, Seat seat) {
+std::vector<OfficeDrain::Mailbox> OfficeDrain::read_mailboxes(std::span<const OfficeMap> offices, Seat seat,
+                                                              bool with_declarations) {
   for (const OfficeMap& map : offices) {
-    for (const Address line : {map.opening(seat), map.farewell(seat), map.term()})
+    for (const Address line : {map.opening(seat), map.farewell(seat), map.term(), map.declaration(seat)})
       request_line(fabric_, line);
   }
   fabric_.fence();
   std::vector<Mailbox> mailboxes;
   for (const OfficeMap& map : offices) {
-    mailboxes.push_back({&map, load_life_line(fabric_, map, map.opening(seat)),
-                         load_life_line(fabric_, map, map.farewell(seat)).value_or(0),
-                         load_term(fabric_, map)});
+    mailboxes.push_back(
+        {&map, load_life_line(fabric_, map, map.opening(seat)),
+         load_life_line(fabric_, map, map.farewell(seat)).value_or(0), load_term(fabric_, map),
+         with_declarations && map.shard() == 0 ? load_life_line(fabric_, map, map.declaration(seat)) : 0});
     fabric_.secure(map.term());
   }
   return mailboxes;
 }
 
-bool OfficeDrain::press_all(std::span<const Mailbox> mailboxes, const EndedLives& lives, Parcels parcels) {
+bool OfficeDrain::press_all(std::span<const Mailbox> mailboxes, const EndedLives& lives, Parcels parcels,
+                            bool with_declarations) {
   std::vector<OfficeMap> pressed;
   for (const Mailbox& mailbox : mailboxes) {
     if (!mailbox.is_final(lives, parcels)) pressed.push_back(*mailbox.map);
@@ -292,7 +301,7 @@ bool OfficeDrain::press_all(std::span<const Mailbox> mailboxes, const EndedLives
     for (const OfficeMap& map : pressed) press(map, lives, parcels);
   }
   return pressed.empty() ||
-         std::ranges::all_of(read_mailboxes(pressed, lives.seat),
+         std::ranges::all_of(read_mailboxes(pressed, lives.seat, with_declarations),
                              [&](const Mailbox& mailbox) { return mailbox.is_final(lives, parcels); });
 }
 

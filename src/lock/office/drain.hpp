@@ -10,6 +10,9 @@
 //   D3  A life opens a mailbox only when the parcels of the seat's earlier lives are final there.
 //   D4  A life is swept, and `fablock revoke` returns, only when all of its parcels are final.
 //   D5  A domain in which a life has died is repaired only when that life's fenced parcels are final.
+//   D6  Another life's run may be bound to a life that has declared fenced rows, and then names it. A steward
+//       commits none that names a life which it has seen revoked. So D4 and D5 count a declaration as an
+//       opening in the first office of every stripe.
 #pragma once
 
 #include <functional>
@@ -77,8 +80,9 @@ class OfficeDrain {
   std::optional<OfficeMap> first_office_beside(DomainIndex index);
   bool may_have_declared(DomainIndex index, const EndedLives& lives, const LateLine& early);
   std::vector<OfficeMap> every_office();
-  std::vector<Mailbox> read_mailboxes(std::span<const OfficeMap> offices, Seat seat);
-  bool press_all(std::span<const Mailbox> mailboxes, const EndedLives& lives, Parcels parcels);
+  std::vector<Mailbox> read_mailboxes(std::span<const OfficeMap> offices, Seat seat, bool with_declarations);
+  bool press_all(std::span<const Mailbox> mailboxes, const EndedLives& lives, Parcels parcels,
+                 bool with_declarations = true);
   void press(const OfficeMap& map, const EndedLives& lives, Parcels parcels);
 
   Platform& platform_;

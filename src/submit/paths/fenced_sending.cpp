@@ -17,6 +17,15 @@ void FencedSending::begin_packing(Tenure& tenure, Time now) {
   }
   if (!tenure.member->in_a_crowd()) old_guards_ = ageing_guards_ = ~GuardNumber{0};
   if (declared_) sending_ = tenure.guards->leftovers.begin_sending();
+  if (lender_ && !lender_->any_open()) lender_.reset();
+  if (declared_ && lender_) lender_->leftovers.join_sending(sending_);  // [lender-waits]
+}
+
+std::shared_ptr<LifeGuards> FencedSending::name_lender(const Fence& fence, RunHeader& run) const {
+  if (!lender_ || !fence.concerns_other_tables()) return nullptr;
+  run.guards_seat = lenders_life_.seat;
+  run.guards_life = lenders_life_.life;
+  return lender_;
 }
 
 bool FencedSending::asks_to_wait(const Fence& fence, bool is_blocking) {
@@ -24,12 +33,16 @@ bool FencedSending::asks_to_wait(const Fence& fence, bool is_blocking) {
   const bool is_narrow = fence.awaits_widening();
   if (is_narrow && now_ < next_widening_) return false;
   if (is_narrow) to_widen_ = fence;
-  if (declared_) return is_narrow || is_new(fence);
+  LifeGuards* const lender = fence.is_lent_only_by(lender_.get()) ? nullptr : fence.lender();
+  if (lender != nullptr && now_ < next_lender_) return false;
+  if (lender != nullptr) wanted_lender_ = lender->shared_from_this();
+  if (declared_) return is_narrow || is_new(fence) || lender != nullptr;
   wanted_at_ = std::min(wanted_at_, now_);
   return !is_hopeless_ && !(is_slow_ && is_blocking);
 }
 
 void FencedSending::prepare(Tenure& tenure) {
+  if (wanted_lender_) declare_for_lender(*tenure.member);
   if (!to_widen_ && (declared_ || wanted_at_ == kNever)) return;
   Member& member = *tenure.member;
   if (to_widen_) widen(member);
@@ -58,6 +71,25 @@ void FencedSending::declare(Tenure& tenure, Time now) {
   if (!is_hopeless_ || declarations_) return;
   wanted_at_ = kNever;
   next_declaration_ = now + pacing::kPauseOffersFor;
+}
+
+// If it fails, such rows take the lock for a while. The end of that life is no news of this peer's.
+void FencedSending::declare_for_lender(Member& member) {
+  std::shared_ptr<LifeGuards> wanted = std::exchange(wanted_lender_, nullptr);
+  const std::shared_ptr<Tenure> borrowed = wanted->lend();
+  const Time until = member.platform.now() + pacing::look_for(member.pool.costs());
+  const Result<bool> declared = attempt([&] {
+    if (!borrowed || wanted->has_declared_rows) return borrowed != nullptr;
+    const ScopedDeadline bounded(borrowed->member->fabric, until);
+    const auto tickets = declare_fenced_rows(borrowed->locks);  // [lender-declares]
+    return tickets && std::ranges::all_of(*tickets, [&](const BatchTicket& ticket) {
+             return ticket.wait({.deadline = until}) == WaitEnd::done;
+           });
+  });
+  if (!declared || !*declared) return void(next_lender_ = member.platform.now() + pacing::kPauseOffersFor);
+  wanted->has_declared_rows = true;
+  lenders_life_ = {borrowed->member->seat, borrowed->member->life};
+  lender_ = std::move(wanted);
 }
 
 // If it fails, such rows take the lock for a while, and learn the cause there.

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "fabric/batch.hpp"
+#include "steward/parcel.hpp"
 #include "table/fence.hpp"
 
 namespace fablock::detail {
@@ -20,8 +21,12 @@ class FencedSending {
 
   bool allows(const Fence& fence) const {
     return !fence.has_guards() ||
-           (declared_ && !is_new(fence) && !fence.awaits_widening() && fence.may_be_sent());  // [sent-wide]
+           (declared_ && !is_new(fence) && !fence.awaits_widening() && fence.may_be_sent() &&  // [sent-wide]
+            fence.is_lent_only_by(lender_.get()));                                             // [one-lender]
   }
+  // For a run that has a row with that fence, which it allows. It gives the other table's life, if the run
+  // must name one.
+  std::shared_ptr<LifeGuards> name_lender(const Fence& fence, RunHeader& run) const;
   // For a job that it does not allow. If so, prepare() will see to that, and the job should keep its place. A
   // row that took the lock instead would keep the column from its steward, and so make others follow.
   bool asks_to_wait(const Fence& fence, bool is_blocking);
@@ -37,6 +42,7 @@ class FencedSending {
   }
   void declare(Tenure& tenure, Time now);
   void widen(Member& member);
+  void declare_for_lender(Member& member);
 
   bool declared_ = false;
   Time wanted_at_ = kNever;
@@ -44,6 +50,10 @@ class FencedSending {
   bool is_slow_ = false;      // The declaration has taken too long for a caller that waits.
   bool is_hopeless_ = false;  // A stripe is out, or has no place for it.
   std::optional<Fence> to_widen_;
+  // The life of another table whose guards may bind the rows, since it has declared them. And the next such.
+  std::shared_ptr<LifeGuards> lender_, wanted_lender_;
+  SeatedLife lenders_life_{};
+  Time next_lender_ = Time::min();
   Time now_{}, next_declaration_ = Time::min(), next_widening_ = Time::min();
   Leftovers::Sending sending_;
   GuardNumber mark_ = 0;

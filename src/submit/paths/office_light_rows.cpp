@@ -52,6 +52,7 @@ void OfficeSender::pack_run(LightColumn& column) {
     if (end->has_guards()) {
       run.sending = fenced.sending();  // [light-run-keeps-guards]
       fenced.note_packed(end->fence);
+      if (!run.lender) run.lender = fenced.name_lender(end->fence, header);
     }
     end = end->next.get();
   } while (end != nullptr && joins(*end));
