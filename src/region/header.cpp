@@ -19,7 +19,7 @@ std::uint32_t high(std::uint64_t word) { return static_cast<std::uint32_t>(word 
 
 // Unreleased builds of one version do not migrate each other's regions. Whoever changes what is stored
 // raises this number, so that they refuse them.
-constexpr std::uint64_t kDraft = 10;
+constexpr std::uint64_t kDraft = 11;
 
 // Keeps out a build whose layout differs although its version number does not.
 std::uint32_t fingerprint() {
