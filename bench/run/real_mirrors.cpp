@@ -7,6 +7,7 @@
 #include <filesystem>
 #include <thread>
 
+#include "cli/column_hints.hpp"
 #include "run/server_meter.hpp"
 #include "server/mirror/status.hpp"
 #include "wire/url.hpp"
@@ -103,10 +104,11 @@ void RealMirrors::prepare_file(const std::string& file, const ServerFault* after
 
 void RealMirrors::serve(std::uint32_t number, const std::string& file) const {
   const mirror::Place place{url(), number % mirror::kMirrors, number / mirror::kMirrors};
-  const detail::word::ServerOptions options{.region = file,
-                                            .listen = {},
-                                            .memory = !board_.settings.durable,
-                                            .has_steward = board_.settings.starts_stewards()};
+  detail::word::ServerOptions options{.region = file,
+                                      .listen = {},
+                                      .memory = !board_.settings.durable,
+                                      .has_steward = board_.settings.starts_stewards()};
+  detail::add_column_hints(options);
   mirror::await_file(options, place, [] { return std::this_thread::sleep_for(kReportEvery), false; });
   const mirror::MirrorServers servers(options, place, [&](std::uint32_t stripe, std::uint64_t term) {
     stewards_.set_lead(stripe, place.mirror, term);

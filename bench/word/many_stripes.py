@@ -77,11 +77,12 @@ def measure(options: argparse.Namespace, stripes: int, stack: ExitStack) -> str:
     (folder / "secret").write_text(secrets.token_hex(32))
     os.environ.update(FABLOCK_SECRET_FILE=str(folder / "secret"), XDG_STATE_HOME=str(folder))
     groups = range(stripes if options.port_for_each else 1)
-    url = "tcp://" + ",".join("+".join(f"127.0.0.1:{reserve_port(stack)}" for _ in range(MIRRORS)) for _ in groups)
+    addresses = [[f"127.0.0.1:{reserve_port(stack)}" for _ in range(MIRRORS)] for _ in groups]
+    url = "tcp://" + ",".join(map("+".join, addresses))
     fablock = options.bin / "fablock"
-    shape = f"--stripes {stripes} --peers {options.peers} --domains {options.columns + 2} --size {options.size}"
+    shape = f"--stripes {stripes} --peers {options.peers} --domains {options.columns + 2}"
     subprocess.run([fablock, "init", folder / "mirror0", "--mirrors", "3", "--profile", "free",
-                    "--dead-after-ms", "5000", *shape.split()], check=True)
+                    "--dead-after-ms", "5000", "--size", options.size, *shape.split()], check=True)
 
     began = time.monotonic()
     servers = Servers(fablock, folder, url, stack)
@@ -97,15 +98,17 @@ def measure(options: argparse.Namespace, stripes: int, stack: ExitStack) -> str:
     subprocess.run([*bench, "--prepare"], check=True, stdout=subprocess.DEVNULL)
     time.sleep(options.rest)
     ready = servers.size()
-    with subprocess.Popen([*bench, "--part", "0/1"], stdout=subprocess.PIPE, stderr=subprocess.DEVNULL) as load:
+    bench += ["--part", "0/1"]
+    with subprocess.Popen(bench, stdout=subprocess.PIPE, stderr=subprocess.DEVNULL) as load:
         await_rows(fablock, url, 8 * options.peers)
         time.sleep(WARM_UP_S + 1.5)
         row_us = servers.cores_used(options.seconds - 2.5) / options.rate * 1e6
         loaded = servers.size()
         report = json.loads(load.communicate()[0].splitlines()[-1])
     return (f"{stripes} stripes: start {started_s:.2f} s; idle {idle}; ready {ready}; loaded {loaded}; "
-            f"{row_us:.2f} us a row, {report['appends_per_s']:.0f}/s, p50 {report['commit_p50_us'] / 1000:.1f} ms, "
-            f"p99 {report['commit_p99_us'] / 1000:.1f}, {report['violations']} violations")
+            f"{row_us:.2f} us a row, {report['appends_per_s']:.0f}/s, "
+            f"p50 {report['commit_p50_us'] / 1000:.1f} ms, p99 {report['commit_p99_us'] / 1000:.1f}, "
+            f"{report['violations']} violations")
 
 
 def main() -> None:
@@ -119,7 +122,7 @@ def main() -> None:
     parser.add_argument("--columns", type=int, default=16384)
     parser.add_argument("--rate", type=int, default=500_000)
     parser.add_argument("--seconds", type=float, default=7)
-    parser.add_argument("--rest", type=float, default=5, help="seconds between making the columns and the load")
+    parser.add_argument("--rest", type=float, default=5, help="seconds before the load")
     options = parser.parse_args()
     for stripes in options.stripes:
         with ExitStack() as stack:

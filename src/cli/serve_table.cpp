@@ -1,11 +1,10 @@
 #include "cli/serve_table.hpp"
 
 #include "catalogue/lines.hpp"
+#include "cli/column_hints.hpp"
 #include "column/gaps.hpp"
 #include "migrate/old_root.hpp"
-#include "platform/system.hpp"
 #include "region/header.hpp"
-#include "table/assemble.hpp"
 
 namespace fablock::cli {
 namespace {
@@ -22,21 +21,12 @@ std::array<std::uint64_t, 2> floors_in(const word::ServerOptions::LineReader& re
   return {root.epoch_floor, root.position_floor};
 }
 
-// A table for servers keeps its columns' lines apart from their slots. Only its stripes decide where.
-detail::server::ColumnLines column_lines_in(const detail::PoolSpec& spec) {
-  const detail::Layout wide = plan_layout(detail::system_platform(), {.stripes = spec.stripes},
-                                          detail::default_protocol(), detail::LayoutKind::for_servers);
-  if (wide.table_bytes() != spec.table_bytes) return detail::server::ColumnLines::in_table_of(spec);
-  const detail::DomainLines first = wide.domain(0);
-  return {{first.base, first.slots}, detail::DomainLines::kFixedLines * detail::kLineBytes};
-}
-
 }  // namespace
 
 void add_table_readers(word::ServerOptions& options) {
   options.table_id_in = detail::table_id_in;
   options.floors_in = floors_in;
-  options.column_lines_in = column_lines_in;
+  detail::add_column_hints(options);
 }
 
 }  // namespace fablock::cli

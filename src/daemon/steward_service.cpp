@@ -136,10 +136,9 @@ void StewardService::keep() {
 void StewardService::keep_workers(const Region& region) {
   for (std::uint32_t ticket = changed_.ticket(); !stopping_; ticket = changed_.ticket()) {
     std::optional<Error> failure;
-    for (std::uint32_t stripe = 0; stripe < workers_.size(); ++stripe) {
+    for (std::unique_ptr<Worker>& worker : workers_) {
       std::unique_ptr<Worker> ended;
-      if (const std::lock_guard lock(mutex_); workers_[stripe] && workers_[stripe]->has_ended)
-        ended = std::move(workers_[stripe]);
+      if (const std::lock_guard lock(mutex_); worker && worker->has_ended) ended = std::move(worker);
       if (ended && ended->failure && ended->region == region) failure = ended->failure;
     }
     if (failure) throw Error(*failure);
@@ -152,7 +151,8 @@ void StewardService::keep_workers(const Region& region) {
 void StewardService::start_worker(const Region& region, std::uint32_t stripe) {
   const std::lock_guard lock(mutex_);
   if (workers_[stripe] || leads_[stripe] == kNotLeading || stopping_) return;
-  auto worker = std::make_unique<Worker>(region, stripe, leads_[stripe]);
+  auto worker =
+      std::unique_ptr<Worker>(new Worker{region, stripe, leads_[stripe]});  // NOLINT(modernize-make-unique)
   worker->activity = start(*region, "fablock-stripe", [this, &its = *worker] {
     note_failure_of(its, [&] { work_on_stripe(its); });
     await([&] { return its.stop.stop_requested(); });

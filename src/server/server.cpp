@@ -46,7 +46,8 @@ class StripeServer::Parts {
 
   void start() {
     require_fit(options_);
-    file_.emplace(options_.region, options_.stripe, options_.moved, options_.log_bytes);
+    file_.emplace(options_.region, options_.stripe, options_.moved, options_.log_bytes,
+                  options_.busy_columns_in);
     if (options_.table_id_in) file_->note_table(options_.table_id_in);
     server::StoreOptions store = file_->store_options();
     store.memory = options_.memory;

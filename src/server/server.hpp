@@ -77,6 +77,8 @@ struct ServerOptions {
   // zeros. A mirror that did not lead that restore has them nowhere else.
   using LineReader = std::function<std::array<std::uint64_t, 8>(std::uint64_t address)>;
   std::function<std::array<std::uint64_t, 2>(const LineReader&)> floors_in{};
+  // Given the same, how many columns the table is made to keep busy. Its logs start long if those are many.
+  std::function<std::uint64_t(const LineReader&)> busy_columns_in{};
   // It may know better than server::ColumnLines does by itself.
   std::function<server::ColumnLines(const PoolSpec&)> column_lines_in = server::ColumnLines::in_table_of;
 

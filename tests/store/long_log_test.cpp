@@ -35,9 +35,19 @@ TEST(LongLog, StartsShortHoweverLargeItsRegionIs) {
   EXPECT_EQ(usual_log_bytes(label, 100 * kGibibyte), kMinLogBytes);
 }
 
+TEST(LongLog, StartsLongInARegionThatIsMadeForManyBusyColumnsOnADiskWithRoom) {
+  detail::Label label = label_of(512, 65536);
+  EXPECT_EQ(usual_log_bytes(label, 100 * kGibibyte, 8192), kGibibyte);
+  label.spec.stripes = 24;
+  EXPECT_EQ(usual_log_bytes(label, 100 * kGibibyte, 8192), kMinLogBytes);
+  EXPECT_EQ(usual_log_bytes(label, 100 * kGibibyte, 65536), kGibibyte / 2);
+  EXPECT_EQ(usual_log_bytes(label, 100 * kGibibyte, 1 << 20), kGibibyte / 2);
+  EXPECT_EQ(usual_log_bytes(label, 6 * kGibibyte, 65536), kGibibyte / 8);
+}
+
 TEST(LongLog, HasItsMemoryMadeReadyOnlyOnceItsStripeHasShownThatItIsLarge) {
-  EXPECT_EQ(WarmMemory::chunks_to_keep_ready(1, 500), 0);
-  EXPECT_EQ(WarmMemory::chunks_to_keep_ready(10, 500), 9);
+  EXPECT_EQ(WarmMemory::chunks_to_keep_ready(1, 0), 0);
+  EXPECT_EQ(WarmMemory::chunks_to_keep_ready(10, 0), 9);
   EXPECT_EQ(WarmMemory::chunks_to_keep_ready(45, 500), 455);
   EXPECT_EQ(WarmMemory::chunks_to_keep_ready(600, 500), WarmMemory::chunks_to_keep_ready(45, 0));
 }

@@ -22,15 +22,16 @@ inline constexpr std::size_t kMinLogBytes = 4 << 20;
 inline constexpr std::size_t kLogBytesInArea = 256 << 20;
 inline constexpr std::size_t kMaxLogBytes = std::size_t{2} << 30;
 inline constexpr std::size_t kMaxStateBytes = 16 << 20;
+inline constexpr std::uint64_t kManyColumns = 1024, kLogBytesForAColumn = 256 << 10;  // Of one stripe.
 
 // A checkpoint costs a few scattered writes for each column in use, however little that has grown. So the
 // more columns a large stripe can have, the longer its log may be. For each, its table has six lines and one
 // for each seat. journal/long-logs.md has the figures.
 inline std::size_t longest_log_bytes(const PoolSpec& spec) {
-  constexpr std::uint64_t kLargeStripeBytes = std::uint64_t{128} << 30, kBytesForAColumn = 256 << 10;
+  constexpr std::uint64_t kLargeStripeBytes = std::uint64_t{128} << 30;
   if (spec.stripe_bytes <= kLargeStripeBytes) return kLogBytesInArea;
   const std::uint64_t columns = spec.table_bytes / kLineBytes / (std::uint64_t{spec.seats} + 6);
-  return std::clamp(std::bit_floor(columns * kBytesForAColumn), kLogBytesInArea, kMaxLogBytes);
+  return std::clamp(std::bit_floor(columns * kLogBytesForAColumn), kLogBytesInArea, kMaxLogBytes);
 }
 
 enum class CarryOf : std::uint8_t { pages, directories };

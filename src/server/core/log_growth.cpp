@@ -9,7 +9,7 @@ using namespace std::chrono_literals;
 
 // Checkpoints should be at least so far apart.
 constexpr Duration kShortestGap = 1s, kLongestGap = 8s, kGapForEachPage = 1ms;
-constexpr std::uint64_t kManyColumns = 1024, kBlocksForAColumn = (256 << 10) / kBlockBytes;
+constexpr std::uint64_t kBlocksForAColumn = kLogBytesForAColumn / kBlockBytes;
 constexpr std::uint64_t kPagesCountedAtOnce = 2048;
 // The log cannot use new space before all of it is filled, so it takes a long way in steps.
 constexpr std::uint64_t kLargestFactor = 4;
@@ -41,16 +41,14 @@ std::optional<std::uint64_t> LogGrowth::to_record() const {
 }
 
 void LogGrowth::count_columns(Pages& pages) {
-  const auto [range, bytes_of_a_column] = options_.column_lines;
-  const PageNumber end = range.end / kPageBytes;
-  if (!may_grow_ || wanted_ >= most_) return;
+  const PageNumber end = options_.column_lines.range.end / kPageBytes;
+  if (!options_.log_grows || columns() * kBlocksForAColumn >= most_) return;
   for (std::uint64_t step = 0; step < kPagesCountedAtOnce; ++step, ++pages_of_columns_) {
     const PageNumber page = uncounted_ < end ? pages.next_stored({uncounted_, end}) : end;
     if (page == end) break;
     uncounted_ = page + 1;
   }
-  const std::uint64_t columns = pages_of_columns_ * kPageBytes / bytes_of_a_column;
-  want(std::bit_floor(columns * (columns < kManyColumns ? kBlocksForAColumn / 4 : kBlocksForAColumn)));
+  want(std::bit_floor(columns() * (columns() < kManyColumns ? kBlocksForAColumn / 4 : kBlocksForAColumn)));
 }
 
 void LogGrowth::want(std::uint64_t blocks) {

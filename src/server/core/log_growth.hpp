@@ -29,6 +29,9 @@ class LogGrowth {
   std::optional<std::uint64_t> to_record() const;
 
   bool is_under_way() const { return goal_ != length_; }
+  std::uint64_t columns() const {
+    return pages_of_columns_ * kPageBytes / options_.column_lines.bytes_of_a_column;
+  }
   // However small the disk is.
   std::size_t wanted_bytes() const { return wanted_ * kBlockBytes; }
   // Of the disk, which it has yet to take.

@@ -33,7 +33,7 @@ struct Shares {
     const auto limit = [&](std::size_t wanted, std::size_t allowed, std::size_t ceiling) {
       return std::min(std::max(std::min(std::max(wanted, quiet), allowed), kLeastForPages), ceiling);
     };
-    return {limit(log_bytes / 2, share / 4, most.cached),
+    return {limit(log_bytes / 4, share / 4, most.cached),
             limit(log_bytes + std::min(log_bytes, kLeastPassing), share / 2, most.changed),
             limit(std::max(log_bytes, kLeastPassing), share / 4, most.passing)};
   }

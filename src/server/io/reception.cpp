@@ -61,7 +61,7 @@ tcp::endpoint Reception::bind(const tcp::endpoint& address, std::optional<std::u
   tcp::acceptor acceptor(threads_.reception(), address);
   fcntl(acceptor.native_handle(), F_SETFD, FD_CLOEXEC);
   acceptor.non_blocking(true);
-  const tcp::endpoint bound = acceptor.local_endpoint();
+  tcp::endpoint bound = acceptor.local_endpoint();
   Door& added = doors_.emplace_back(Door{std::move(acceptor), {stripe, {bound.port()}}});
   for (Door& other : doors_) {
     if (&other == &added || other.acceptor.local_endpoint().address() != bound.address()) continue;

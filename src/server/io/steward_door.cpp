@@ -109,7 +109,8 @@ void StewardDoor::await_call() {
     const Descriptor socket = take_socket(door_.native_handle());
     await_call();
     try {
-      const auto caller = std::make_shared<Caller>(asio::posix::stream_descriptor(door_.get_executor()));
+      const auto caller =
+          std::make_shared<Caller>(Caller{asio::posix::stream_descriptor(door_.get_executor())});
       assign_copy(caller->socket, socket.get());
       listen_to(caller);
     } catch (const std::system_error&) {
@@ -125,8 +126,9 @@ void StewardDoor::listen_to(const std::shared_ptr<Caller>& caller) {
     const auto first = attempt([&] { return caller->framing.receive(read), caller->framing.take_message(); });
     if (broken) return;
     if (first && !*first) return listen_to(caller);
-    take_in_(std::make_shared<const Call>(Descriptor(caller->socket.release()), std::move(caller->bytes)),
-             first ? **first : View());
+    take_in_(
+        std::make_shared<const Call>(Call{Descriptor(caller->socket.release()), std::move(caller->bytes)}),
+        first ? **first : View());
   };
   caller->socket.async_read_some(asio::buffer(caller->input.data(), caller->input.size()), then);
 }

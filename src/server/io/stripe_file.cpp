@@ -36,7 +36,17 @@ std::optional<std::vector<word::Ended>> revocations_in(Disk& disk, const Label& 
 
 }  // namespace
 
-std::size_t usual_log_bytes(const Label& label, std::uint64_t free_bytes) {
+// A heavy load cannot spare the disk for its logs' growth. The long logs take half of the disk at most, if
+// one machine has them all.
+std::size_t usual_log_bytes(const Label& label, std::uint64_t free_bytes, std::uint64_t columns) {
+  constexpr std::uint64_t kBytesOfAllLongLogs = std::uint64_t{12} << 30;
+  if (const std::uint64_t own = columns / label.spec.stripes; own >= kManyColumns) {
+    const std::uint64_t room =
+        std::min(kBytesOfAllLongLogs, free_bytes / (label.spec.stripes > 1 ? 2 : 8)) / label.spec.stripes;
+    return std::max(
+        std::min({std::bit_floor(own * kLogBytesForAColumn), longest_log_bytes(label.spec), room}),
+        kMinLogBytes);
+  }
   constexpr std::uint64_t kBytesOfAllLogs = 64 << 20;
   const std::uint64_t share = std::min(kBytesOfAllLogs, free_bytes / 4) / label.spec.stripes;
   return std::max(std::min(share, label.spec.stripe_bytes / 8), kMinLogBytes);
@@ -70,12 +80,14 @@ std::optional<std::uint32_t> stripe_served_elsewhere(const std::string& path) {
   return used ? unserved : std::nullopt;
 }
 
-StripeFile::StripeFile(const std::string& path, std::uint32_t stripe, bool moved, std::size_t log_bytes)
+StripeFile::StripeFile(const std::string& path, std::uint32_t stripe, bool moved, std::size_t log_bytes,
+                       ColumnsIn columns_in)
     : medium_(path),
       label_(read_ready_label(medium_)),
       stripe_(stripe),
       moved_(moved),
-      log_bytes_(log_bytes) {
+      log_bytes_(log_bytes),
+      columns_in_(std::move(columns_in)) {
   if (label_.spec.backend != Backend::shim) {
     fail(Errc::bad_region, path, " was formatted for the direct back end, which a word server cannot serve");
   }
@@ -150,6 +162,13 @@ StoreOptions StripeFile::store_options(std::uint32_t stripe) const {
       .label = label_, .stripe = stripe, .boot = this_boot(), .home = medium_.identity(), .moved = moved_};
 }
 
+std::size_t StripeFile::first_log_bytes() {
+  if (log_bytes_ != 0) return log_bytes_;
+  const Result<std::uint64_t> columns = attempt(
+      [this] { return columns_in_ ? columns_in_(std::bind_front(&StripeFile::stored_line, this)) : 0; });
+  return usual_log_bytes(label_, disk_.free_bytes(), columns ? *columns : 0);
+}
+
 // Being longer keeps mapped peers out from then on.
 void StripeFile::adopt() {
   disk_.resize(label_.medium_bytes());
@@ -194,7 +213,7 @@ void StripeFile::create_areas(const std::function<Origin(std::uint32_t)>& origin
       const std::uint64_t home = origins.emplace_back(origin_of(stripe)).home;
       if (home != 0 && home != medium_.identity()) usual_home = home;
     }
-    const std::size_t log_bytes = log_bytes_ != 0 ? log_bytes_ : usual_log_bytes(label_, disk_.free_bytes());
+    const std::size_t log_bytes = first_log_bytes();
     for (std::uint32_t stripe = 0; stripe < label_.spec.stripes; ++stripe) {
       StoreOptions options = store_options(stripe);
       options.home = origins[stripe].home != 0 ? origins[stripe].home : usual_home;

@@ -12,8 +12,8 @@
 
 namespace fablock::detail::server {
 
-// Of a log that has yet to grow.
-std::size_t usual_log_bytes(const Label& label, std::uint64_t free_bytes);
+// Of a log that has yet to grow, in a region that is made for so many busy columns.
+std::size_t usual_log_bytes(const Label& label, std::uint64_t free_bytes, std::uint64_t columns = 0);
 
 // Where a machine keeps its roster: at the end of what version 1 used.
 inline constexpr std::uint64_t kRosterBytes = 256 << 10;
@@ -26,9 +26,12 @@ std::optional<std::uint32_t> stripe_served_elsewhere(const std::string& path);
 
 class StripeFile {
  public:
+  using ColumnsIn = std::function<std::uint64_t(const std::function<Line(Address)>&)>;
+
   // Fails if another server has the stripe, or if peers have the file mapped. `moved` vouches for a copy.
-  // The last is as in ServerOptions, and counts only at the first start.
-  StripeFile(const std::string& path, std::uint32_t stripe, bool moved, std::size_t log_bytes);
+  // The last two are as in ServerOptions, and count only at the first start.
+  StripeFile(const std::string& path, std::uint32_t stripe, bool moved, std::size_t log_bytes,
+             ColumnsIn columns_in = {});
 
   const Medium& medium() const { return medium_; }
   const Label& label() const { return label_; }
@@ -44,6 +47,7 @@ class StripeFile {
 
  private:
   StoreOptions store_options(std::uint32_t stripe) const;
+  std::size_t first_log_bytes();
   void adopt();
   void migrate();
   void create_areas(const std::function<Origin(std::uint32_t)>& origin_of);
@@ -54,6 +58,7 @@ class StripeFile {
   const std::uint32_t stripe_;
   const bool moved_;
   const std::size_t log_bytes_;
+  const ColumnsIn columns_in_;
   FileDisk disk_{medium_};
   std::optional<ClaimedByte> claim_;
 };

@@ -20,7 +20,7 @@ class WarmMemory : public std::pmr::memory_resource {
   ~WarmMemory() override;
 
   // So much more may come into use, in place of what that stripe said before.
-  // Once a fair part has, it readies the rest at leisure, so that a load which
+  // It readies that at leisure, so that a load which
   // arrives later need not pay for it.
   void expect(std::size_t bytes, std::size_t before);
   // How many chunks it keeps ready, when it has given so many and expects so many in all.

@@ -115,7 +115,7 @@ void make_file(const word::ServerOptions& options, const Place& place, const Hea
     fail(Errc::bad_region, options.region, " holds another region than ", place.cluster,
          ". A machine that joins needs no file");
   }
-  StripeFile file(options.region, 0, options.moved, options.log_bytes);
+  StripeFile file(options.region, 0, options.moved, options.log_bytes, options.busy_columns_in);
   roster.save(file.disk(), label);
 }
 
