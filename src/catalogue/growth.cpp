@@ -103,7 +103,7 @@ void grow_domain(Member& member, const Hold& catalogue, const DomainEntry& entry
   Result<> copied;
   while_changing(member.fabric, member.layout, plan.root, [&] {
     withdraw_pack(plan.change, entry.index);  // [growth-withdraws-pack]
-    if (spare) growth.copied_ahead->reset();  // [copy-is-used-once]
+    if (spare) growth.copied_ahead->reset();
     stage(plan.change, grown);
     write_state(plan.change, entry, /*moved=*/false, /*erasing=*/true);
     if (spare) write_no_spare(plan.change);

@@ -152,6 +152,31 @@ TEST_F(ManyCreators, NoReaderSeesTheRootChanging) {
   EXPECT_EQ(names().size(), 6);
 }
 
+TEST_F(ManyCreators, NoEntryIsLiveBeforeItsStripeHasItsLines) {
+  start(2);
+  for (const std::string name : {"a", "b"}) peers[0].column(name);
+  // The next domain goes to stripe 1, which has just answered the plan's reads.
+  peers[0].process.before_write(world.layout().domain(3).record(),
+                                [&] { world.servers().server(1).pause_for(1s); });
+  auto call = create(peers[0], "c");
+  world.run_for(900ms);
+  EXPECT_EQ(names().size(), 2);
+  EXPECT_TRUE(call.get());
+}
+
+// A stripe's first domain takes the gap after the offers, whose links lie in that stripe.
+TEST(OneCreator, KilledAtAnyStepLeavesTheFreeSpaceOfEveryStripeWhole) {
+  at_every_step([](std::uint64_t step) {
+    Scene scene(1, {.peers = 3, .domains = 20, .size = 4 << 20, .stripes = 2});
+    Peer &victim = scene.join(), &next = scene.join();
+    const bool struck =
+        scene.crash(victim, step, sim::Fate::landed, [&] { std::ignore = victim.table.domain("a", kPage); });
+    next.columns({"b", "c"});
+    EXPECT_THAT(scene.faults(), testing::IsEmpty());
+    return struck;
+  });
+}
+
 // Two creators, of whom the first is the runner and the second waits at the desk.
 struct Pair {
   static constexpr auto kRoundTrip = 1ms;

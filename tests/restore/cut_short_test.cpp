@@ -4,6 +4,7 @@
 
 #include <random>
 
+#include "capacity/copy_ahead.hpp"
 #include "tests/restore/site.hpp"
 
 namespace fablock::test {
@@ -348,6 +349,31 @@ TEST_P(CutShort, PowerLossInRestoreLosesNothingWhicheverLinesLand) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Restore, CutShort, testing::ValuesIn(kStories), testing::PrintToStringParamName());
+
+TEST(KilledGrowth, ARestoreErasesWhatWasCopiedAheadAndNamesNoLoss) {
+  at_every_step([](std::uint64_t step) {
+    Site site(kShapeWithAnnexes);
+    site.restore();
+    Peer& ann = site.join();
+    const Column events = ann.column("events");
+    append_each(events, Texts(40, "dropped"));
+    truncate_all(events);
+    append_each(events, Texts(39, "row"));
+    append_each(events, Texts{"the last of them"});
+    const bool struck = site.crash(ann, 5 * step, sim::Fate::landed, [&] {
+      std::ignore = detail::grow_copying_ahead(events.domain(), 2 * kPage, Deadline::never(), 64);
+    });
+    site.end_every_life();
+    site.outside.losses.clear();
+    site.restore();
+    EXPECT_THAT(site.outside.losses, testing::IsEmpty());
+    EXPECT_THAT(site.faults(), testing::IsEmpty());
+    EXPECT_EQ(rows_unlocked(site.join().column("events")).size(), 40U);
+    const std::string image = as_text(site.copy());
+    EXPECT_EQ(image.find("the last of them"), image.rfind("the last of them"));
+    return struck;
+  });
+}
 
 // A known issue. The kill comes when the entry no longer tells of the copy, which is about to be erased.
 TEST(KilledGrowth, SecondRestoreNamesGrowthsCopyBesideARealLoss) {

@@ -38,7 +38,20 @@ TEST(OpenAll, ABadLimitCreatesNothing) {
   EXPECT_THAT(table.list().value(), testing::IsEmpty());
 }
 
-// The timekeeper is at work already, and so hears of the new columns only by the bell.
+TEST(OpenAll, RowsExpireAtAnIndexThatTheTimekeeperHasSearchedAlready) {
+  Scene scene(1, {.peers = 3, .domains = 4, .size = 1 << 20, .dead_after = 20ms});
+  const Peer& ann = scene.join();
+  ann.column("gone");
+  ann.column("old").keep({.age = 1h}).value();
+  ann.table.remove("gone").value();
+  scene.world.run_for(1s);
+  const Column column = Column::open_all(ann.table, Texts{"new"}, kPage, {.age = 1ms}).value().front();
+  ASSERT_EQ(scene.entry("new").index, 1U);
+  append_numbered(column, 0, 1);
+  EXPECT_TRUE(scene.world.run_until([&] { return bytes_in(column) == 0; }, 2s));
+}
+
+// The timekeeper is at work already, and so finds the new column only by its new index.
 TEST(OpenAll, RowsExpireWhereverTheCreatorDies) {
   at_every_step([](std::uint64_t step) {
     Scene scene(step, {.peers = 3, .domains = 4, .size = 1 << 20, .dead_after = 20ms});
