@@ -87,7 +87,6 @@ A mirror that was replaced by hand is not erased, since its heir may still be em
 ## Not done
 
 - The simulator has no machines, so hints and rosters are tested only on real sockets.
-- A machine that joins must listen on the address by which others call it, so it cannot be behind a translator.
 - The metrics of a stripe that has left stay on the machine's page until it restarts.
 
 ## Changed tests
@@ -95,4 +94,4 @@ A mirror that was replaced by hand is not erased, since its heir may still be em
 | Test | Change |
 |---|---|
 | The fixtures in `echo.hpp`, `sockets_test.cpp`, `old_trunk_test.cpp`, `steward_door_test.cpp`, `trunk_test.cpp`, `threaded_loop_test.cpp` and `exposure_test.cpp` | They make a `Reception` beside their `Sockets`, or use its names. No assertion changed |
-| `test_sizes.py` | `serve --join` is among the options that know no sizes, like `--cluster` |
+| `test_sizes.py` | `serve --join` and `--advertise` are among the options that know no sizes, like `--cluster` |

@@ -30,7 +30,7 @@ struct ServeArguments {
   word::ServerOptions options{.listen = "127.0.0.1:7411"};
   std::optional<std::uint32_t> stripe;
   std::optional<std::uint32_t> mirror;
-  std::string cluster, join;
+  std::string cluster, join, advertised;
   std::optional<std::string> metrics;
   bool listen_given = false;
   // Start no steward, which saves a process. It is off because a sender must then commit the
@@ -42,7 +42,8 @@ struct ServeArguments {
     return {.cluster = cluster + join,
             .mirror = mirror.value_or(mirror::kNobody),
             .stripe = stripe,
-            .joins = !join.empty()};
+            .joins = !join.empty(),
+            .advertised = advertised};
   }
 };
 
@@ -102,6 +103,8 @@ int serve(ServeArguments& arguments) {
   const bool mirrored = arguments.is_mirrored();
   if (!arguments.join.empty() && !arguments.listen_given)
     detail::fail(Errc::invalid_argument, "--join requires --listen");
+  if (!arguments.advertised.empty() && !mirrored)
+    detail::fail(Errc::invalid_argument, "--advertise requires --join or --cluster");
   if (!arguments.cluster.empty() && !arguments.mirror && (!arguments.listen_given || arguments.stripe))
     detail::fail(Errc::invalid_argument, "--cluster requires --mirror, or --listen and no --stripe");
   options.report = tell;
@@ -199,6 +202,12 @@ Action declare_serve(CLI::App& command) {
   command.add_option("--join", arguments->join, "Be a new, empty machine of that cluster, at --listen")
       ->type_name("URL")
       ->excludes(cluster, stripe);
+  command
+      .add_option("--advertise", arguments->advertised,
+                  "The address that others call, if it is not that of --listen")
+      ->type_name("HOST:PORT")
+      ->needs("--listen")
+      ->excludes(mirror);
   command.add_option("--metrics", arguments->metrics, "Answer Prometheus here, and log what is slow")
       ->type_name("HOST:PORT");
   command.add_flag("--no-steward", arguments->no_steward, "Start no steward beside the server");

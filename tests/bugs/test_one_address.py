@@ -34,7 +34,8 @@ def serve(scene, name, *options):
 
 def machines_of(scene, url):
     said = scene.attempt("status", "--json", "--sample", 0, url)[1]
-    return {one["address"]: one for one in json.loads(said).get("machines", [])} if said.startswith("{") else {}
+    machines = json.loads(said).get("machines", []) if said.startswith("{") else []
+    return {one["address"]: one for one in machines}
 
 
 def addresses_called_by(process):
@@ -65,15 +66,16 @@ def move_by_hand(scene, cluster):
 def test_any_of_the_machines_leads_to_every_stripe(scene):
     cluster = Machines(scene).init().start().settle()
     append_to_all(scene, cluster.url, "first")
-    fourth = new_address(scene)
-    serve(scene, "joined", "--join", cluster.url, "--listen", fourth)
+    bound = new_address(scene)
+    fourth = bound.replace("127.0.0.1", "localhost")
+    serve(scene, "joined", "--join", cluster.url, "--listen", bound, "--advertise", fourth)
     eventually(lambda: machines_of(scene, cluster.url).get(fourth, {}).get("up"))
     cluster.stop(0, sign=signal.SIGKILL)
     append_to_all(scene, f"tcp://{fourth}", "second")
     assert_all_have(scene, cluster.url, "first", "second")
 
     seen = machines_of(scene, f"tcp://{fourth}")
-    assert [(seen[address]["up"], seen[address]["mirrors"]) for address in [*cluster.addresses[0], fourth]] == [
+    assert [(seen[one]["up"], seen[one]["mirrors"]) for one in [*cluster.addresses[0], fourth]] == [
         (False, [0, 1, 2]), (True, [0, 1, 2]), (True, [0, 1, 2]), (True, [])]
     assert "MACHINE" in scene.fablock("status", cluster.url)
 
@@ -128,7 +130,8 @@ def test_stewards_relays_backups_and_restores_follow_the_mirrors(scene, monkeypa
         said = scene.attempt("metrics", url)[1]
         offices = re.findall(r"^fablock_office_rows_total{(.*)} [1-9]", said, re.M)
         beside_leaders = re.findall(r'^fablock_office_info{.*rank="beside', said, re.M)
-        return leaders and leaders <= addresses_called_by(relay.pid) and len(offices) == len(beside_leaders) == 3
+        is_relayed = leaders and leaders <= addresses_called_by(relay.pid)
+        return is_relayed and len(offices) == len(beside_leaders) == 3
 
     eventually(rows_go_through_the_relay_to_the_servers_stewards)
     sender.end()
@@ -191,6 +194,7 @@ def test_stripe_that_has_left_does_not_come_back_with_a_new_disk(scene):
     ("--join tcp://A --listen 127.0.0.1:0", "at which others call"),
     ("--join A --listen B", "takes tcp://"),
     ("--join tcp://A --listen B --cluster tcp://A+B+C", "excludes"),
+    ("--listen A --advertise B", "requires --join"),
     ("--cluster tcp://A+B+C", "requires --mirror"),
     ("--cluster tcp://A+B+C --listen D", "has no mirror at"),
     ("--cluster tcp://A+B+C,B+C+A --mirror 0", "give --listen"),

@@ -25,7 +25,8 @@ SIZELESS = {
     "key": {"--read-only"},  # It opens no region.
     "import": {"--separator", "--skip", "--null", "--decimal-comma", "--date-order"},  # For the file.
     "init": {"--hosts", "--mirrors"},
-    "serve": {"--mirror", "--cluster", "--join", "--moved", "--unmirrored"},  # It knows only pages.
+    # A server knows pages, and no domains.
+    "serve": {"--mirror", "--cluster", "--join", "--advertise", "--moved", "--unmirrored"},
     "cluster": {"--servers", "--mirrors"},  # They are for a new region.
     "restore": {"--hosts", "--force"},  # They are for a device.
     "resize": {"--peers", "--domains", "--size", "--wait"},  # It writes a few lines of each stripe.

@@ -164,6 +164,7 @@ void Machine::drop(std::uint32_t stripe, const mirror::Start& heir) {
     });
     std::ignore = held->server().stop();  // Its data is of no more use.
     held.reset();
+    if (options_.times) options_.times->of(stripe).slowness = 0;
     options_.report(text("stripe ", stripe, " has left this machine"));
   }
   save_roster();

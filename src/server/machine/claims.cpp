@@ -30,11 +30,12 @@ std::string port_after(const std::string& address, std::size_t steps) {
               std::stoul(word::split_address(address).port) + steps);
 }
 
-void require_callable(const std::string& listen) {
-  const tcp::endpoint found = resolve(listen);
-  if (found.port() == 0 || found.address().is_unspecified())
-    fail(Errc::invalid_argument, "--listen must be the address at which others call this machine, not ",
-         listen);
+void require_callable(const std::string& address) {
+  const tcp::endpoint found = resolve(address);
+  if (found.port() == 0 || found.address().is_unspecified()) {
+    fail(Errc::invalid_argument, "others cannot call ", address,
+         ": give --listen or --advertise the address at which others call this machine");
+  }
 }
 
 }  // namespace
@@ -43,16 +44,17 @@ Claims::Claims(const mirror::Place& place, const std::string& listen, std::optio
   if (!word::is_remote(place.cluster))
     fail(Errc::invalid_argument, place.joins ? "--join" : "--cluster", " takes tcp://A+B+C, not ",
          place.cluster);
+  const std::string& own = place.advertised.empty() ? listen : place.advertised;
   if (place.joins) {
-    require_callable(listen);
-    doors.push_back({listen, listen, std::nullopt});
+    require_callable(own);
+    doors.push_back({own, listen, std::nullopt});
     return;
   }
   atlas = atlas_of(place, stripes);
   for (std::uint32_t stripe = 0; stripe < atlas.stripes.size(); ++stripe) {
     const Addresses addresses = atlas.addresses(stripe);
     const Number number =
-        place.mirror != kNobody ? place.mirror : std::ranges::find(addresses, listen) - addresses.begin();
+        place.mirror != kNobody ? place.mirror : std::ranges::find(addresses, own) - addresses.begin();
     if (number == kNobody || place.stripe.value_or(stripe) != stripe) continue;
     const std::string& address = (mirrors[stripe] = {{stripe, number}, addresses}).address();
     if (const auto known = std::ranges::find(doors, address, &Door::address); known != doors.end()) {
@@ -62,7 +64,7 @@ Claims::Claims(const mirror::Place& place, const std::string& listen, std::optio
     }
   }
   if (doors.empty()) {
-    fail(Errc::invalid_argument, "--cluster has no mirror at ", listen,
+    fail(Errc::invalid_argument, "--cluster has no mirror at ", own,
          ": give --mirror, or --join for a new machine");
   }
   for (std::uint32_t stripe = 0; stripe < atlas.stripes.size(); ++stripe) {

@@ -86,7 +86,7 @@ machine::Roster first_roster(const word::ServerOptions& options, const Place& pl
       roster.left[stripe] =
           has_heir(options, claim->second, whereabouts[claim->second.holding.mirror], label);
   }
-  if (place.joins) roster.atlas.set_member(options.listen, true);
+  if (place.joins) roster.atlas.set_member(claims.doors.front().address, true);
   if (roster.left.count() == claims.mirrors.size() && (place.stripe || !roster.atlas.has_grown())) {
     const machine::Holding& holding = claims.mirrors.begin()->second.holding;
     fail(Errc::invalid_argument, options.region, " was the file of mirror ", holding.mirror,

@@ -52,7 +52,7 @@ void add_listings(Listings& listings, const std::vector<std::string>& addresses,
 
 mirror::Status ask_mirror(const std::string& address, std::uint32_t stripe, const word::Secret& secret) {
   constexpr std::chrono::seconds kPatience{1};
-  const mirror::Status first = mirror::Status::ask(address, secret, kPatience);
+  mirror::Status first = mirror::Status::ask(address, secret, kPatience);
   if (first.numbers.report.stripe == stripe) return first;
   const Result<Listing> listing =
       attempt([&] { return RemoteMachine(address, secret).list(kPatience, RemoteMachine::Measure::no); });

@@ -21,6 +21,8 @@ struct Place {
   std::optional<std::uint32_t> stripe{};  // Only this one, for good. Other processes may share the file.
   bool passing_ports = false;             // They differ at each start, which is no move.
   bool joins = false;                     // It starts with no mirror, and the URL names any of the machines.
+  // With no `mirror`, the address at which others call it, if that is not ServerOptions::listen.
+  std::string advertised{};
 };
 
 // Makes sure that there is a file to serve. If it is missing, empty or has lost its label or its end, this
