@@ -73,8 +73,12 @@ The design expected 1.39 for the leaders, which is the hottest stripe alone on i
 It looks at every machine each 100 ms, and makes the calls that its plan still needs. If it sees a listener or a mirror that its plan lacks, it plans again, and takes that move as given. Every tool picks the same listener of a stripe, so two tools converge, and a second run finishes the first's moves.
 A lead is handed over when its stripe's move ends, and not at the end of all, so that leads do not pile up on the old machines.
 
+On separate machines, under an overload, the first version had made 35 of its 36 moves after 130 s. The logs fit a slow tail better than a stuck move: all of one machine's moves came late. The tool counted a machine as busy while that erased its old mirror, which is paced. That probably also explains the 20 s that a local drain of a gigabyte took after its last move.
+It now leaves the erasing to the machines, and begins with those that have the most moves left.
+
 On one shared 32-core machine, 12 servers with 24 stripes made the 36 moves in 5 s when idle, and in 11 to 41 s under 20,000 rows a second. Every row was right. **The waits there say nothing:** the machine's load average was over 100, and rows waited over 100 ms before the first move.
-They rose to 1.6 s in one run and 15 s in another. A mixed load of 100,000 rows a second had a backlog of 10 s before the first move, and ended with timeouts, `busy` errors and five revocations, but no wrong row. The limit of 500 ms is for separate machines to judge.
+They rose to 1.6 s in one run and 15 s in another. A mixed load of 100,000 rows a second had a backlog of 10 s before the first move, and ended with timeouts, `busy` errors and five revocations, but no wrong row. With only four servers and two stripes of 540 and 420 MiB on disk, a drain under 30,000 rows a second copied 70 to 100 MiB a second. The longest wait was 282 ms, where most other seconds had 60 to 200.
+The limit of 500 ms is for separate machines to judge.
 
 ## Tests that changed
 

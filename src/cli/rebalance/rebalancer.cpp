@@ -18,6 +18,7 @@ using mirror::Number;
 constexpr auto kBetweenLooks = 100ms, kBetweenNews = 5000ms;
 // A leader hands over at most every 2 s, and only to a mirror that keeps up.
 constexpr auto kTimeToHandOver = 3s;
+constexpr auto kTimeToTidy = 5s;
 constexpr int kMostRequestsToLead = 4;
 // A call may be refused for a few seconds because of what another tool has done.
 constexpr int kMostRefusals = 50;
@@ -97,12 +98,22 @@ bool Rebalancer::step() {
   return false;
 }
 
+// The machines with the most moves left go first, or they would be left to make those alone at the end.
 std::vector<std::uint32_t> Rebalancer::most_urgent_first() const {
-  const auto urgency = [this](std::uint32_t stripe) {
-    const StripePlan& its = plan_.stripes[stripe];
-    const bool is_evicted = std::ranges::any_of(
-        its.from, [this](const std::string& machine) { return leaving_.contains(machine); });
-    return std::pair(is_evicted, its.bytes_a_second);
+  std::vector<std::vector<std::string>> involved(view_.stripes());
+  std::multiset<std::string> left;
+  for (std::uint32_t stripe = 0; stripe < view_.stripes(); ++stripe) {
+    for (const Number number : mirror::kNumbers) {
+      const std::string from = view_.machine_of(stripe, number), to = plan_.stripes[stripe].to[number];
+      if (from != to) involved[stripe].insert(involved[stripe].end(), {from, to});
+    }
+    left.insert(involved[stripe].begin(), involved[stripe].end());
+  }
+  const auto urgency = [&](std::uint32_t stripe) {
+    std::pair<bool, std::size_t> most;
+    for (const std::string& machine : involved[stripe])
+      most = std::max(most, {leaving_.contains(machine), left.count(machine)});
+    return std::pair(most, plan_.stripes[stripe].bytes_a_second);
   };
   std::vector<std::uint32_t> order(view_.stripes());
   std::iota(order.begin(), order.end(), 0);
@@ -144,8 +155,8 @@ bool Rebalancer::tend_mirrors(std::uint32_t stripe, std::multiset<std::string>& 
   }
   if (const std::optional<ClusterView::Held> listener = move_under_way(view_, stripe, leaving_)) {
     tasks_[stripe].has_begun = true;
-    note_copy(stripe, *listener);
     if (tasks_[stripe].waits_for.empty()) tasks_[stripe].waits_for = listener->entry->status.note;
+    note_copy(stripe, *listener);
     if (listener->entry->status.numbers.report.last.index != 0)
       call(stripe, listener->machine, [stripe](const RemoteMachine& it) { it.promote(stripe); });
   } else {
@@ -154,17 +165,23 @@ bool Rebalancer::tend_mirrors(std::uint32_t stripe, std::multiset<std::string>& 
   return is_done;
 }
 
-// A replaced mirror is kept until the new one is whole. It is true if nothing is left to drop.
+// A machine erases a replaced mirror by itself, which may take long, so it is told to only if it has not
+// begun. It is true if nothing is left to drop.
 bool Rebalancer::drop_extras(std::uint32_t stripe) {
   const std::optional<ClusterView::Held> wanted = move_under_way(view_, stripe, leaving_);
   const std::vector<ClusterView::Held> extras = view_.extras(stripe);
+  Task& task = tasks_[stripe];
+  bool has_replaced = false;
   for (const auto& [machine, entry] : extras) {
     const Number number = entry->holding.mirror;
-    if (wanted && machine == wanted->machine) continue;
-    if (!listens(*entry) && !view_.is_whole(stripe, number)) continue;
+    const bool is_replaced = !listens(*entry) && view_.is_whole(stripe, number);
+    has_replaced |= is_replaced;
+    const bool is_unwanted = listens(*entry) && (!wanted || machine != wanted->machine);
+    if (!is_unwanted && !(is_replaced && Clock::now() > task.tidy_at + kTimeToTidy)) continue;
     call(stripe, machine,
          [stripe, heir = view_.start_of(stripe, number)](const RemoteMachine& it) { it.drop(stripe, heir); });
   }
+  if (!has_replaced) task.tidy_at = Clock::now();
   return extras.empty();
 }
 
@@ -196,7 +213,10 @@ void Rebalancer::start_listener(std::uint32_t stripe, Number number, const std::
 
 void Rebalancer::note_copy(std::uint32_t stripe, const ClusterView::Held& held) {
   const mirror::Status::Numbers& numbers = held.entry->status.numbers;
-  if (numbers.report.last.index != 0) return;
+  const bool has_copy = numbers.report.last.index != 0;
+  if (has_copy && tells_of_copies_)
+    print(fmt::format("stripe {}: {}\n", stripe, printable(tasks_[stripe].waits_for)));
+  if (has_copy) return;
   if (numbers.copied_bytes > std::exchange(tasks_[stripe].copied_bytes, numbers.copied_bytes))
     progress_at_ = Clock::now();
   if (!tells_of_copies_) return;

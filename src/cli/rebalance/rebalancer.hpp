@@ -28,6 +28,7 @@ class Rebalancer {
     bool is_led = false;  // By the planned leader, at some moment. It may move on if that machine is slow.
     int asked_to_lead = 0, refusals = 0;
     Clock::time_point ask_again{};
+    Clock::time_point tidy_at = Clock::now();  // It last had no replaced mirror to drop.
     std::string waits_for{}, failure{};
   };
   struct Call {

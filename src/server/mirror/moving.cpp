@@ -26,7 +26,7 @@ bool Mirror::give_way(const Start& heir) {
     is_superfluous_ = true;
   }
   const bool is_replaced = incarnations_.replaced_by(heir);  // rule: giving way to an heir
-  if (is_replaced && !is_superfluous_) retire_as_replaced();
+  if (is_replaced && !is_superfluous_) retire_as_replaced(heir);
   return is_superfluous_;
 }
 

@@ -33,8 +33,10 @@ void Mirror::retire(std::string why) {
   options_.report(waiting_for());
 }
 
-void Mirror::retire_as_replaced() {
+// A start with no nonce is that of a planned move.
+void Mirror::retire_as_replaced(const Start& heir) {
   is_superfluous_ = true;
+  if (heir.nonce == 0) return retire("it has been moved to another machine");
   const bool has_other_stripes = replica_.store().options().label.spec.stripes > 1;
   retire(text("a server at another address has replaced it. ",
               has_other_stripes ? "Keep its file, which may have the mirrors of other stripes"
@@ -71,7 +73,7 @@ bool Mirror::outranked(const Report& by) {
     const bool took_part = raft_ || options_.listens || replica_.remains().term >= kFirstMirroredTerm;
     if (incarnations_.replaced_by(known) &&
         (took_part || incarnations_.began_here())) {  // rule: giving way unfilled
-      retire_as_replaced();
+      retire_as_replaced(known);
       return false;
     }
     // Both others have heard this start, so a later one is another process's. To ask again would oust that.
