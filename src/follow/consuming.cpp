@@ -84,6 +84,7 @@ Consumer Consuming::open(const Table& table, std::string_view name, std::span<co
   }
   following.add(starts, bounded);
   std::vector<StoredCursor> cursors;
+  cursors.reserve(starts.size());
   for (const auto& [entry, next] : starts) cursors.push_back({{entry.name, next.value()}});
 
   CallDoubt doubt;

@@ -188,9 +188,9 @@ class Committer {
   Result<> commit_next() {
     tried = done + 1;
     std::vector<Cursor> cursors{{"a", tried}, {"b", tried}};
-    if (const Result<> sought = consumer.seek(cursors); !sought) return sought;
+    if (Result<> sought = consumer.seek(cursors); !sought) return sought;
     cursors.resize(3000, cursors.front());
-    const Result<> stored = consumer.commit(cursors);
+    Result<> stored = consumer.commit(cursors);
     if (stored) done = tried;
     return stored;
   }
@@ -274,16 +274,16 @@ TEST(ConsumerFaults, NoRowIsSkippedAndNoCommitUndoneWhileServersFail) {
     ConsumerScene scene(true, seed);
     const std::vector<Column> columns{scene.writer->column("a", 16 * kPage),
                                       scene.writer->column("b", 16 * kPage)};
-    bool is_over = false;
+    std::atomic<bool> is_over = false;
     auto writing = scene.writer->process.async([&] {
-      for (int row = 0; !is_over; ++row, scene.writer->process.sleep_for(20ms))
+      for (int row = 0; !is_over.load(); ++row, scene.writer->process.sleep_for(20ms))
         std::ignore = columns[row % 2].append(bytes(std::to_string(row)));
     });
     Peer& reader = scene.join();
     std::map<std::string, std::map<Position, std::string>> given;
     Cursors safe;
     auto reading = reader.process.async([&] {
-      for (std::minstd_rand random(seed); !is_over; reader.process.sleep_for(1ms)) {
+      for (std::minstd_rand random(seed); !is_over.load(); reader.process.sleep_for(1ms)) {
         const Result<Consumer> consumer = Consumer::open(reader.table, "it", Texts{"a", "b"});
         for (int round = 0; consumer && round < 8; ++round) {
           for (const Update& news : consumer->read(50ms).value()) {

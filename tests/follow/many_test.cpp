@@ -229,6 +229,35 @@ TEST(FollowMany, FindsBothPartsOfARowWhereverItsWriterIsPaused) {
   }
 }
 
+// This steward's news is enough for the slowest beat, which is 12 ms.
+TEST(FollowMany, ABusyFollowerLooksSeldomAndStillHasEachRowSoon) {
+  constexpr std::size_t kBusy = 400, kRounds = 160, kRoundsToSettle = 110;
+  ManyScene scene(2 * kBusy, 2 * kPage, 100us, 2);
+  std::vector<detail::DomainEntry> entries;
+  for (const std::string& name : scene.names) {
+    const detail::DomainEntry entry = scene.column(name, kPage);
+    if (scene.world.layout().stripe_of(entry.index) == scene.map.stripe()) entries.push_back(entry);
+  }
+  scene.start_steward();
+  PlainSender& sender = scene.add_sender();
+  scene.follow(scene.names);
+  scene.catch_up();
+  const auto reading = scene.reader.async([&] {
+    while (scene.read(1s)) continue;
+  });
+  const auto run = [&](std::size_t rounds) {
+    for (; rounds > 0; --rounds, scene.world.run_for(2ms)) {
+      for (const detail::DomainEntry& entry : entries) sender.send(entry, {"row"});
+    }
+    ASSERT_TRUE(scene.decide_all());
+  };
+  run(kRoundsToSettle);
+  const auto cost = scene.cost_of([&] { run(kRounds - kRoundsToSettle); });
+  EXPECT_LE(cost.requests, cost.time / 12ms + 2);
+  scene.world.run_for(30ms);
+  for (const detail::DomainEntry& entry : entries) ASSERT_EQ(scene.seen[entry.name].size(), kRounds);
+}
+
 // An ordinary read would ask the catalogue, on the stripe that is silent here.
 TEST(FollowMany, AnOwnerThatIsAtWorkHoldsUpNoRows) {
   ManyScene scene(36, kPage, 100us, 2);

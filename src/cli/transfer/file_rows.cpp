@@ -1,7 +1,5 @@
 #include "cli/transfer/file_rows.hpp"
 
-#include <ranges>
-
 #include "platform/fail.hpp"
 
 namespace fablock::cli {
@@ -17,7 +15,7 @@ void FileRows::choose_columns(Schema of_the_file, const Schema& known, const Rea
     if (count(name) == 0) fail(Errc::invalid_argument, place, ": there is no column '", name, "'");
   };
   std::ranges::for_each(options.columns, require_present);
-  std::ranges::for_each(std::views::keys(options.types), require_present);
+  for (const auto& [name, type] : options.types) require_present(name);
   std::erase_if(of_the_file, [&](const Field& field) { return !options.wants(field.name); });
   for (Field& field : of_the_file) {
     if (count(field.name) > 1) fail(Errc::corrupt, place, ": two columns are named '", field.name, "'");

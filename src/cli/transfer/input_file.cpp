@@ -74,8 +74,8 @@ std::string InputFile::checksum() const {
   XXH3_state_t state;
   XXH3_128bits_reset(&state);
   std::string piece(kPieceBytes, '\0');
-  for (std::uint64_t at = 0; const std::size_t got = read(at, piece); at += got)
-    XXH3_128bits_update(&state, piece.data(), got);
+  for (std::uint64_t at = 0; at < size(); at += piece.size())
+    XXH3_128bits_update(&state, piece.data(), read(at, piece));
   const XXH128_hash_t sum = XXH3_128bits_digest(&state);
   return fmt::format("{:016x}{:016x}", sum.high64, sum.low64);
 }

@@ -111,8 +111,8 @@ class Helper {
  private:
   static std::string read_all(int descriptor) {
     std::string all;
-    for (std::array<char, 4096> piece{}; const std::size_t got = read_from(descriptor, piece, "a pipe");)
-      all.append(piece.data(), got);
+    std::array<char, 4096> piece{};
+    while (const std::size_t got = read_from(descriptor, piece, "a pipe")) all.append(piece.data(), got);
     return all;
   }
   [[noreturn]] static void fail_without_pyarrow(std::string_view cause) {
