@@ -3,6 +3,7 @@
 
 #include "fablock/mutex.hpp"
 #include "fablock/raw.hpp"
+#include "lock/repair.hpp"
 #include "tests/faults/office_holder.hpp"
 #include "tests/support/bytes.hpp"
 
@@ -364,35 +365,24 @@ TEST(SharedDeath, AReaderLeavesTheDomainCleanAtEveryStep) {
 // The repairer has read the slot of a writer that waits for a reader, and stalls before it asks whether that
 // writer is revoked.
 TEST(SharedDeath, AWriterThatHadStoppedWaitingLeavesTheDomainDirty) {
-  at_every_step([](std::uint64_t step) {
-    Trio trio;
-    trio.stall_sweepers();
-    Guard reader = read(trio.ann);
-    Asking writing = trio.bob.ask();
-    trio.await_mark("readers.awaited");
-    trio.world.run_for(10us);
-    detail::LocalLock& lock = detail::Access::peer(trio.eve.table).present_tenure()->locks.open(kDomainIndex);
-    const detail::Abandoned stuck{lock.lock.get(), trio.record()};
-    bool paused = false;
-    trio.eve.process.at_step(
-        step, [&] { paused = true, trio.eve.process.pause(); }, "repairer");
-    bool over = false;
-    trio.eve.process.spawn("repairer", [&] {
-      lock.table->protocol().reclaim({&stuck, 1});
-      over = true;
-    });
-    trio.await([&] { return paused || over; });
-    const bool struck = paused;
-    reader.unlock().value();
-    const Guard writer = writing.get().value();
-    trio.crash(trio.bob, Fate::landed);
-    lock.table->member().roster.update(trio.bob.seat(), {.life = trio.bob.process.identity().life,
-                                                         .revoked = trio.bob.process.identity().life});
-    trio.eve.process.resume();
-    trio.await([&] { return over; });
-    EXPECT_TRUE(trio.ann.lock().dirty());
-    return struck;
-  });
+  Trio trio;
+  trio.stall_sweepers();
+  Guard reader = read(trio.ann);
+  Asking writing = trio.bob.ask();
+  trio.await_mark("readers.awaited");
+  detail::Member& member = *detail::Access::peer(trio.eve.table).present_tenure()->member;
+  member.fabric.invalidate(trio.lines().record(), detail::kLineBytes);
+  member.fabric.invalidate(trio.slot(trio.eve), detail::kLineBytes);
+  member.fabric.fence();
+  detail::DomainView view(member, kDomainIndex);
+  detail::Repair repair(view, view.inherit_slot(), trio.bob.seat(), detail::kNever);
+  ASSERT_TRUE(view.load_slot(trio.bob.seat()).awaits_readers) << kSceneNotSet;
+  reader.unlock().value();
+  const Guard writer = writing.get().value();
+  trio.crash(trio.bob, Fate::landed);
+  ASSERT_TRUE(repair.scan(nullptr) && repair.finish()) << kSceneNotSet;
+  EXPECT_EQ(detail::Repair::confirm(std::array{&repair}), 1U);
+  EXPECT_TRUE(trio.record().dirty);
 }
 
 TEST(SharedDeath, AReaderFindsATransactionWholeAtEveryStep) {

@@ -48,6 +48,17 @@ TEST_P(FencedRows, StayAheadOfTheSuccessorWhereverTheStewardIsPaused) {
   });
 }
 
+TEST_P(FencedRows, OfAReaderStayAheadOfTheNextWriterWhereverTheStewardIsPaused) {
+  at_every_step([&](std::uint64_t step) {
+    Reign reign(options());
+    reign.guard.unlock().value();
+    reign.guard = reign.sender.table.find("leader")->lock_shared().value();
+    const bool struck = reign.send_and_pause_steward(step, /*fenced=*/true);
+    reign.expect_fenced_and_prompt();
+    return struck;
+  });
+}
+
 TEST_P(FencedRows, StayAheadOfTheSuccessorWhereverTheStewardDies) {
   at_every_step([&](std::uint64_t step) {
     Reign reign(options());
