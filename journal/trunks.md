@@ -84,6 +84,8 @@ A lock's write still waits behind the steward's passes in the log, and with them
 
 ## Not done
 
+[One address for each machine](one-address.md) has since dealt with the first two.
+
 - Mirrors still call each other at each stripe's own port, and `--cluster` refuses an address twice. So one port is enough for clients, and not yet for servers.
 - A process's stripes still have their own threads, and a trunk's bytes are all decrypted by those of the port that it called.
 - Each pool has its own trunks, so a process that opens a region twice as `independent` has four.

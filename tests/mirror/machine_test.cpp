@@ -48,13 +48,13 @@ class Machines : public testing::TestWithParam<bool> {
   RemoteMachine machine(std::size_t number) const { return {addresses_[number], secret(), region_}; }
   Listing listing(std::size_t number) const { return machine(number).list(60s); }
 
-  // Always with its first command line.
-  void start(std::size_t number) {
+  // With its first command line, unless it joins.
+  void start(std::size_t number, bool joins = false) {
+    joins |= number >= 3;
     const word::ServerOptions options{
         .region = file(number), .listen = addresses_[number], .secret_file = secret_file_, .threads = 1};
-    const mirror::Place place{.cluster = url(),
-                              .mirror = number < 3 ? static_cast<Number>(number) : mirror::kNobody,
-                              .joins = number >= 3};
+    const mirror::Place place{
+        .cluster = url(), .mirror = joins ? mirror::kNobody : static_cast<Number>(number), .joins = joins};
     mirror::await_file(options, place, [] { return std::this_thread::sleep_for(10ms), false; });
     servers_[number].emplace(options, place);
   }
@@ -183,6 +183,14 @@ TEST_P(Machines, RestartWithWhatTheyNowHoldEvenIfTheirDiskIsLost) {
     }
     EXPECT_EQ(listing(3).find(1)->holding.preferred, loses_disk ? mirror::kNobody : 2);
     EXPECT_EQ(listing(1).find(1)->status.addresses[0], addresses_[3]);
+  }
+  stop(0);
+  std::filesystem::remove(file(0));
+  for (const bool joins : {true, false}) {
+    start(0, joins);
+    EXPECT_THAT(stripes_at(0), ElementsAre(0));
+    settle();
+    stop(0);
   }
   append(open(url(3)));
 }

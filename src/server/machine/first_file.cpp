@@ -86,7 +86,11 @@ machine::Roster first_roster(const word::ServerOptions& options, const Place& pl
       roster.left[stripe] =
           has_heir(options, claim->second, whereabouts[claim->second.holding.mirror], label);
   }
-  if (place.joins) roster.atlas.set_member(claims.doors.front().address, true);
+  if (place.joins) {
+    roster.atlas.set_member(claims.doors.front().address, true);
+    roster.left.set();  // It may be one of the first machines, and be given its first command again.
+    return roster;
+  }
   if (roster.left.count() == claims.mirrors.size() && (place.stripe || !roster.atlas.has_grown())) {
     const machine::Holding& holding = claims.mirrors.begin()->second.holding;
     fail(Errc::invalid_argument, options.region, " was the file of mirror ", holding.mirror,
