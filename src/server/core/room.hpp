@@ -25,7 +25,7 @@ class RoomGauge {
   // theirs and a spare.
   std::uint64_t free_pages(Time now, std::uint64_t growth);
   // Some of those have been written.
-  void expire() { due_ = {}; }
+  void expire() { due_ = others_due_ = {}; }
   bool has_neighbours() const { return has_neighbours_; }
 
  private:
@@ -33,7 +33,8 @@ class RoomGauge {
   bool has_neighbours_ = false;
   std::uint64_t free_pages_ = 0;  // Less what the others owe.
   std::uint64_t told_ = 0;        // What they take this one to owe.
-  Time due_{};
+  std::uint64_t owed_ = 0;        // By all of them.
+  Time due_{}, others_due_{};
 };
 
 }  // namespace fablock::detail::server
