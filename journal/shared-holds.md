@@ -11,6 +11,19 @@ This was [built once before](#the-first-build), on format 4, and that code was l
 
 In the simulator, 32 readers make over 20 times the holds of one, on memory and through a server. `SharedCosts.ThirtyTwoReadersGetTwentyTimesTheRateOfOne` requires that.
 
+**On real processes that ratio is not shown.** The machine's 32 cores had a load of about 90, so 32 readers got only eight cores between them.
+These are three runs of 1 s of `fablock-raw-costs --job read`, on the shim with the `serial` profile. Each hold reads 64 bytes.
+
+| Holds a second | One process | 32 processes |
+|---|---|---|
+| `--how lock` | 81,000, 82,000, 69,000 | 23,000, 12,000, 17,000 |
+| `--how shared` | 78,000, 84,000, 68,000 | 645,000, 595,000, 689,000 |
+| The same, for each second of processor time | 91,000, 98,000, 89,000 | 79,000, 72,000, 78,000 |
+
+So the wall clock gave 7 to 10 times, and by calculation 32 free cores would give 24 to 28. Among 8 processes, the dictionary made 85,000 calls a second against the lock's 28,000 at 1% of updates, and 86,000 against 43,000 at 5%.
+Four threads of one process made 39,000 and 62,000 holds in two runs, which is less than one thread, since they queue at their peer's gate. The exclusive lock gave them 47,000.
+In Python a shared hold took 12.8 µs of processor time, and an exclusive one 10. `run -s` took as long as `run`.
+
 In the simulator, 32 senders each had one row on its way to one column, with a round trip of 2 ms and a sync of 1. These are single runs of 3 s, from before the loans were shortened.
 
 | Beside them | Longest wait of a row | Commits of rows under the lock | Holds |
@@ -64,6 +77,8 @@ The search found the first three.
 - A writer that waited only for its own seat's last life read nothing, and so spun, which in virtual time is for ever. The first build's entry had warned of just this.
 - The last reader's unlock waited for its peer's gate. A thread that had the lock for `read_all` could keep that gate while it waited for another lock of that very reader. We found this by reading, and now the sweeper clears the slot.
 
+The new mix also found a breach of promise 5 that had no reader in it. The shorter loans let the office take a turn where no live seat was idle.
+
 ## What is checked
 
 `spec/shared.pml` puts readers, lockers and a lending office on the turns of `turns.pml`. It found no violation in these searches, and each of its 17 removals is caught in the suite.
@@ -91,7 +106,7 @@ On real processes, five workers with two threads each read, wrote and submitted 
 
 - A death in the middle of writing the slot or the record can still make the domain dirty. The checker allows false alarms, so only scripted tests show that a dead reader leaves it clean.
 - A writer behind a long reader polls every 20 ms, where one behind an owner parks.
-- Queued readers enter one hand-over at a time, and a peer's threads enter one at a time.
+- Queued readers enter one hand-over at a time. A peer's threads enter one at a time too, so they gain only with holds that are much longer than that entry.
 - There is no shared `lock_all`. The audit and the large load take no shared holds, and nothing has run on separate machines.
 
 ## Tests that changed

@@ -111,7 +111,7 @@ class Domain:
     def name(self) -> str: ...
     @property
     def size(self) -> int: ...
-    
+
     def lock(self, timeout: float | None = ..., *, shared: bool = ...) -> Guard:
         """Waits for the domain. With `shared` the guard only reads, beside other readers and no owner."""
 

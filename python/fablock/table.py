@@ -83,7 +83,8 @@ class Table:
 
     def try_lock(self, name: str, *, shared: bool = False) -> Guard:
         """Takes the domain if it is free, or raises Busy. A name's first use may wait, as domain() does."""
-        return self._by_name([name], time.monotonic(), None, lambda found, _: found[0].try_lock(shared=shared))
+        start = time.monotonic()
+        return self._by_name([name], start, None, lambda found, _: found[0].try_lock(shared=shared))
 
     def lock_all(self, names: Iterable[str], timeout: float | None = None) -> Guards:
         """Locks all the domains or none, without deadlock. The guards come in the order of the names."""

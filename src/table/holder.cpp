@@ -43,7 +43,7 @@ std::string name_holder(Member& member, DomainIndex index) {
   if (census.record.delegated()) return text("the steward of its stripe, epoch ", census.record.epoch);
   const bool is_held =
       std::ranges::any_of(census.holders, [](const SeatedSlot& at) { return !at.slot.awaits_readers; });
-  if (const std::string readers = name_readers(member, census); !is_held && !readers.empty()) return readers;
+  if (std::string readers = name_readers(member, census); !is_held && !readers.empty()) return readers;
   if (census.holders.empty()) return {};
   // A slot that only reports the death of its seat's last life stands for that life.
   std::vector<SeatedLife> lives;

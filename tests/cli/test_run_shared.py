@@ -44,6 +44,7 @@ def test_a_reader_is_told_of_a_dirty_domain_and_cannot_clear_it(region):
 
 
 def test_a_readers_command_may_read_again_but_not_upgrade(region):
-    fablock("run", "-s", region, "job", "--", FABLOCK, "run", "-s", region, "job", "--", "true")
-    done = fablock("run", "-s", region, "job", "--", FABLOCK, "run", region, "job", "--", "true", status=EX_USAGE)
+    nested = "run", "-s", region, "job", "--", FABLOCK, "run"
+    fablock(*nested, "-s", region, "job", "--", "true")
+    done = fablock(*nested, region, "job", "--", "true", status=EX_USAGE)
     assert b"wait for itself" in done.stderr

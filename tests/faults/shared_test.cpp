@@ -196,6 +196,7 @@ TEST_P(Shared, TriesThatMeetOnlyEachOtherAllSucceed) {
     for (const Peer* peer : {&ann, &bob, &eve, &eve})
       tries.push_back(peer->process.async([peer] { return peer->domain.try_lock_shared(); }));
     std::vector<Guard> guards;
+    guards.reserve(tries.size());
     for (Asking& one : tries) guards.push_back(one.get().value());
     guards.clear();
     ann.lock();
@@ -300,7 +301,8 @@ TEST(SharedCosts, ThirtyTwoReadersGetTwentyTimesTheRateOfOne) {
     std::vector<sim::Task<void>> tasks;
     for (const Peer* peer : cluster.join_many(readers)) {
       tasks.push_back(peer->process.async([&, peer] {
-        for (; running; ++holds) {
+        while (running) {
+          ++holds;
           Guard guard = peer->domain.lock_shared().value();
           text_in(guard, 64);
         }
