@@ -63,7 +63,7 @@ Nothing has changed there. A chime would be one more line in each append, which 
 
 ## Few, large requests
 
-A look is one exchange for each stripe. The pause between two grows with the list's rate, up to 12 ms. So in the mixed load a server should answer about 670 looks a second, and a row should be seen within two pauses and a round trip of its commit.
+A look is one exchange for each stripe. The pause between two grows with the lists' rate, up to 12 ms. So in the mixed load a server should answer about 670 looks a second, and a row should be seen within two pauses and a round trip of its commit.
 
 An idle follower's strict read made the leader ask the other mirrors 60 times a second. After a quiet second it now makes relaxed reads, and one strict one in each second. In the simulator the leader then sends its mirrors about 150 packets a second, as with no follower, where it sent 274.
 
@@ -71,6 +71,41 @@ The catalogue was asked about each column at its first row. With over 64 names t
 
 We thought that this would leave no questions for later, and the follower still waited for each answer. That was wrong. On 44 machines, with appends and large rows but no locks, the rows had a median of 45 ms and the followers one of 1.2 to 6.9 s, on a quarter of a core.
 By reading, a column's first grant raises its epoch to the clock's floor, which looks like a growth. So nearly every look of every stripe waited for stripe 0, and held up the other eleven. The question is now a batch that nobody waits for. That has not been run on the machines.
+
+## A busy follower's processor time
+
+In the mixed load a follower reads 375,000 rows a second from 8,192 columns, beside eight senders on two cores. Those hosts were full. The aim was under 0.7 µs for a row, in all of the follower's threads.
+
+Two loads through mirrors stood in for it, both with `--followers`, whose own checks take about 0.13 µs of each figure.
+
+- *Alone:* one follower of 8,192 columns on 12 stripes, at 375,000 rows a second. It has the real follower's rows, but an eighth of its news.
+- *Among eight:* eight followers of 10,922 columns on two stripes, at 500,000 rows a second. Each stripe has the real load, but each follower a sixth of its rows.
+
+A profile showed about 30% in the kernel, mostly waking and sleeping. Most of the rest was cache misses: a changed column touched its own object, its entry and the object between them, all long out of the cache. Allocation was 7%, and checking the frames only 4%.
+
+| Change | Why |
+|---|---|
+| One beat for all stripes, which slows with the sum of their news | Each stripe set its own pace, so twelve that were an eighth loaded each got a look every 1.5 ms. Looks that leave together can also share packets |
+| Answers are taken three times in a beat | With several looks on their way, it woke every 0.5 ms and at each first answer |
+| The entry is copied into the follower's object, and rows' vectors are sized at once | Fewer misses and allocations |
+| Those objects are prefetched before each pass over them | The misses overlap |
+
+| µs for a row, with the machine's load at 15 to 30 | Alone | Among eight |
+|---|---|---|
+| Before | 1.48, 1.59 | 1.17, 1.26 |
+| The first three changes | 0.81, 0.81 | 0.94, and 1.23 under a profiler |
+| All four | 1.01 | 0.97, and 1.10 under a profiler |
+
+Among eight the beat was at its slowest already, so the gain there is mostly the third change's. Alone, the rest is the beat's.
+My first prefetch did nothing, since GCC deletes a function that only prefetches. With it mended, the functions that had the misses fell by about a third beside the benchmark's own, but the noise hides that in the totals.
+
+**So the aim is met only just, if at all:** 0.68 to 0.88 µs alone without the benchmark's checks. Later, at a load of 90, the old and the new code both took 0.67 to 0.89, since slow servers then space the looks by themselves. The full hosts may have been like that too, and nothing has been run on them.
+The cost of a changed column was not counted apart from that of a row.
+
+The beat costs time. Alone, a row was seen 21 ms after its receipt at the median, where it had been 5. Among eight it stayed at 19.
+
+Eight followers add about 0.2 µs for a row to the servers, which is 14% on their cores' threads and 9 to 24% on their sockets'. That was not cut for a full load, where the looks were 12 ms apart already.
+What is left in the follower is two allocations for each update, which `Rows` needs, and the wake-ups of the thread that reads the sockets. A slower beat would probably gain little, since few of the changed columns would have a second row.
 
 ## Owners that are at work
 

@@ -13,6 +13,10 @@ CLEAN = 'id,name,zip,price,day\n1,Zoë,00123,1234.50,2024-02-01\n2,"b, c",04567,
 TYPES = {"id": "int64", "name": "string", "zip": "string", "price": "decimal128(38, 2)", "day": "date32"}
 
 
+class NullBecameEmpty(Exception):
+    pass
+
+
 class Command:
     def __init__(self, region, folder):
         self.region, self.file = region, folder / "in.csv"
@@ -89,6 +93,15 @@ def test_a_lone_text_column_needs_a_mark_for_its_nulls(command, local, tmp_path)
     command("export", "from", file, "--null=-")
     command("import", "it", file, "--null=-")
     assert command.rows() == rows
+
+
+@pytest.mark.xfail(reason="a known issue", strict=True, raises=NullBecameEmpty)
+def test_cat_tells_a_lone_columns_null_from_empty_text(command, local):
+    local.dataset("from", {"a": "string"}).submit_many([("",), (None,)]).wait()
+    command.load(command("cat", "from"))
+    if command.rows() == [("",), ("",)]:
+        raise NullBecameEmpty
+    assert command.rows() == [("",), (None,)]
 
 
 @pytest.mark.parametrize("exists", [False, True], ids=["new", "known"])
