@@ -28,6 +28,7 @@ The first six were rejected on paper, and none was built. With the log, the tool
 In the simulator, with disks and a network of 0.5 ms, the new mirror followed 16 to 36 ms after the decision.
 
 **What is left.** In that time the move is the stripe's one old disk. If the leader dies then, the stripe waits for it, as after any restart with no pledge, and if it never returns the stripe needs a restore.
+The leader does not count the old mirror towards the move's own entry, so the third has every acknowledged write, and that restore should lose none, though no test goes that far. That does not hold if the lead changed while the entry was uncommitted.
 The old mirror could instead refuse to acknowledge anything past its own move, and the listener could start only once it has that entry. Its disk would then not be old at all. That changes the proof of `startup.hpp`, so it was not tried.
 
 ## The fill
@@ -48,9 +49,9 @@ A listener takes only applied entries, so it needs no term and no Raft, and **an
 | 378 and 728, of about 1,000 | The old mirror stopped as soon as it saw its own move committed. The other two then restarted before they had applied it, and waited for ever for its report | It stops applying at that entry, and stops for good only once another mirror has the new start on its disk |
 | 2578 and 3541, of about 1,700 | A late answer overwrote the address that the listener's machine had given it. Once all three mirrors had moved, it called nobody useful | It keeps both addresses, and calls them by turns |
 
-Reading found a third. A mirror said that it was fit before it had written down that it was whole, so a crash could make it lost again just after the next move. `Report::fit` now waits for that write.
+After both fixes, 1,200 further seeds with 9,697 moves were clean. Reading found a third. A mirror said that it was fit before it had written down that it was whole, so a crash could make it lost again just after the next move. `Report::fit` now waits for that write.
 
-Each of the six new rules has a removal that a test in `moves_test.cpp` catches. The removal of "one move at a time" first survived, because the third mirror must also have stored the last move. Only a test in which that mirror alone has stored it shows the rule.
+Each of the seven new rules has a removal that a test in `moves_test.cpp` catches. The removal of "one move at a time" first survived, because the third mirror must also have stored the last move. Only a test in which that mirror alone has stored it shows the rule.
 `spec/move.pml` checks the order of moves on an abstract log: 161,616 states with five moves, and each of its four rules is needed. It leaves out restarts and hard state.
 
 ## The planner

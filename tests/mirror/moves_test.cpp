@@ -191,6 +191,16 @@ TEST_F(Moves, TheOldMirrorStaysUntilAnotherKnowsOfItsMove) {
   EXPECT_TRUE(heir.whole());
 }
 
+TEST_F(Moves, TheThirdMirrorHasAllThatTheOldOneHelpedToCommit) {
+  begin();
+  Host& heir = filled_listener(1);
+  host(2).process->stall_disk(500ms);
+  await_new_writes();
+  promote_until({&heir}, [&] { return host(0).report().starts[1].moves != 0; });
+  EXPECT_GE(host(2).mirror->replica().stored().index, host(0).mirror->replica().applied());
+  expect_recovery();
+}
+
 TEST_F(Moves, ANewMirrorCountsAsLostUntilItHasCaughtUp) {
   begin();
   Host& heir = filled_listener(1);

@@ -65,6 +65,7 @@ REMOVALS = {
     "one move at a time": ("!leader_->established()", "false"),
     "moving only beside whole mirrors": ("!std::ranges::all_of(others(mirror), can_carry_on)", "false"),
     "a listener's disk is old": ("recovery_.note_old_disk()", ""),
+    "a move needs the third mirror": ("follower == moving_", "false"),
     "awaiting the others": ("return false", "return loop_.post([this] { retire_as_replaced({}); }), false"),
     "giving way to an heir": ("incarnations_.replaced_by(heir)", "true"),
     "blank lines in each term": ("volatile_lines_.clear()", ""),

@@ -63,7 +63,7 @@ void Mirror::consider_moving() {
   Bytes payload = word::message(Move{{old.moves + 1, old.count + 1, 0, heir->listen.place}, mirror});
   word::put_bytes(payload, std::as_bytes(std::span(heir->address)));
   options_.report(text(name(mirror), " moves to ", heir->address));
-  leader_->interpose(std::move(payload), loop_.now(), Entry::kMove);
+  leader_->propose_move(mirror, std::move(payload), loop_.now());
 }
 
 // Applies the next entry, if it is committed. A move is carried out first.
