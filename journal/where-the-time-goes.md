@@ -445,3 +445,5 @@ The second sitting has one server for each machine, the new rule for leaders, sh
 5. Is 4 M/s held now, on 12 stripes and on 24?
 6. Which ingredient of the mixed load fails next?
 7. Do six servers become twelve under load, with no wait over 500 ms?
+
+That sitting found two regressions, so a third asks 5 to 7 again, with logs that are sized by the columns and with stewards that share their machine's passes.
