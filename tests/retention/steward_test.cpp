@@ -145,5 +145,24 @@ TEST_P(RetainingSteward, KeepsItsHeadWhenASenderBringsAFloorThatItHasReached) {
 
 INSTANTIATE_TEST_SUITE_P(On, RetainingSteward, testing::Bool(), OnEachBackEnd::name);
 
+// Each parcel is the first for its columns, as at the start of a load, or after a change of leader.
+TEST(DistantSteward, ReadsTheLimitsOfManyNewColumnsAtOnce) {
+  constexpr auto kRoundTrip = 10ms;
+  constexpr std::uint32_t kColumns = 16;
+  StewardScene scene{{.servers = {{.round_trip = kRoundTrip}}},
+                     {.peers = 4, .domains = kColumns, .size = 1 << 30, .dead_after = 20s}};
+  std::vector<std::string> names;
+  while (names.size() < kColumns) names.push_back(std::to_string(names.size()));
+  const std::vector<Column> columns =
+      Column::open_all(scene.owner.table, names, 2 * kPage, {.bytes = kPage}).value();
+  scene.start_steward();
+  PlainSender& sender = scene.add_sender();
+  sender.runs_in_a_parcel = 1;
+  const detail::Time began = scene.world.now();
+  for (const Column& column : columns) sender.send(detail::Access::open(column.domain())->entry(), {"row"});
+  ASSERT_TRUE(scene.decide_all());
+  EXPECT_LT((scene.world.now() - began) / kRoundTrip, kColumns);
+}
+
 }  // namespace
 }  // namespace fablock::test
