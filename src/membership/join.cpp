@@ -179,9 +179,10 @@ std::vector<Seat> free_seats(const Applicant& applicant, const Admission& admiss
     const Vacancy& vacancy = vacancies[seat];
     if (vacancy.life && (vacancy.door != vacancy.life || vacancy.needs_mending())) seats.push_back(seat);
   }
-  const auto for_tools = std::ranges::stable_partition(
-      seats, [&](Seat seat) { return !is_for_tools(applicant.layout, admission, seat); });
-  if (!applicant.is_tool) seats.erase(for_tools.begin(), for_tools.end());
+  const auto for_tools = std::stable_partition(seats.begin(), seats.end(), [&](Seat seat) {
+    return !is_for_tools(applicant.layout, admission, seat);
+  });
+  if (!applicant.is_tool) seats.erase(for_tools, seats.end());
   return seats;
 }
 
