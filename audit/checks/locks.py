@@ -37,7 +37,8 @@ def one_owner(history: History, verdict: Verdict) -> None:
 
 def may_share(call: Call) -> bool:
     """Whether it is a submit or a plain append to one column, which another call's grant may commit."""
-    return call["op"] == "append" and len(call["domains"]) == 1 and not {"abandoned", "doomed"} & call.keys()
+    is_queued = call["op"] == "append" and (len(call["domains"]) == 1 or "queued" in call)
+    return is_queued and not {"abandoned", "doomed"} & call.keys()
 
 
 def epochs_rise(history: History, verdict: Verdict) -> None:
