@@ -184,8 +184,11 @@ bool Fence::has_one_lender() const {
   return bonds_->all.front().life->over_network && is_lent_only_by(find_lender());
 }
 
+// The life's narrow guards may all be later ones, which confirm() leaves as they are.
 bool Fence::has_narrow_guard() const {
-  return std::ranges::any_of(bonds_->all, [](const Bond& bond) { return bond.narrow_stripes() != 0; });
+  return std::ranges::any_of(bonds_->all, [](const Bond& bond) {
+    return bond.narrow_stripes() != 0 && bond.binding_domain();  // [still-binds]
+  });
 }
 
 GuardNumber Fence::mark() const {
