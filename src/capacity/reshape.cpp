@@ -114,8 +114,8 @@ class Reshaper {
   Reshaper(Pool& source, Pool& target, const Layout& layout)
       : source_(source),
         target_(target),
-        from_(in_bulk(source, source.observe())),
-        to_(target.administer()),
+        from_(source.observe()),
+        to_(in_bulk(target, target.administer())),
         old_(read_layout(*from_, source.spec())),
         new_(layout),
         highest_(highest_index(*from_, old_)),
