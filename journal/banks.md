@@ -51,7 +51,7 @@ For 65,536 columns that is 6,144 pages where there were 65,536, both for a creat
 
 ## The checks
 
-`tests/faults/quota_test.cpp` has a peer that hears of no resize meet a holder in a new bank, as a repairer by either of its two ways, and as an office. The search's mix `quotas` resizes under faults, and restarted peers sit in the new seats.
+`tests/faults/quota_test.cpp` has a peer that hears of no resize meet a holder in a new bank, as a repairer by either of its two ways, and as an office. The search's mix `quotas` resizes under faults, and restarted peers sit in the new seats. Each of five removals is caught by one of those tests.
 
 Two bugs of the first landing were on main for a quarter of an hour. A new class had the name of one in `dataset/`, and the linker mixed them, which crashed appends. And a repairer that had left out a damaged slot of an empty seat took that for a seat that it had missed, and never finished.
 The project's tests caught both, but had not been run first. The first run of the search took all of the machine's memory, because the simulator stored the zeros of a discard of a terabyte.

@@ -12,7 +12,7 @@ Loans, wide holds, leases and shared holds all want bits of the record or the sl
 | Slot | 4 | `reading`, `for_reading`, `awaits_readers` and `inherited_clean` | The same |
 | Slot | 2 | Spare. So are the first ten above, since [narrow holds](narrow-holds.md) needed none | |
 | The office's slot | A state | `waiting` | The bit that a seat's slot uses for it |
-| The catalogue's root | 3 checked words | The quotas of seats, domains and bytes | Its free lines |
-| Each stripe | 16 words | A word for each bank of 64 seats | The office's space |
+| Each stripe | A line | The [quotas](quotas.md) of seats, domains and bytes | `catalogue(47)` |
+| Each stripe | 64 words | A word for each [bank](banks.md) of 16 seats | `catalogue(0)` to `(7)` |
 
 Only the round's last commit is released. So drafts of format 6 need no migrations among themselves, but each must refuse the others: whoever changes what is stored changes the header's fingerprint too.

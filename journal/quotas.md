@@ -37,6 +37,24 @@ The design gave every seat a ring of 2 MiB. For 256 peers that would have double
 
 ## What is still larger
 
+These are of a region with the default quotas and one stripe, behind three mirrors in memory, in one run each of the quick build on a crowded machine. Times are the processor's, in the client.
+
+| | A fixed layout | The layout for servers |
+|---|---:|---:|
+| The file after `init` | 776 KiB | 2,136 KiB |
+| The same with 24 stripes | 2.4 MiB | 14 MiB |
+| Opening and closing a table | 7.1 ms | 8.2 ms |
+| Creating 4,000 domains | 155 ms | 147 ms |
+| The memory of that peer | 50 MiB | 40 MiB |
+| An idle peer | 1.4 ms a second | 1.5 ms a second |
+| A backup of those domains | 0.70 s, and a file of 20 MiB | 0.55 s, and 5 MiB |
+| `check` | 0.10 s and 43 MiB | 0.12 s and 62 MiB |
+
+So the aim that nothing is larger is missed for an empty region. Each stripe's footprints, flags and senders' lines are written for all 1,024 seats, which is 0.45 MiB, and so are the seats' own lines and 1 MiB of buckets.
+They could be blank too, but each would need a rule of its own, and a late write of an empty footprint could hide a holder. A first connection, `status` and the taking of an office also still read a line or a revocation for all 1,024 seats.
+
+A format, a backup and a restore map the whole file, and so need 8 TiB of addresses. The thread sanitizer has about 1 TiB, which nobody had foreseen, so its builds lay out a thirty-second of the size and the domains. A process under a low `ulimit -v` is refused.
+
 A peer that joined before the quota of domains rose past 16,384 in a stripe keeps one sweeping thread for that stripe, and its helpers, until its next life. Raising `--peers` above the quota's need costs what such a region always did.
 
 ## Seats for the tools
@@ -58,5 +76,6 @@ On `direct` the hosts have equal runs of seats, so each run gets one more at its
 | `cli/test_sizes.py` | Has a step for `restore --to`. It lists the options of `resize`, and the two of `restore` that are for a device, as not depending on the size |
 | `audit/drills/storage.py` | Looks for a word in the written parts of a file, where it read all 8 TiB |
 | `audit/clients/lines.py` | Knows where a region for servers has its records and slots |
+| `server/exposure_test.cpp` | Its region for 8 peers has 9 seats, so the seat that is refused is seat 9 |
 | `faults/cluster.hpp` | Can make several stripes |
 | The simulator | In a world with this layout, the memory is sparse and an administrator's discard takes no steps. The stand-in for a backup's file has holes too |

@@ -15,3 +15,15 @@ A shape that is too small is found before any row is copied. For a file the draf
 
 What is not carried over is the counts of refused rows and of timeouts, which only `fablock metrics` shows. Nothing stops the old region from being used again. That is as for any restored copy, and the manual says so.
 
+## Speed
+
+These are three runs on a backup with 1 GB of cached rows, on ext4, with the quick build and a load near 80. The new region has 24 stripes and the layout for servers.
+
+| Seconds | 1 | 2 | 3 | Memory |
+|---|---:|---:|---:|---:|
+| `cp` and a sync | 1.04 | 0.99 | 0.94 | |
+| A restore in place | 0.53 | 0.56 | 0.56 | |
+| `--to`, storing through the mapping | 7.31 | 11.14 | 7.23 | 1,008 MiB |
+| `--to`, storing by system calls | 2.53 | 2.42 | 2.75 | 40 MiB |
+
+That is about half the speed of the earlier design, which had no second restore. A device was tried only in the QEMU guests of `tests/hardware`, and no test kills the command in the middle.

@@ -55,13 +55,15 @@ class Lines:
 
     def records_held_by(self, seat: int, life: int) -> list[int]:
         first = self._stripes[0]
-        seats, domains, stripes, shape = struct.unpack_from("<IIII", first.ask(first.run(reading(0, LINE))), 24)
+        header = first.ask(first.run(reading(0, LINE)))
+        seats, domains, stripes, shape = struct.unpack_from("<IIII", header, 24)
         in_a_stripe = domains // stripes + 1  # The catalogue's lock is one more.
         fixed, of_slots = LINES_BEFORE_SLOTS * LINE, seats * LINE
 
         def places(end: int, size: int) -> list[int]:
             start = (end - in_a_stripe * size) // PAGE * PAGE
-            return [i % stripes * first.stripe_bytes + start + i // stripes * size for i in range(domains + 1)]
+            return [i % stripes * first.stripe_bytes + start + i // stripes * size
+                    for i in range(domains + 1)]
 
         if shape >> FIRST_PEERS_AT:  # A region for servers has a quota, and its slots lie apart.
             domains = struct.unpack_from("<I", first.ask(first.run(reading(QUOTAS, LINE))), 8)[0]

@@ -59,7 +59,7 @@ std::optional<Error> place(const Member& member, Plan& plan, QuotaLeft& quota_le
   }
   if (!has_index) return quota_left.refusal_for_want_of_an_index(what);
   return Error(Errc::pool_full, text("cannot create '", entry.name, "': the pool has no free extent of ",
-                                     entry.extent.size, " bytes"));
+                                     entry.extent.size, " bytes", remedy_for_no_extent(member.layout)));
 }
 
 std::vector<std::string_view> names_of(std::span<Creation* const> creations) {

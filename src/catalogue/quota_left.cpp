@@ -27,11 +27,7 @@ std::optional<Error> QuotaLeft::refusal_of(std::string_view what, std::uint64_t 
                                            std::uint64_t old_bytes) const {
   const Layout& layout = change_.layout();
   if (!layout.for_servers()) return {};
-  if (layout.geometry().stripes > 1 && bytes > layout.data(0).size) {
-    return Error(Errc::pool_full,
-                 text("cannot ", what, ": a domain lies in one stripe, which has ", layout.data(0).size,
-                      " bytes; a region with fewer --stripes or a larger --size has larger ones"));
-  }
+  if (bytes > layout.data(0).size) return {};  // No quota would help, and the allocator refuses it.
   if (pages_taken_ - pages_for(old_bytes) + pages_for(bytes) <= pages_for(quotas_.size)) return {};
   return Error(Errc::pool_full, text("cannot ", what, " with ", bytes, " bytes: the domains have ",
                                      pages_taken_ * Layout::kPageBytes, " of the region's ", quotas_.size,
@@ -45,6 +41,13 @@ Error QuotaLeft::refusal_for_want_of_an_index(std::string_view what) const {
 }
 
 void QuotaLeft::note_new_extent(std::uint64_t bytes) { pages_taken_ += pages_for(bytes); }
+
+std::string_view remedy_for_no_extent(const Layout& layout) {
+  if (!layout.for_servers()) return {};
+  return "; a domain lies in one stripe, and `init` or `restore --to` makes larger ones with fewer --stripes "
+         "or a "
+         "larger --size";
+}
 
 bool may_be_dense(std::uint64_t bytes) { return RowFraming{.dense = true}.units_in(bytes) <= kGapGrid / 2; }
 

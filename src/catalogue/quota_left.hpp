@@ -27,6 +27,9 @@ class QuotaLeft {
   std::uint64_t pages_taken_ = 0;
 };
 
+// What the refusal of an extent that no gap can take ends with.
+std::string_view remedy_for_no_extent(const Layout& layout);
+
 // Whether a column of that size can be dense. The ring of a larger one would have too many units.
 bool may_be_dense(std::uint64_t bytes);
 

@@ -15,7 +15,7 @@ def mirrored(regions, **shape):
     region = regions(options=("--mirrors", 3, "--stripes", 1), **shape)
     region.server = region.start("cluster", region.path, "--memory", "--peers", 0,
                                  stderr=subprocess.DEVNULL)
-    region.name = next(line for line in region.server.stdout if line.startswith(b"region ")).split()[1].decode()
+    region.name = next(line.split()[1] for line in region.server.stdout if line[:7] == b"region ").decode()
     eventually(lambda: b'"role":"leader"' in fablock("status", "--json", region, status=None).stdout)
     return region
 
@@ -29,7 +29,10 @@ def refusal(*arguments):
 @pytest.mark.parametrize("kind", ["shim", "direct", "served", "mirrored"])
 def test_the_tools_work_when_every_seat_is_taken(regions, kind, tmp_path):
     options = ("--fabric", "direct") if kind == "direct" else ()
-    region = mirrored(regions, peers=2) if kind == "mirrored" else regions(kind == "served", peers=2, options=options)
+    if kind == "mirrored":
+        region = mirrored(regions, peers=2)
+    else:
+        region = regions(kind == "served", peers=2, options=options)
     for name in "events", "old":
         fablock("append", "--size", "4K", region, name, stdin=b"row")
     region.hold("first"), region.hold("second")
@@ -66,6 +69,7 @@ def test_quotas_rise_beside_a_running_peer(regions):
     assert [status[key] for key in ("max_peers", "max_domains", "size_bytes")] == [200, 30_000, 200 << 30]
     assert status["totals"]["free_bytes"] == (200 << 30) - (2 << 20)
     assert "at most" in refusal("resize", region, "--size", "9T")
+    assert "lies in one stripe" in refusal("append", "--size", "9T", region, "huge")
     assert holder.poll() is None and rows(region, "events") == b"row"
     fablock("check", region)
 

@@ -192,8 +192,9 @@ def backing_up(large):
 
 def reshaping(large):
     new = large.folder / "pool-reshaped"
-    shape = "--peers", 100, "--domains", 5000, "--size", "16G", "--stripes", 3, "--mirrors", 1, "--fabric", "shim"
-    assert not large.report("restore", "--above", 2**46, "--to", new, *shape, on=large.folder / "pool-copy0")["losses"]
+    shape = "--peers 100 --domains 5000 --size 16G --stripes 3 --mirrors 1 --fabric shim".split()
+    restored = large.report("restore", "--above", 2**46, "--to", new, *shape, on=large.folder / "pool-copy0")
+    assert not restored["losses"]
     expect_rows(large, on=new)
 
 

@@ -34,7 +34,8 @@ def reshape(path, *options, name="new"):
 
 
 def unpack(archive, name, folder):
-    subprocess.run(["tar", "-xf", released.FOLDER / archive, "--no-same-owner", "-C", folder, name], check=True)
+    subprocess.run(["tar", "-xf", released.FOLDER / archive, "--no-same-owner", "-C", folder, name],
+                   check=True)
     if name == "served":  # It is a copy until a server has taken it for the original.
         assert "restored in place" in run("restore", folder / name, "--to", folder / "new").stderr
         server, _ = released.serve(str(folder / name), "--moved")
