@@ -77,7 +77,7 @@ The search found the first three.
 - A writer that waited only for its own seat's last life read nothing, and so spun, which in virtual time is for ever. The first build's entry had warned of just this.
 - The last reader's unlock waited for its peer's gate. A thread that had the lock for `read_all` could keep that gate while it waited for another lock of that very reader. We found this by reading, and now the sweeper clears the slot.
 
-The new mix also found a breach of promise 5 that had no reader in it. The shorter loans let the office take a turn where no live seat was idle.
+The new mix also found a breach of promise 5 that had no reader in it. The shorter loans let the office take a turn where no live seat was idle. It also met a sender with an exclusive guard whose row never got a receipt, which was a deadlock of narrow holds.
 
 ## What is checked
 
@@ -115,6 +115,7 @@ On real processes, five workers with two threads each read, wrote and submitted 
 |---|---|
 | `Counters.OfRequestsAreRefusedBeforeTheyWrap` | It starts just below 2⁴⁵ and not 2⁴⁶, since the record's request gave up a bit |
 | The checker | A holder that has come to read, or has yet to pass the readers, need not leave the domain dirty if it dies. A sender that makes way and the office's turn count as one grant, and the count of grants past a lender ends when a reader enters. None of these applies to a domain that was never shared, except that a mend makes a record shared |
+| The simulator's forced timeouts | One now clears the timeout that an invalidation owes, as the client's own timeout does. Before, that debt could fail a later lock that had no deadline, which the real client cannot do on that path. They strike as often as before |
 | The book of reigns | A shared guard's reign ends when the next writer may begin |
 | `with_mutex` in the table of calls | It unlocks whichever kind of hold it took |
 

@@ -2,6 +2,7 @@
 
 #include "fabric/batch_stream.hpp"
 #include "fabric/lines.hpp"
+#include "fabric/word/caller.hpp"
 #include "fabric/word/client.hpp"
 #include "fabric/word/word_pool.hpp"
 #include "sim/net/servers.hpp"
@@ -167,7 +168,12 @@ class SteppedFabric final : public Fabric {
   void wait(Call call) {
     process_.spend(kAccessTime);
     require_alive(process_, Errc::revoked);
-    core_.maybe_time_out();
+    const Result<> in_time = detail::attempt([&] { core_.maybe_time_out(); });
+    // The client's own timeout pays the one that an invalidation owes, and so must this one.
+    if (!in_time) {
+      for (auto& reads : detail::word::this_call(process_.platform()).fabrics) reads.owes_timeout = false;
+    }
+    in_time.value();
     call();
     require_alive(process_, Errc::revoked);
   }
