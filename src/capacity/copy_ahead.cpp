@@ -179,8 +179,8 @@ void CopyAhead::catch_up(const Ring& ring, const Bounds& bounds,
   if (bounds.head > erased_to_) {
     tenure_->member->platform.mark("growth.erases_dropped_rows", source_.index);
     const std::uint64_t room = copy.capacity() - (std::max(copied_to_, bounds.tail) - bounds.head);
-    copy.erase_before(tenure_->member->pool, bounds.head,
-                      std::min(bounds.head - erased_to_, room));  // [dropped-leave-the-copy]
+    const std::uint64_t dropped = std::min(bounds.head - erased_to_, room);
+    copy.erase_before(tenure_->member->pool, bounds.head, dropped);  // [dropped-leave-the-copy]
     erased_to_ = bounds.head;
   }
   ring.fabric.complete();

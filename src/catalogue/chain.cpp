@@ -4,11 +4,12 @@
 
 namespace fablock::detail {
 
-Chain::Chain(Change& change, std::string_view name)
+Chain::Chain(Change& change, std::string_view name, DomainIndex floor)
     : change_(change), layout_(change.layout()), name_(name), bucket_(bucket_of(layout_, name)) {
   DomainIndex index = decode_first(layout_, bucket_, change.line(bucket_line(layout_, bucket_)));
   while (index != 0) {
     members_.push_back(index);
+    if (index <= floor) break;
     const Link link = decode_link(layout_, index, change.line(state_line(layout_, index)));
     if (link.bucket != bucket_)
       fail(Errc::corrupt, "the catalogue's chain for '", name, "' runs into another");

@@ -10,8 +10,9 @@ namespace fablock::detail {
 
 class Chain {
  public:
-  // Fails with Errc::corrupt if the chain is damaged.
-  Chain(Change& change, std::string_view name);
+  // Fails with Errc::corrupt if the chain is damaged. It ends with the first entry at or below `floor`, which
+  // it does not read. That is enough to insert one above.
+  Chain(Change& change, std::string_view name, DomainIndex floor = 0);
 
   // Reads the chains of all these names, a step of each at a time.
   static void prefetch(Change& change, std::span<const std::string_view> names);

@@ -83,6 +83,10 @@ class Creator {
   void run() {
     Plan plan = plan_with_renewed_indices(names_of(own_));
     if (!added_.empty()) carry_out(plan);
+    const std::shared_ptr<NamesAbsent>& absence = own_.front()->absence;
+    const auto is_of_that_call = [&](const Creation* one) { return one->absence == absence; };
+    const bool was_alone = std::ranges::all_of(creations_, is_of_that_call);  // [absence-of-one-call]
+    if (was_alone && is_known_absent(*own_.front())) absence->creations = plan.root.creations;
     for (std::size_t i = 0; i < creations_.size(); ++i) *creations_[i] = std::move(answers_[i]);
   }
 
@@ -176,12 +180,15 @@ class Creator {
     limited_.clear();
     heard_ = 0;
     quota_left_.reset();
+    creations_before_ = plan.root.creations;
     gather(plan);
     std::unordered_map<std::string_view, DomainEntry> made;
     for (const Creation* creation : creations_) {
       Creation& answer = answers_.emplace_back(*creation);
       answer.got_limits = false;
-      const auto known = attempt([&] { return Chain(plan.change, creation->entry.name).find(); });
+      const auto known = attempt([&] {
+        return is_known_absent(*creation) ? std::nullopt : Chain(plan.change, creation->entry.name).find();
+      });
       if (known.is(Errc::corrupt)) {
         plan.met_damage = true;
         answer.refusal = known.error();
@@ -207,7 +214,18 @@ class Creator {
       }
     }
     desk_.take();
-    Chain::prefetch(plan.change, names_of(creations_));
+    std::vector<Creation*> sought = creations_;
+    std::erase_if(sought, [&](const Creation* one) { return is_known_absent(*one); });
+    Chain::prefetch(plan.change, names_of(sought));
+  }
+
+  bool is_known_absent(const Creation& creation) const {
+    return creation.absence && creation.absence->creations == creations_before_;  // [absence-lapses]
+  }
+
+  // A new index goes before all the entries that there were.
+  Chain chain_for(Change& change, const DomainEntry& entry) const {
+    return {change, entry.name, entry.index > highest_ ? highest_ : 0};
   }
 
   // Those that the creations will use, if each has room.
@@ -262,6 +280,7 @@ class Creator {
     }
     entry.origin = plan.root.position_floor;
     entry.framing = framing_for(member_, entry);
+    chain_for(plan.change, entry);  // No read, and no damage, may wait until the writes have begun.
     added_.push_back(entry);
     return {};
   }
@@ -376,7 +395,7 @@ class Creator {
       change.post(name_line(layout_, entry.index), writes);
       // A reader of the index's last domain may follow this link, so it leads only to entries that exist.
       Line& line = change.edit_line(state_line(layout_, entry.index));
-      put_link(layout_, entry.index, Chain(change, entry.name).link_for(entry.index), line);
+      put_link(layout_, entry.index, chain_for(change, entry).link_for(entry.index), line);
       put_origin(layout_, entry, line);
       change.post(state_line(layout_, entry.index), writes);
     }
@@ -387,7 +406,7 @@ class Creator {
       change.post(line, writes);
     }
     writes.fence();
-    for (const DomainEntry& entry : added_) Chain(change, entry.name).insert(entry.index);
+    for (const DomainEntry& entry : added_) chain_for(change, entry).insert(entry.index);
     change.write();
   }
 
@@ -401,6 +420,7 @@ class Creator {
   const Time deadline_;
   std::vector<Creation*> creations_;     // Its own, and then those from the desk.
   std::optional<QuotaLeft> quota_left_;  // Of the plan that is being filled.
+  std::uint64_t creations_before_ = 0;   // As the root counts them.
   std::vector<Creation> answers_;
   std::vector<DomainEntry> added_;
   std::map<DomainIndex, NewLimits> limited_;  // Those of them that get limits.

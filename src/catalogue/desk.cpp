@@ -15,7 +15,7 @@ using namespace std::chrono_literals;
 constexpr int kPatienceInRoundTrips = 32;
 constexpr Duration kLeastPatience = 100ms;
 // How long a request that has been taken is waited for past its deadline.
-constexpr int kGraceInRoundTrips = 16;
+constexpr int kGraceInRoundTrips = 10;
 constexpr Duration kLongestGrace = 200ms;
 constexpr int kReadsForAWrite = 16;
 constexpr Duration kLongestNap = 20ms;

@@ -21,11 +21,18 @@ struct NewLimits {
 // can open it yet.
 void post_new_limits(Member& member, Fabric& writes, const DomainEntry& entry, const NewLimits& limits);
 
+// One call has seen a live entry at every index, and none with the names that it asks for. That stays true
+// for as long as the root counts so many creations, so their chains need not be searched.
+struct NamesAbsent {
+  std::uint64_t creations = 0;
+};
+
 struct Creation {
   DomainEntry entry;   // Its name, and its size or 0 for the default. Afterwards, the domain of that name.
   bool begun = false;  // If the creation then fails, it may or may not have happened.
   std::optional<Error> refusal{};
   std::optional<NewLimits> limits{};
+  std::shared_ptr<NamesAbsent> absence{};  // It moves on with a hold that creates for that call alone.
   bool got_limits = false;  // This creation has made the domain, which has an annex, with those limits.
 };
 

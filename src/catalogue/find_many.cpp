@@ -35,6 +35,7 @@ class Wanted {
   }
 
   std::size_t missing() const { return missing_; }
+  bool has_repeats() const { return !repeats_.empty(); }
 
   void offer(const DomainEntry& entry) {
     const std::size_t place = slot_of(entry.name);
@@ -69,14 +70,13 @@ class Wanted {
 FoundDomains find_many(const Member& member, std::span<const std::string> names) {
   FoundDomains found{std::vector<std::optional<DomainEntry>>(names.size())};
   if (names.size() < kManyNames || !member.pool.costs().network) return found;
+  const LateLine root_line = member.fabric.read_later(kRootLine);
   const Result<DomainIndex> highest = attempt([&] { return highest_index(member.fabric, member.layout); });
-  found.saw_all = highest && *highest == 0;
-  if (highest.is(Errc::corrupt) || *highest == 0 || *highest > names.size() * kPackedEntriesWorthAName)
-    return found;
+  if (highest.is(Errc::corrupt) || *highest > names.size() * kPackedEntriesWorthAName) return found;
 
   Wanted wanted(names, found.entries);
   const auto offer = [&](const DomainEntry& entry) { wanted.offer(entry); };
-  const PackNumber end = pack_of(*highest) + 1;
+  const PackNumber end = (*highest + kPackEntries - 1) / kPackEntries;
   std::vector<DomainIndex> packed;
   while (packed.size() < end && wanted.missing() != 0) {
     const auto first = static_cast<PackNumber>(packed.size());
@@ -86,9 +86,10 @@ FoundDomains find_many(const Member& member, std::span<const std::string> names)
 
   // A pack that has all its indices can lack nothing.
   std::vector<PackNumber> lacking;
-  std::size_t entries = 0;
+  std::size_t entries = 0, seen = 0;
   for (PackNumber pack = 0; pack < packed.size(); ++pack) {
     const DomainIndex indices = std::min(kPackEntries, *highest + 1 - first_index_of(pack));
+    seen += packed[pack] == indices ? indices : 0;
     if (packed[pack] >= indices) continue;
     lacking.push_back(pack);
     entries += indices;
@@ -100,12 +101,17 @@ FoundDomains find_many(const Member& member, std::span<const std::string> names)
     std::map<PackNumber, DomainIndex> live;
     for (const DomainEntry& entry : scan_entries(member.fabric, member.layout, some, *highest)) {
       offer(entry);
+      ++seen;
       if (++live[pack_of(entry.index)] == packed[pack_of(entry.index)] + kWorthAPack)
         found.stale_packs.insert(pack_of(entry.index));
     }
     rest = rest.subspan(some.size());
   }
   wanted.answer_repeats();
+  const Result<Root> root = attempt([&] { return decode_root(member.layout, root_line()); });
+  const bool saw_every_index = seen == *highest;  // [absence-needs-every-entry]
+  if (saw_every_index && !wanted.has_repeats() && !root.is(Errc::corrupt) && !root->changing())
+    found.absence = std::make_shared<NamesAbsent>(NamesAbsent{root->creations});
   return found;
 }
 

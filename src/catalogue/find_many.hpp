@@ -3,8 +3,8 @@
 
 #include <set>
 
+#include "catalogue/edits.hpp"
 #include "catalogue/packs.hpp"
-#include "lock/lock_table.hpp"
 
 namespace fablock::detail {
 
@@ -12,6 +12,7 @@ struct FoundDomains {
   std::vector<std::optional<DomainEntry>> entries;  // For each name.
   std::set<PackNumber> stale_packs{};               // Those that lacked many of their entries.
   bool saw_all = false;                             // It has looked at every entry.
+  std::shared_ptr<NamesAbsent> absence{};           // For the missing names, if that can be vouched for.
 };
 
 // It only saves time, so the caller must look for the missing names in their chains. It leaves out a domain

@@ -118,9 +118,8 @@ bool recover_catalogue(Pool& pool, Fabric& fabric, const Layout& layout, DomainI
   if (abandoned) clear_spare(change);
   const std::vector<DomainEntry> entries = plan_rebuilding(change, highest);
   const auto work_on_stripes = [&] {
-    if (abandoned)
-      erase(pool, fabric,
-            first_pages(abandoned->extent, abandoned->extent.size));  // [abandoned-spare-is-erased]
+    const Extent spare = abandoned ? abandoned->extent : Extent{};
+    erase(pool, fabric, first_pages(spare, spare.size));  // [abandoned-spare-is-erased]
     finish_truncation(fabric, layout, root, entries);
     for (DomainIndex index = 1; index <= highest; ++index) finish_erasing(pool, change, index);
     change.write_to_other_stripes();

@@ -123,6 +123,46 @@ TEST(ManyNames, ALaterBatchReadsNoMoreThanTheFirst) {
   EXPECT_LT(accesses_to_create(2100, 100), 3 * at_first / 2);
 }
 
+// The call has seen that none of its names exists, and another peer then makes one of its second batch.
+TEST(ManyNames, GetOneDomainEachWheneverAnotherPeerCreatesOneOfThem) {
+  const Texts names = numbered_names(0, 1100);
+  for (auto delay = 0us; delay < 20ms; delay += 1ms) {
+    sim::World world({.servers = {{.round_trip = 1ms}}});
+    world.format({.peers = 2, .domains = 2048, .size = 1 << 26, .dead_after = 10s});
+    sim::Process& rival = world.start_process();
+    const Table theirs = rival.open().value(), mine = world.start_process().open().value();
+    for (const Table& table : {theirs, mine})
+      table.domain(std::to_string(table.identity().seat) + "s", kPage).value();
+    auto one = rival.async([&] {
+      rival.sleep_for(delay);
+      return theirs.domain(names[1030], kPage);
+    });
+    // A pause at its first hold lets the other's request reach the desk.
+    world.process(1).before_read(world.layout().domain(0).record(), [&] {
+      world.process(1).before_write(world.layout().domain(0).claim(),
+                                    [&] { world.process(1).pause_for(3ms); });
+    });
+    mine.domains(names, kPage).value();
+    EXPECT_TRUE(one.get());
+    EXPECT_EQ(mine.list()->size(), names.size() + 2) << delay.count();
+  }
+}
+
+TEST_F(ManyServedNames, OneWhoseEntryIsDamagedIsNotMadeAgain) {
+  const Table table = open();
+  table.domain("7", kPage).value();
+  detail::write_line(world.memory(), world.layout().entry(1) + detail::kLineBytes, {});
+  EXPECT_TRUE(table.domains(numbered_names(0, 300), kPage).is(Errc::corrupt));
+}
+
+TEST_F(ManyServedNames, ThatAreRepeatedInALaterBatchAreMadeOnce) {
+  Texts names = numbered_names(0, 4200);
+  names[4100] = names[5];
+  const Table table = open();
+  table.domains(names, kPage).value();
+  EXPECT_EQ(table.list()->size(), names.size() - 1);
+}
+
 TEST_F(ManyServedNames, AreFoundWhileOthersComeAndGo) {
   const Texts names = numbered_names(0, 300);
   sim::Process& churner = world.start_process();
