@@ -56,7 +56,7 @@ Python's calls are thin, so C and C++ were not timed.
 
 The simulator kills a committer and pauses one at every third step, and fails servers under a consumer that opens again and again. Both rules have a removal, and each was tried and caught.
 Seven runs on three real mirrors with three stripes killed mirrors, the consumer and an [import](import-and-export.md) at random, and one paused the last two past their lease. No row was skipped, and no commit undone.
-There is no model, and no place in the fault search: the rules rest only on the lock and on appends, which have both. A restore that loses rows before a cursor is tested for followers, but not for consumers.
+There is no model, and no place in the fault search: the rules rest only on the lock and on appends, which have both.
 
 ## Tests that changed
 

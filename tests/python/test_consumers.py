@@ -118,6 +118,25 @@ def test_a_restore_takes_the_cursors_back_with_the_rows(region, table, tmp_path)
         assert lag_of(backup)[0]["lag_bytes"] == 0 and restored.consumer("it", ["rows"]).read(0) == {}
 
 
+def test_a_cursor_past_rows_that_a_restore_has_lost_is_told_and_goes_on(table, tmp_path):
+    """The seek stands for a stripe with the cursors that is newer than the one with the rows."""
+    rows, backup = table.column("rows"), str(tmp_path / "backup")
+    rows.append(b"kept")
+    table.back_up(backup)
+    rows.append(b"lost")
+    command("restore", "--above", "10000000000000", backup)
+    with fablock.Table(backup) as restored:
+        consumer = restored.consumer("it", ["rows"])
+        consumer.seek({"rows": rows.bounds()[1]})
+        consumer.commit()
+        restored.column("rows").append(b"after")
+        assert lag_of(backup)[0]["lag_bytes"] <= 256
+        consumer = restored.consumer("it", ["rows"])
+        with pytest.raises(fablock.Truncated):
+            consumer.read(PATIENCE)
+        assert read_until(consumer, 1) == {"rows": [b"after"]}
+
+
 def test_the_command_warns_before_a_limit_of_bytes_overtakes_it(region, table):
     rows, events = table.column("rows"), table.dataset("events", {"n": "int64"})
     table.column("gone")
