@@ -83,6 +83,8 @@ A patience of three or five times a bounce, and not two, changed the rows' p99 b
 
 ## What is left
 
+[Quick loans](quick-loans.md) took up this list in stage 3.
+
 - **The mixed load has not been seen to hold on real machines.** A loan and its turn take about eight round trips, and a hold in a process that also sends rows lasts one row's wait longer. With round trips of 15 to 30 ms on full hosts, that gives the hottest column 4 to 8 loans a second by calculation, and the load wants 11.
 - On the 44 machines, 100 cold locks and 20 truncations a second collapsed 2 M rows a second by themselves, with these changes in. Rows that a guard of their own process bound left the steward and took locks, ten for each real one. The simulated loads here have one stripe, and did not show it.
 - Rows' p99 under the simulated mix is 130 ms at a round trip of 2 ms, where their median is 20. Twice the plain p99 needs shorter loans: the steward could commit rows for several columns of a shard itself, and a loan could reuse the slots that the adoption has read.

@@ -37,6 +37,7 @@ Checker::Checker(World& world, const FormatOptions& options, const detail::Proto
     if (const auto ledger = ledgers_.find(static_cast<DomainIndex>(subject));
         branch == "repair.began" && ledger != ledgers_.end())
       ledger->second.lender.reset();
+    if (branch == "office.waits") note_waiting_office(static_cast<DomainIndex>(subject));
     if (branch != "wait.interrupted") return;
     for (const auto& [index, ledger] : ledgers_) withdrew(index);
   });
@@ -181,7 +182,7 @@ void Checker::count_grant_past_lender(DomainIndex index) {
   std::optional<Lender>& lender = ledgers_[index].lender;
   if (!lender) return;
   const std::uint64_t peers = attendance_.seats_taken_since(lender->horizon);
-  if (!within_bypass_bound(++lender->bypasses, peers))
+  if (!within_bypass_bound(++lender->bypasses, lender->laps * peers))
     fail(fmt::format("promise 5: the office was passed {} times on domain {}, among {} peers",
                      lender->bypasses, index, peers));
 }
@@ -338,6 +339,22 @@ void Checker::note_offices_slot(DomainIndex index, const detail::OfficeMap& map)
       detail::attempt([&] { return detail::read_record(world_.memory(), world_.layout(), index); });
   if (!ledger.lender && now && now->lent() && ledger.epoch <= now->epoch && wait->place == now->seat)
     ledger.lender = {attendance_.heard_until(), wait->stamp};
+}
+
+// It has found itself in the queue with the bell rung, though it has lent nothing, or a repair came since
+// (L3).
+void Checker::note_waiting_office(DomainIndex index) {
+  watch_office(index);
+  const auto slot = std::ranges::find(office_slots_, index, [](const auto& one) { return one.second.first; });
+  if (slot == office_slots_.end() || !ledgers_.contains(index) || ledgers_[index].lender) return;
+  if (!detail::Bell(detail::read_line(world_.memory(), world_.layout().domain(index).bell())).rung()) return;
+  const auto wait =
+      decode_office_slot(slot->second.second, index, detail::read_line(world_.memory(), slot->first)).wait;
+  const auto now =
+      detail::attempt([&] { return detail::read_record(world_.memory(), world_.layout(), index); });
+  if (wait && now && !now->delegated() && !now->shared && now->cargo.is_bare() &&
+      now->cargo.stamp == wait->stamp)
+    ledgers_[index].lender = {.horizon = attendance_.heard_until(), .stamp = wait->stamp, .laps = 2};
 }
 
 void Checker::note_offices_record(DomainIndex index) {

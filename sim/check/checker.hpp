@@ -110,12 +110,12 @@ class Checker {
     Epoch epoch;
     bool dirty;
   };
-  // An office that has waited since its loan, with no repair since. An append at its steward waits as it
-  // does.
+  // An office that waits, with no repair since it began to. An append at its steward waits as it does.
   struct Lender {
     Time horizon;
     std::uint32_t stamp = 0;
     std::uint64_t bypasses = 0;
+    std::uint64_t laps = 1;  // It is 2 unless the office has waited since its loan.
   };
 
   struct Ledger {
@@ -160,6 +160,7 @@ class Checker {
   void note_offices_record(DomainIndex index);
   void watch_office(DomainIndex index);
   void note_offices_slot(DomainIndex index, const detail::OfficeMap& map);
+  void note_waiting_office(DomainIndex index);
   void count_grant_past_lender(DomainIndex index);
   bool is_past_its_last_grant(DomainIndex index);
   void note_reclaim(DomainIndex index);
