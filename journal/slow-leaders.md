@@ -83,6 +83,31 @@ The same run had four hand-overs "since clients cannot reach it", all from machi
 
 A follower on a slow machine was not changed, and we only read what it costs. It holds up no commit, and its leader keeps 256 MiB for it, or about 8 s of the large load. One that falls further behind takes a copy, which does burden the leader. No run has shown that.
 
+## The hottest stripe
+
+A trace of every steward at 4 M rows a second showed that the p99 of seconds was one stripe's. The hottest column gives its stripe 590,000 rows a second, where the others have 265,000 to 420,000. Eleven stripes committed a pass in 4 to 43 ms, and most had drained their start within half a second.
+The hottest committed about 500,000 on a machine that was 86% full and lost 0.6 cores. One of its followers had 1.5 cores idle, and led a stripe of its own. The fourth form counted that lead against it, and moved nothing in 27 s.
+
+| One run of 20 s each, on the same machines | Committed a second | p50, ms | p99, ms |
+|---|---|---|---|
+| Leaders that never move for slowness | 3.19 M | 39 | 7,248 |
+| The fourth form | 3.08 M | 45 | 8,758 |
+
+So the two were alike, because the rule made no move under that load. We had blamed the start and second leads, and both guesses were wrong for this run.
+
+| Option | Verdict |
+|---|---|
+| Predict each machine's fullness from its own cost for a byte, since processors differ | Not built. Without stolen time, that machine and its follower cost 1.44 and 1.40 µs for a unit of work, so the difference was steal |
+| Let a follower pass entries on to the other | It would take about 0.4 cores from the hottest leader, by calculation. It is a new protocol, and was not built |
+| Move the hottest column to a stripe of its own | Domains never move |
+| **Heavier stripes choose first** | Built, as the fifth form |
+
+A leader is *squeezed* if its machine would be 80% full even without its lighter leads. It then judges its followers without their lighter leads, needs a margin of 10 and not 15, and leaves at its third sample. The lead that it displaces is squeezed in its turn. Each is lighter than the last, so that ends.
+One process now has all of a machine's mirrors, so `WorkShares` divides its time among them by the bytes that they log. A stripe is loaded from 0.2 cores, since 24 stripes are half as heavy as 12.
+
+**Its gain has not been shown on machines.** In `FullMachines` it moves the measured case in 1.2 s. By calculation the follower would then be 80% full, so there is little to spare even so. The later sittings had other regressions, or machines that lost half of their time. On those the lead moved often, and no machine was fit for it.
+`kWithTwoLeads` in those tests now says that it has another lead, which it had left out.
+
 ## The first attempt
 
 A sketch scored each machine by its oversleeping, half its stolen time and its lack of idle cores. It also had a fading memory, a count of each machine's leads, and a price that doubled with each change. These are its figures, from single runs on six shared cores.

@@ -76,6 +76,26 @@ One stripe's three mirrors and its steward were pinned to two cores of the crowd
 So a row costs less behind a backlog, and nobody was revoked. The highest rate that those cores hold was not searched for, so **the Must of 90% of it at twice the load is not checked.**
 At 500,000 one host still committed only a third as much in its first second as in its second. A start into overload is as slow as it was.
 
+## A machine's passes
+
+With 24 stripes, six servers of four cores collapsed at only 0.8 M rows a second. Each had 24,000 packets a second, and ten threads waiting for a core. A steward gathered by its own stripe's rate, which was 33,000, so each of a machine's four made hundreds of small passes a second.
+Every pass costs three machines about eight packets and a sync. So the stewards of one process now add up their rates, and each gathers for as many times longer as there are stewards with a crowd, up to the senders' step. On a larger machine the time shrinks with its cores.
+
+| 24 stripes, one run each on different machines | Offered a second | Committed | Packets a second on a busy server |
+|---|---|---|---|
+| Six servers, with limits and followers: before | 0.8 M | 0.38 M, counting the drain | 24,000 |
+| After | 0.75 M | All | Not tabled |
+| Twelve servers: in separate processes, as in stage 2 | 4 M | 2.84 M | 17,500 |
+| After | 4 M | 2.72 M | 12,900 |
+
+The later runs also have other changes to the logs, and the first of them the change below. **So this change was not timed by itself.** The last run's servers had far more of their time stolen.
+
+## A start with limits
+
+With limits on its columns, a steward that had a backlog committed about 1,500 rows every 30 ms: one parcel from each sender in a round trip. It took all the new columns at once. But it read a column's limits only when a run for it came again, or was next to be judged. Behind a backlog nothing comes, since the senders have no credit.
+So the start never drained if anything else slowed it, and each change of leader began it again. A column is now moved in as soon as it is taken, and a full one begins the search for its first drop then.
+In the simulator, 16 parcels for 16 new columns took 30 round trips, and take 10. With one sender and large parcels the change gains nothing, which is why no test had shown it.
+
 ## What failed
 
 **A bound of 25 ms at all times.** On a leader that lost 1.7 cores, passes took 61 ms and about 1.4 MB were in flight. Parcels waited 350 ms for a pass while half a core was idle, so the bound was that stripe's rate. A machine that stalls needs a deep queue. The longer bound was not timed by itself.

@@ -67,6 +67,20 @@ Each column is one second of `perf` over all cores, in percent. Only the 26 to 3
 At the headline load the cores mostly wait, so its tail comes from who is off a core, not from work. At 8 M/s no core is idle, and the cost is spread thin: the shim takes more than the sender, and yields nearly as much.
 The large load spends a third of its time on fresh pages. We did not trace whether they are the backlog's or the columns'. Revocations then add the sweepers' fifth.
 
+## The large load again
+
+Six more runs tried the ideas below with throwaway switches. The box lost 140 to 700 s of its cores to its host in the first five, and 7 s in the sixth, **so they cannot be compared, and nothing was built.**
+
+| Large load | Committed, thousands a second (p99) | Revoked |
+|---|---|---|
+| 4 M/s, stewards from the first row | 98 (24,092) | 130 |
+| The same, with rounds of 12 ms and not 4 | 666 (14,898) | 37 |
+| Only the longer rounds | 713 (14,261) | 45 |
+| 4 M/s on the quiet box, with both, and the heap in huge pages | **3,976 (150).** After the start, no wait passed 97 ms | 0 |
+| 400,000/s there, stewards from the first row | 399 (6.2) | 0 |
+
+So the rate is within reach on a quiet machine, and the three changes should be tried one at a time. Once peers are revoked, the sweepers take 40 to 49% of all cores, which keeps the collapse going.
+
 ## What comes next
 
 - Find whose pages those are. A sender that refused rows sooner would bound the first kind.

@@ -29,7 +29,7 @@ HARMLESS_C = re.compile(
 FILE_ACCESS = re.compile(r"std::(basic_[io]?fstream|basic_filebuf|__basic_file|filesystem)")
 LOCATING = re.compile(
     r"fablock::detail::(open_pool|create_pool|create_backup_file|has_had_a_table|has_every_write"
-    r"|is_same_memory"
+    r"|is_same_memory|served_spec"
     r"|remap_if_lost|refuse_copy|is_half_formatted|note_table_in|note_migrated|ask_note_keepers|in_bulk)\(")
 
 INSTRUCTION = re.compile(r"\s*[0-9a-f]+:\t(.*)")
