@@ -158,7 +158,7 @@ TEST_F(GrowingLog, GivesItsNewSpaceBackIfTheDiskFillsUpMeanwhile) {
 }
 
 TEST(LongLog, IsMadeAheadOfTheLoadForTheColumnsThatItsStripeHas) {
-  for (const auto& [columns, mebibytes] : {std::pair{100U, 4U}, {1000U, 32U}, {1024U, 256U}}) {
+  for (const auto& [columns, mebibytes] : {std::pair{100U, 4U}, {1000U, 32U}, {2048U, 128U}}) {
     constexpr std::uint64_t kStride = (1018 + 6) * detail::kLineBytes;
     const StoreOptions options{.label = {{.seats = 1018,
                                           .stripes = 1,

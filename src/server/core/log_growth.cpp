@@ -13,7 +13,8 @@ constexpr std::uint64_t kBlocksForAColumn = kLogBytesForAColumn / kBlockBytes;
 constexpr std::uint64_t kPagesCountedAtOnce = 2048;
 // The log cannot use new space before all of it is filled, so it takes a long way in steps.
 constexpr std::uint64_t kLargestFactor = 4;
-constexpr std::uint64_t kBlocksOfAShortLog = (16 << 20) / kBlockBytes;
+constexpr std::uint64_t kBlocksOfAShortLog = (128 << 20) / kBlockBytes;
+constexpr std::uint64_t kColumnsOfALargeRegion = 32768;
 constexpr std::uint64_t kDisksForAllLogs = 8;
 // The log's writes may wait for the whole of one write.
 constexpr std::uint64_t kBlocksInAWrite = 64, kBlocksInAJob = 256;
@@ -21,7 +22,7 @@ constexpr std::uint64_t kBlocksInAWrite = 64, kBlocksInAJob = 256;
 }  // namespace
 
 void LogGrowth::look(const LogShape& shape) {
-  length_ = shape.blocks();
+  if (std::exchange(length_, shape.blocks()) != shape.blocks()) hurries_ = false;
   for (std::uint64_t* blocks : {&filled_, &goal_, &wanted_}) *blocks = std::max(*blocks, length_);
   may_grow_ = options_.log_grows && shape.may_grow();
   consider_filling();
@@ -36,19 +37,29 @@ void LogGrowth::note_checkpoint(std::size_t pages) {
   if (now - *last < gap) want(length_ * (now - *last < gap / 2 ? kLargestFactor : 2));
 }
 
+void LogGrowth::note_haste() {
+  if (!may_grow_ || length_ >= kBlocksOfAShortLog || std::exchange(hurries_, true)) return;
+  want(length_ * kLargestFactor);
+}
+
+bool LogGrowth::expects_heavy_load() const {
+  return columns() >= kManyColumns && (length_ * kBlockBytes > kLogBytesInArea ||
+                                       columns() * options_.label.spec.stripes >= kColumnsOfALargeRegion);
+}
+
 std::optional<std::uint64_t> LogGrowth::to_record() const {
   return filling_ || filled_ == length_ ? std::nullopt : std::optional(filled_);
 }
 
 void LogGrowth::count_columns(Pages& pages) {
   const PageNumber end = options_.column_lines.range.end / kPageBytes;
-  if (!options_.log_grows || columns() * kBlocksForAColumn >= most_) return;
+  if (!options_.log_grows || columns() * kBlocksForAColumn / 4 >= most_) return;
   for (std::uint64_t step = 0; step < kPagesCountedAtOnce; ++step, ++pages_of_columns_) {
     const PageNumber page = uncounted_ < end ? pages.next_stored({uncounted_, end}) : end;
     if (page == end) break;
     uncounted_ = page + 1;
   }
-  want(std::bit_floor(columns() * (columns() < kManyColumns ? kBlocksForAColumn / 4 : kBlocksForAColumn)));
+  want(std::bit_floor(columns() * (expects_heavy_load() ? kBlocksForAColumn : kBlocksForAColumn / 4)));
 }
 
 void LogGrowth::want(std::uint64_t blocks) {
@@ -72,7 +83,7 @@ void LogGrowth::consider_filling() {
   loop_.post([this] { fill_some(); });
 }
 
-// It leaves the disk to others for half of the time, unless the log is so short that writers may be waiting.
+// It leaves the disk to others for half of the time, unless writers may be waiting.
 void LogGrowth::fill_some() {
   if (filled_ == goal_) {
     filling_ = false;
@@ -87,8 +98,7 @@ void LogGrowth::fill_some() {
       [this, outcome, end, began = loop_.now()] {
         if (!*outcome) return give_up();
         filled_ = end;
-        loop_.post_at(loop_.now() + (length_ < kBlocksOfAShortLog ? Duration{} : loop_.now() - began),
-                      [this] { fill_some(); });
+        loop_.post_at(loop_.now() + (hurries_ ? Duration{} : loop_.now() - began), [this] { fill_some(); });
       });
 }
 

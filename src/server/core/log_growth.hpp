@@ -25,6 +25,8 @@ class LogGrowth {
   void count_columns(Pages& pages);
   // The load has made a checkpoint of so many pages necessary.
   void note_checkpoint(std::size_t pages);
+  // A checkpoint has fallen so far behind that the writers may soon have to wait.
+  void note_haste();
   // The length, in blocks, for which there is now space, if the log lacks it.
   std::optional<std::uint64_t> to_record() const;
 
@@ -32,6 +34,8 @@ class LogGrowth {
   std::uint64_t columns() const {
     return pages_of_columns_ * kPageBytes / options_.column_lines.bytes_of_a_column;
   }
+  // Its region is so large that it is worth much disk and memory to be ready for a load.
+  bool expects_heavy_load() const;
   // However small the disk is.
   std::size_t wanted_bytes() const { return wanted_ * kBlockBytes; }
   // Of the disk, which it has yet to take.
@@ -56,6 +60,7 @@ class LogGrowth {
   std::uint64_t length_ = 0, filled_ = 0, goal_ = 0, wanted_ = 0;
   bool may_grow_ = false;
   bool filling_ = false;
+  bool hurries_ = false;  // Until the log has grown.
   PageNumber uncounted_ = options_.column_lines.range.begin / kPageBytes;
   std::uint64_t pages_of_columns_ = 0;
   std::optional<Time> last_checkpoint_;

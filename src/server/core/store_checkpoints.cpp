@@ -133,6 +133,8 @@ void Store::Parts::end_piece(const Result<>& outcome) {
   const std::size_t freed = under_way->checkpoint.changes.items.size() - under_way->checkpoint.carried();
   under_way->pace.note_progress(under_way->checkpoint.progress(), 1.0 * freed / max_dirty_pages());
   under_way->paused = true;
+  if (!filling && under_way->pace.piece_bytes(paced_load()) > Checkpoint::kSmallestPieceBytes)
+    growth.note_haste();
   // Scattered pages must not keep discarded bytes in the file for longer.
   const bool erases = under_way->checkpoint.midway.erase_below != ledger.erase_below;
   const auto pause = kLongestPause * (erases || discarded ? under_way->checkpoint.density() : 1.0);
