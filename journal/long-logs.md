@@ -25,3 +25,5 @@ A restart reads the whole log, which was not timed. Filling the log in the backg
 [Carries](carries.md) were built later, and the memory for changed pages no longer depends on the log that the disk had room for.
 
 So only a stripe of over 128 GiB with about 2,000 domains or more gets one. The extra part lies after all areas, so no other offset moves, and a file that was served before keeps its log.
+
+Logs have since been made to [start short and grow](many-stripes.md), but for a region that is made large.

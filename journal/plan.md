@@ -31,6 +31,7 @@ This round grows the system, in four stages. **Stages 1 and 2 have landed, and n
 | Quiet peers and narrow holds | [quiet-peers.md](quiet-peers.md), [narrow-holds.md](narrow-holds.md) |
 | Datasets, large rows and joint rows; creating and opening | [hard-rows.md](hard-rows.md), [creating-and-opening.md](creating-and-opening.md) |
 | Followers go by a stripe's news; metrics | [following-many.md](following-many.md), [metrics.md](metrics.md) |
+| A machine's stripes share it, and their logs grow | [many-stripes.md](many-stripes.md) |
 | The independent checks | [check-of-stage-1.md](check-of-stage-1.md), [changed-tests-of-format-6.md](changed-tests-of-format-6.md), [check-of-stage-2.md](check-of-stage-2.md), [changed-tests-of-stage-2.md](changed-tests-of-stage-2.md) |
 
 ## Left by stage 2, in order

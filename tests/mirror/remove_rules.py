@@ -16,7 +16,7 @@ from pathlib import Path
 
 SOURCE = Path(__file__).resolve().parents[2] / "src/server"
 MARKER = re.compile(r"// rule: (.+)$", re.MULTILINE)
-SCRIPTED = "Rules.*:Pledge*:Scenario.*:Moves.*:Losses.*:Strain.Refill*:Carry.*"
+SCRIPTED = "Rules.*:Pledge*:Scenario.*:Moves.*:Losses.*:Strain.Refill*:Carry.*:GrowingLog.*"
 TESTS = ("store_tests", "mirror_tests")
 TARGETS = (*TESTS, "fablock-mirror-search")
 
