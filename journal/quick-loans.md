@@ -14,8 +14,9 @@ The [mixed load](loans.md) collapsed on real machines at 2 M rows a second. A du
 | Reads ride with the dash, and joint rows borrow side by side | 25,000 | 1,105 | 653 and 2,677 | 1,231 |
 | Polls read the slots too | 8,000 | 536 | 242 and 579 | 633 |
 | No read of the roster, and no wait for the slot's age | 8,000 | 364 | 155 and 479 | 417 |
+| The steward counts the askers again | 8,000 | 266 | 150 and 343 | 361 |
 
-The last two lines have fewer rows, to save the simulator's time, so they do not compare with the first two.
+The last three lines have fewer rows, to save the simulator's time, so they do not compare with the first two.
 
 With writes of 28 ms, a hold kept the column from its steward for 290 to 400 ms, and now does for about 130. A joint row did for about 720, and now does for about 190.
 
@@ -61,6 +62,7 @@ They go to the steward now. The run names the guard's life, which has declared f
 
 - A joint row across shards keeps the hottest column for about three writes.
 - A `lock` behind a steward and a silent server can be late twice: [an expected failure](bugs/lock-behind-steward-and-outage-is-late-twice.md). The two old seeds pass now only because the schedules have moved.
+- Three removals survive their own tests, and the searches were not tried on them: "parts: a part follows a plain row in its pass", "parts: the decider ends its phase before the other stripes follow" and "other tables: a row leaves before the guard's life has declared". "loans: a borrower gives the office a turn that is no seat's" has no recorded catcher, nor have about 55 automatic removals in the lock's hand-over and the joint locks.
 - The three exceptions to `append`'s bound stay. "The column is not busy" now applies only below 16 senders.
 - On real machines, senders under new or unlocking guards walk all their waiting columns at every packet, and a backlogged steward walks its blocked parcels at every step.
 - `swarm/readers/52/16/1000` once ended in "timed out too early". The simulator's injected timeout seems to have fallen between the request and the load of `keep_roster_recent`, so that a later load owed it.

@@ -64,7 +64,9 @@ class Scene {
     await_tasks();
     for (auto& [name, waits] : waits_) {
       std::ranges::sort(waits);
-      const auto at = [&](double share) { return in_ms(waits[std::lround(share * (waits.size() - 1))]); };
+      const auto at = [&all = waits](double share) {
+        return in_ms(all[std::lround(share * (all.size() - 1))]);
+      };
       fmt::print("{:<12} n {:>7}  p50 {:>5.0f}  p99 {:>5.0f} ms\n", name, waits.size(), at(0.5), at(0.99));
     }
   }
