@@ -41,6 +41,8 @@ void DropBook::see_head(ColumnId column, Watched& watched) {
   const detail::Ring ring{world_.memory(), world_.layout(), watched.entry};
   const Position tail = watched.tails.rbegin()->first;
   const Result<> judged = detail::attempt([&] {
+    if (const auto grown = current_extent(ring.fabric, ring.layout, watched.entry))
+      watched.entry.extent = *grown;
     rows_.observe(column, read_owned(ring, {std::exchange(watched.read_to, tail), tail}, {}), tail);
     const Position head = ring.read_head();
     const Position before = std::exchange(watched.head, head);

@@ -57,12 +57,12 @@ struct SwarmOptions {
 // with rows that are tied to guards; every kind, with growths and backups; mostly transactions and peeks; a
 // dataset's calls. `mailboxes` is `offers` on a network's paths, with no stewards. `sources` adds sources to
 // one of the others. `direct` is `stewards` with the offices of that back end. `outages` has guards and their
-// rows, while a stripe is out for seconds. In `names` many create at once, over a network. `readers` adds
-// shared holds to one of the others.
-inline const std::set<std::string> kMixes{"outages",   "all",     "capacity", "datasets",  "direct",
-                                          "helpers",   "leaders", "locks",    "mailboxes", "names",
-                                          "network",   "offers",  "quotas",   "raw",       "readers",
-                                          "retention", "servers", "sources",  "stewards"};
+// rows, while a stripe is out for seconds. `growth` grows the columns of `stewards` and `retention`. In
+// `names` many create at once, over a network. `readers` adds shared holds to one of the others.
+inline const std::set<std::string> kMixes{"outages", "all",       "capacity", "growth",  "datasets",
+                                          "direct",  "helpers",   "leaders",  "locks",   "mailboxes",
+                                          "names",   "network",   "offers",   "quotas",  "raw",
+                                          "readers", "retention", "servers",  "sources", "stewards"};
 void search_swarms(Workers& workers, const SwarmOptions& options);
 void run_swarm(const Trial& trial, Tally& tally);
 

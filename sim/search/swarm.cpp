@@ -17,6 +17,9 @@ T one_of(Chance& chance, std::initializer_list<T> choices) {
 
 bool is_of_offers(std::string_view mix) { return mix == "offers" || mix == "mailboxes"; }
 
+// The mix to which `growth` adds its own call.
+std::string base_of_growth(std::uint64_t seed) { return seed % 2 == 0 ? "stewards" : "retention"; }
+
 // The mix to which `sources` adds its own calls.
 std::string base_of_sources(std::uint64_t seed) {
   constexpr std::array kBases{"stewards",  "offers",   "datasets", "stewards",
@@ -160,6 +163,7 @@ Setting draw_setting(Chance& chance, Trial trial, std::uint32_t peers) {
     return setting;
   }
   if (trial.scenario == "outages") return draw_setting_of_outages(chance, trial, peers);
+  if (trial.scenario == "growth") trial.scenario = base_of_growth(trial.seed);
   if (trial.scenario == "direct") return draw_direct_setting(chance, trial, peers);
   if (trial.scenario != "sources") return draw_base_setting(chance, trial, peers);
   trial.scenario = base_of_sources(trial.seed);
@@ -213,6 +217,11 @@ Script draw_acts(Chance& chance, const Setting& setting, unsigned threads, const
     maybe(setting.columns != 0 && !setting.outages, &Client::share_column);
     maybe(setting.registers != 0, &Client::share_register);
     maybe(setting.passing_names != 0, &Client::share_passing);
+    return acts;
+  }
+  if (mix == "growth") {
+    Script acts = draw_acts(chance, setting, threads, base_of_growth(setting.world.seed));
+    acts.insert(acts.end(), 1 + acts.size() / 24, &Client::grow_column);
     return acts;
   }
   if (mix == "sources") {

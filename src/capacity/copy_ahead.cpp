@@ -50,7 +50,6 @@ CopyAhead::~CopyAhead() {
   const NoCancel no_cancel;
   Peer& peer = column_.peer();
   if (try_to_give_back(peer, *tenure_, *spare_)) return;
-  peer.platform().mark("growth.gives_back_later", source_.index);
   const Result<bool> adopted = attempt_in_memory([&] {
     return peer.chores.adopt([&peer, tenure = tenure_, spare = *spare_] {
       peer.platform().sleep_until(peer.platform().now() + kBetweenLooks);

@@ -15,7 +15,7 @@ struct FoundDomains {
   std::shared_ptr<NamesAbsent> absence{};           // For the missing names, if that can be vouched for.
 };
 
-// It only saves time, so the caller must look for the missing names in their chains. It leaves out a domain
+// Unless `absence` holds, the caller must look for the missing names in their chains. It leaves out a domain
 // that is changing or damaged, and finds none on memory, or if the names are too few to be worth every entry.
 FoundDomains find_many(const Member& member, std::span<const std::string> names);
 

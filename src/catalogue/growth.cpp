@@ -168,13 +168,15 @@ std::optional<SpareExtent> take_spare(Member& member, const Hold& catalogue, con
 // Nobody else ends or moves a live call's spare extent, so what it reads of that without the lock stays true.
 void give_spare_back(LockTable& locks, const SpareExtent& mine, Duration patience) {
   Member& member = locks.member();
-  const SeenThrough seen_through(member.platform, member.fabric, member.platform.now());
+  std::optional<SeenThrough> seen_through(std::in_place, member.platform, member.fabric,
+                                          member.platform.now() + patience);
   const Result<std::optional<SpareExtent>> found =
       attempt([&] { return decode_spare(member.layout, read_line(member.fabric, kSpareLine)); });
   if (found.is(Errc::corrupt) || !is_current(mine, *found)) return;  // A torn line is another's.
   const Extent extent = found.value().value().extent;
   erase(member.pool, member.fabric, first_pages(extent, extent.size));  // [spare-is-erased]
   member.fabric.complete();
+  seen_through.reset();
   with_catalogue(locks, member.platform.now() + patience, [&](Hold& catalogue) {
     const auto stripe = static_cast<std::uint32_t>(extent.address / member.layout.stripe_bytes());
     bool is_mine = false;

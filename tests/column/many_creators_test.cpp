@@ -20,7 +20,7 @@ class ManyCreators : public testing::Test {
     }
   }
 
-  sim::Task<Result<Domain>> create(Peer& peer, std::string name, std::uint64_t size = kPage,
+  sim::Task<Result<Domain>> create(Peer& peer, const std::string& name, std::uint64_t size = kPage,
                                    Deadline deadline = Deadline::never()) {
     return peer.process.async(
         [&peer, name, size, deadline] { return peer.table.domain(name, size, deadline); });

@@ -22,7 +22,7 @@ class Packs : public testing::Test {
     owner->domains(std::span(names).first(kCount / 2), kPage).value();
     owner->domains(names, 0).value();
   }
-  ~Packs() override { world.shut_down(); }
+  void TearDown() override { world.shut_down(); }
 
   // So many are not bound at their opening, which would notice a stale entry.
   Texts many_names() const {
