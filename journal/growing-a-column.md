@@ -42,8 +42,8 @@ The copy takes one round trip for each 256 KiB. If the writers are quicker than 
 
 ## Checks
 
-The searches grow small columns, so they pass a smaller threshold to the same function. The mix `capacity` has kills, pauses, truncations and backups, and `sources` adds sources to it. `GrowingAhead` puts a kill, a truncation, a rival growth, a deletion and a recovery at every step, and counts the copies that are left. There is no model of the spare extent.
+The searches grow small columns, so they pass a smaller threshold to the same function. The mix `capacity` has kills, pauses, truncations and backups, and `sources` adds sources to it. The mix `growth` adds stewards and retention, and is not in CI, since it also meets [an open bug of loans](bugs/erasure-clears-the-offices-ring.md). It found that the task which gives a spare extent back asked for the catalogue under a deadline that had passed already. The simulator times such waits out at random, so it never got there. `GrowingAhead` puts a kill, a truncation, a rival growth, a deletion and a recovery at every step, and counts the copies that are left. There is no model of the spare extent.
 
 ## Tests that changed
 
-`Client::grow_domain` in the search now copies ahead in three of four calls of `Domain::grow`. The fourth is as before.
+`Client::grow_domain` in the search now copies ahead in three of four calls of `Domain::grow`. The fourth is as before. `DropBook`, which judges retention there, now follows a column to its new extent.
