@@ -16,7 +16,7 @@ The [mixed load](loans.md) collapsed on real machines at 2 M rows a second. A du
 | No read of the roster, and no wait for the slot's age | 8,000 | 364 | 155 and 479 | 417 |
 | The steward counts the askers again | 8,000 | 266 | 150 and 343 | 361 |
 
-The last three lines have fewer rows, to save the simulator's time, so they do not compare with the first two.
+The last three lines have fewer rows, to save the simulator's time, so they do not compare with the first two. The last is `--trip-ms 5 --sync-ms 5 --rows 8000`.
 
 With writes of 28 ms, a hold kept the column from its steward for 290 to 400 ms, and now does for about 130. A joint row did for about 720, and now does for about 190.
 

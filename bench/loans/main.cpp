@@ -166,6 +166,7 @@ class Scene {
       std::set<std::uint32_t> ranks;
       while (ranks.size() < kColumnsOfAJointRow) ranks.insert(popular_(random));
       std::vector<Column> columns;
+      columns.reserve(ranks.size());
       for (const std::uint32_t rank : ranks) columns.push_back(peer.columns[rank]);
       if (ranks.contains(0)) trace(*peer.process, "submits a joint row");
       submit_all(columns, std::vector<Bytes>(columns.size(), kRow))->wait()->value();
