@@ -203,6 +203,13 @@ Script draw_acts(Chance& chance, const Setting& setting, unsigned threads, bool 
   return acts;
 }
 
+Script draw_acts_of_names(Chance& chance) {
+  Script acts(8, &Client::create_fresh);
+  for (const Act act : {&Client::create, &Client::remove, &Client::use_old_handle})
+    acts.insert(acts.end(), one_of<std::size_t>(chance, {0, 1, 8}), act);
+  return acts;
+}
+
 // A leader's other threads outlast its act, so it must not leave its seat under them.
 Script draw_acts(Chance& chance, const Setting& setting, unsigned threads, const std::string& mix) {
   if (mix == "readers") {
@@ -245,12 +252,7 @@ Script draw_acts(Chance& chance, const Setting& setting, unsigned threads, const
       acts.insert(acts.end(), one_of<std::size_t>(chance, {0, 1, 2}), act);
     return acts;
   }
-  if (mix == "names") {
-    Script acts(8, &Client::create_fresh);
-    for (const Act act : {&Client::create, &Client::remove, &Client::use_old_handle})
-      acts.insert(acts.end(), one_of<std::size_t>(chance, {0, 1, 8}), act);
-    return acts;
-  }
+  if (mix == "names") return draw_acts_of_names(chance);
   if (mix == "capacity") {
     Script acts = draw_acts(chance, setting, threads, false);
     for (const Act act : {&Client::grow_plain, &Client::grow_column})
