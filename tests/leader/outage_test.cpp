@@ -105,11 +105,22 @@ TEST(StripeOutage, TakesNothingFromAHolderThatOneStripeStillServes) {
 TEST(StripeOutage, GivesTheDeadHoldersSeatToNobody) {
   Outage scene;
   const Identity life = scene.table.identity();
+  const auto is_shut_out_of = [&](std::uint32_t stripe) {
+    return scene.world.servers().shut_out_through(stripe, life.seat) == life.life;
+  };
+  // No life has ended here yet, so a pool that was opened during the outage would wait for its end.
+  const std::shared_ptr<detail::Pool> pool = scene.survivor.pool();
   scene.held.push_back(scene.mine("leader").lock().value());
   scene.begin();
   scene.holder.kill();
   ASSERT_TRUE(scene.rival_locks("leader"));
-  EXPECT_LT(scene.survivor.pool()->revoked_through(life.seat), life.life);
+  EXPECT_LT(pool->revoked_through(life.seat), life.life);
+  ASSERT_TRUE(is_shut_out_of(0));
+  ASSERT_FALSE(is_shut_out_of(1));
+  const detail::Time deadline = scene.world.now() + 2 * Outage::kLength;
+  for (; pool->revoked_through(life.seat) < life.life; scene.world.run_for(1ms))
+    ASSERT_LT(scene.world.now(), deadline);
+  EXPECT_TRUE(is_shut_out_of(1));
 }
 
 TEST(StripeOutage, PassesOverADeadWaiter) {
