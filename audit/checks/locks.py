@@ -35,9 +35,10 @@ def one_owner(history: History, verdict: Verdict) -> None:
         verdict.require(not sprint.get("clashes"), "an owner met another's epoch in its section", sprint)
 
 
-def may_share(call: Call) -> bool:
-    """Whether it is a submit or a plain append to one column, which another call's grant may commit."""
-    is_queued = call["op"] == "append" and (len(call["domains"]) == 1 or "queued" in call)
+def may_share(history: History, call: Call) -> bool:
+    """Whether another call's grant may commit it. For a `submit_all` that is so only through servers."""
+    may_be_joint = "queued" in call and history.has_servers()
+    is_queued = call["op"] == "append" and (len(call["domains"]) == 1 or may_be_joint)
     return is_queued and not {"abandoned", "doomed"} & call.keys()
 
 
@@ -47,10 +48,11 @@ def epochs_rise(history: History, verdict: Verdict) -> None:
     A visit or a steward commits many queued rows in one epoch. No other two calls may share one.
     """
     granted = granted_epochs(history)
-    every, exclusive = HighWater(granted), HighWater(each for each in granted if not may_share(each[2]))
+    every = HighWater(granted)
+    exclusive = HighWater(each for each in granted if not may_share(history, each[2]))
     for domain, epoch, call in granted:
         if newest := every.before(domain, call):
-            unshared = exclusive.before(domain, call) if may_share(call) else newest
+            unshared = exclusive.before(domain, call) if may_share(history, call) else newest
             rose = epoch >= newest[0] and (not unshared or epoch > unshared[0])
             verdict.require(rose, "a later call got no higher epoch", newest[1], call)
 

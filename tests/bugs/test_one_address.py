@@ -38,6 +38,14 @@ def machines_of(scene, url):
     return {one["address"]: one for one in machines}
 
 
+def await_machines(scene, url, addresses, expected):
+    """Whether each is up, and its stripes. One that stalls for a second is shown as down."""
+    def look():
+        return {address: (one["up"], one["mirrors"]) for address, one in machines_of(scene, url).items()}
+
+    eventually(lambda: look() == dict(zip(addresses, expected)))
+
+
 def addresses_called_by(process):
     sockets = set()
     for descriptor in pathlib.Path(f"/proc/{process}/fd").iterdir():
@@ -74,10 +82,9 @@ def test_any_of_the_machines_leads_to_every_stripe(scene):
     append_to_all(scene, f"tcp://{fourth}", "second")
     assert_all_have(scene, cluster.url, "first", "second")
 
-    seen = machines_of(scene, f"tcp://{fourth}")
-    assert [(seen[one]["up"], seen[one]["mirrors"]) for one in [*cluster.addresses[0], fourth]] == [
-        (False, [0, 1, 2]), (True, [0, 1, 2]), (True, [0, 1, 2]), (True, [])]
-    assert "MACHINE" in scene.fablock("status", cluster.url)
+    await_machines(scene, f"tcp://{fourth}", [*cluster.addresses[0], fourth],
+                   [(False, [0, 1, 2]), (True, [0, 1, 2]), (True, [0, 1, 2]), (True, [])])
+    eventually(lambda: "MACHINE" in scene.attempt("status", cluster.url)[1])
 
 
 def test_machines_serve_exactly_the_mirrors_at_their_address(scene):
@@ -87,8 +94,7 @@ def test_machines_serve_exactly_the_mirrors_at_their_address(scene):
     for number, address in enumerate(addresses):
         serve(scene, f"pool{number}", "--cluster", url, "--listen", address)
     eventually(lambda: sum(len(one["leads"]) for one in machines_of(scene, url).values()) == 2)
-    seen = machines_of(scene, url)
-    assert [seen[address]["mirrors"] for address in addresses] == [[0, 1], [0, 1], [0], [1]]
+    await_machines(scene, url, addresses, [(True, [0, 1]), (True, [0, 1]), (True, [0]), (True, [1])])
     append_to_all(scene, url, "row")
     assert_all_have(scene, f"tcp://{addresses[3]}", "row")
 

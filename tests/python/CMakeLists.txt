@@ -22,3 +22,4 @@ foreach(suite IN LISTS suites)
            COMMAND Python::Interpreter -B -m pytest -q -p no:cacheprovider --capture=sys -k "${selection}" ${suite})
   set_tests_properties(python.${name} PROPERTIES ENVIRONMENT_MODIFICATION "${environment}" PROCESSORS 2 TIMEOUT 900)
 endforeach()
+set_tests_properties(python.test_rebalance PROPERTIES PROCESSORS 6)  # It has six servers and their stewards.

@@ -5,7 +5,7 @@ import subprocess
 
 import fablock
 import pytest
-from conftest import PATIENCE, is_dirty
+from conftest import PATIENCE, expect_blame, is_dirty
 from fablock import aio, errors
 
 
@@ -13,7 +13,7 @@ def command(*words):
     return subprocess.run(["fablock", *map(str, words)], check=True, capture_output=True, text=True).stdout
 
 
-def test_readers_are_inside_together_and_keep_writers_out(table, other):
+def test_readers_are_inside_together_and_keep_writers_out(region, table, other):
     with table.lock("a") as guard:
         guard.write(0, b"whole")
         with pytest.raises(errors.Busy):
@@ -21,8 +21,7 @@ def test_readers_are_inside_together_and_keep_writers_out(table, other):
     with table.lock("a", shared=True) as one:
         with other.try_lock("a", shared=True) as two:
             assert one.shared and one.read(0, 5) == two.read(0, 5) == b"whole"
-        with pytest.raises(errors.Timeout, match="shared by"):
-            other.lock("a", 0.05)
+        expect_blame(region, "shared by", lambda: other.lock("a", 0.05))
     assert not is_dirty(other, "a")
 
 

@@ -1,0 +1,74 @@
+# The changed tests of stage 3
+
+This is model-read. A model that wrote none of the code read every change since 65dd1109 to `tests/`, `sim/`, `spec/`, `audit/` and `bench/check/`, and to the README, the headers and the manual, but for the man page. The shim did not change.
+It also read the new tests on real processes. It ran only what is said below, and every other verdict is by reading.
+
+## Mended
+
+| Test | What was wrong | Now |
+|---|---|---|
+| The audit's `may_share` | It let a `submit_all` share an epoch with a later call on every back end. Only a steward through servers commits one | On memory the old rule is back. Through servers it still excuses a row for several stripes, and one that took the locks |
+| `test_second_revoke_misses_sent_row`, which is new | It skips if it catches no pass, and `tests/skips.txt` lacked that reason, so the skip would have failed CI | Its reason replaces that of the deleted test that it stands for |
+| `test_readers_are_inside_together…`, which is new | A server that stalled for 50 ms changed the message that it asked for | It uses `expect_blame` |
+| Two tests in `test_one_address.py`, which are new | They looked once, and `status` calls a machine down after a second | They wait for the same answer |
+| `test_rebalance`, `test_one_address`, `test_usual_stripes` and `bench_machines` | They start up to six servers, and asked for one or two cores. The last had no time for its new test | They ask for four or six |
+
+## Promises that became narrower
+
+| Promise | Now | The changelog |
+|---|---|---|
+| **Damage to a slot is noticed** | Through the servers of a region from `init --mirrors 3`, a slot that does not decode is idle. A stray write, or a bit that flips in a server's memory, [can hide one](banks.md#what-a-blank-slot-is). The tests of damaged slots use the old layout | Was silent, and now says so |
+| **A row for several columns is in all or none** | If a steward has it, damage to the journal makes it `unknown`, and with a death too it may stay in only some | Was silent, and now says so |
+| Such a row has its own epoch, and its token names the column with the lowest | Neither holds if a steward commits it | Was silent, and now says so |
+| A stripe survives the loss of any one disk | For a few writes at the end of a move, the move is that disk. A move by hand was worse, so no old promise is narrower. The search of moves spoils no disk from a promotion on, and so never tries that case | Was silent, and now says so |
+| A creation that fails has made nothing | It may appear after `unavailable`, a kill or a revocation | Named the last two, and now all three |
+| `serve --threads` and the 512 silent connections are a stripe's | They are the process's | Had only the first, with no upgrade step. It now has both |
+| A seat has 2⁴⁶ requests for a domain | It has 2⁴⁵ | Was silent, and now says so |
+| On `direct`, a host's seats have the same numbers for the same `init` | The later hosts' are higher | Said so, and now has the step |
+| At most N grants pass an `append` | There is a fourth exception, for readers, and the second also covers a column that the steward never had | Says so |
+| `grow` keeps its deadline | The copying does not count | Says so |
+| A mirrored domain may fill the region | It has 272 GiB by default | Has the upgrade step |
+| A mirror's file may be copied with any tool, and pip needs only the library's packages | The file is 8 TiB and sparse, and pip builds the command | Has both steps |
+
+Two lines of the changelog told of logs and of stewards as they were in stage 2, and are rewritten.
+
+## Known issues
+
+| Issue | Verdict |
+|---|---|
+| An unrelated guard keeps rows from the steward, which left the README | It is ended through servers. Its test now has a round to warm up, so the first rows under such a guard are not timed |
+| A `lock` behind a steward while a server loses power | It had two rows. The one with a test stays |
+| [A backup's pause of 320 ms](bugs/backup-waits-for-its-own-stray-grant.md) | It was open with no row, and now has one. It has no expected failure, and its test passes by its seed |
+
+Every test that the README names exists.
+
+## Laxer, and left so
+
+| Change | Verdict |
+|---|---|
+| Seven removals lost their catchers when their lines moved, and were dropped from `catches.json` | They were in `prefetch` (two), `may_be_under_repair`, `restart_slot_age`, `request_bell`, `scan` and `take_seat`. No list names them. The tests that caught them remain |
+| Fourteen new named removals have no known catcher | Three are of growth, four of rows in parts, four of other tables' guards, two of loans and one of narrow holds. In all, 363 of 1,338 removals have neither a catcher nor an argument |
+| The old tests of mirrors gained `--stripes 1` | Each keeps the shape that it had, so none is laxer. But the new default of 24 stripes has only the three tests of `test_usual_stripes.py`, and no old fault test |
+| The checker ends its count of grants past a waiting office when a reader enters | It is the fourth exception above |
+| The simulator's forced timeout clears the timeout that an invalidation owes | It was changed after a seed failed. It copies what the real client's timeout does, so it seems right, but it is a kinder simulator |
+| In the mix `readers`, a run with outages makes an eighth of the calls | The mix is new, and no list names this |
+
+## Changed, and right
+
+- `slow_leader_test.cpp` keeps every old expectation. `kWithTwoLeads` now says that it has another lead, which no list names. The manual's "loaded" fell from 0.3 cores to 0.2.
+- The checker excuses a death only for a holder that cannot have written. It also judges readers against writers, waiters and epochs, and bounds an office that waits without having lent. It allows a false notice, so only scripted tests show that a dead reader leaves a domain clean.
+- Three of stage 2's laxer changes are strict again: the audit's streams on memory must reach a steward, the office's model forgets a holder only under damage, and a second `revoke` has a test.
+- `long_log_test.cpp` follows the logs' new sizes, and lost the count of a machine's stripes with its function. No list names it.
+- The test of a spare steward now waits for the preferred leader, since a server has one steward process.
+- `NeededColumnStepBesideANeighbour` repeats its set-up until the store is hidden, and asserts what it did.
+- Seats 16 and 8 became 17 and 9 in two tests of bad input, because of the tools' seat.
+
+## New tests that could fail by luck
+
+None has a fixed port or an upper bound on a real time. These depend on the product's own timers.
+
+| Test | What would fail it |
+|---|---|
+| `test_rebalance.py` | A server that stalls for four seconds as a command starts. No call of its load may fail while machines are killed |
+| `Machines.LetGoOfMirrorsThatWereReplaced…` | Mirror 0 is stopped while it is a follower that lacks two of three rows |
+| `test_it_goes_on_through_failovers` | It opens the region as soon as its three servers have started, as an older test does |
