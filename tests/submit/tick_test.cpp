@@ -53,6 +53,20 @@ TEST(SendersTick, LateAnswersSlowALinkDownUntilTheyEndButDistanceDoesNot) {
   EXPECT_GT(packets_in_a_second(tick, 20ms, kStart + 3s), 240);
 }
 
+TEST(SendersTick, ANewLeaderIsNotPolledAsLateAsTheSlowOneBefore) {
+  Tick tick(2ms);
+  tick.note_term(1);
+  for (Time sent = kStart - 9s; sent < kStart - 1s; sent += 50ms)
+    tick.note_verdict(sent, sent + 200ms, sent + 202ms);
+  tick.note_packet(kStart, /*has_rows=*/true);
+  tick.note_term(1);
+  EXPECT_GT(tick.next_poll(kStart), kStart + 100ms);
+  const Duration length = tick.length();
+  tick.note_term(2);
+  EXPECT_LT(tick.next_poll(kStart), kStart + length);
+  EXPECT_EQ(tick.length(), length);
+}
+
 // A host's links all send at once, and a parcel waits for the steps of the steward and of the polls.
 TEST(SendersTick, ACrowdKeepsItsStepUntilAServerFallsBehind) {
   const auto packets_with = [](Duration round_trip, Duration wait) {
