@@ -448,3 +448,4 @@ The second sitting has one server for each machine, the new rule for leaders, sh
 
 That sitting found two regressions, so a third asks 5 to 7 again, with logs that are sized by the columns and with stewards that share their machine's passes.
 Its machines lost a fifth of their time, and it showed why a start with limits never drained. So a fourth asks the same, with stage 2's code in turn.
+That one's servers lost up to three of their four cores, and our time limit cut its growth short. So a fifth asks 5 to 7 of the merged stage, beside NATS.
