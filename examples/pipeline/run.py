@@ -62,7 +62,7 @@ class Pipeline:
     def __init__(self, folder: Path, stages: list[str], stack: ExitStack) -> None:
         self.parts = Supervisor(stack)
         self.url = "tcp://" + "+".join(f"127.0.0.1:{reserve_port(stack)}" for _ in range(3))
-        shape = ["--mirrors", "3", "--size", "1G", "--domains", "4", "--dead-after-ms", "1000"]
+        shape = "--mirrors 3 --stripes 1 --size 1G --domains 4 --dead-after-ms 1000".split()
         subprocess.run(["fablock", "init", folder / "pool0", *shape], check=True)
         for n in range(3):
             command = ["fablock", "serve", folder / f"pool{n}", "--mirror", n, "--cluster", self.url]

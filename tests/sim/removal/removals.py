@@ -131,7 +131,8 @@ def marked_line(root: Path, marker: str) -> tuple[str, int, int]:
     places = [
         (str(path.relative_to(root)), *match.span(match.lastindex or 0))
         for path in root.glob("src/**/*.?pp")
-        for match in pattern.finditer(path.read_text())
+        if f"// [{marker}]" in (text := path.read_text())
+        for match in pattern.finditer(text)
     ]
     if len(places) != 1:
         raise ValueError(f"the source has {len(places)} places marked [{marker}]")
