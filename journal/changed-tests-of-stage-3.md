@@ -7,7 +7,8 @@ It also read the new tests on real processes. It ran only what is said below, an
 
 | Test | What was wrong | Now |
 |---|---|---|
-| The audit's `may_share` | It let a `submit_all` share an epoch with a later call on every back end. Only a steward through servers commits one | On memory the old rule is back. Through servers it still excuses a row for several stripes, and one that took the locks |
+| The audit's `may_share` | It let a `submit_all` share an epoch with a later call on every back end. Only a steward through servers commits one | On memory the old rule is back, and four scenarios pass. Through servers it still excuses a row for several stripes, and one that took the locks |
+| Five old removals, and three new ones of growth | The old had moved and were dropped from `catches.json`, which no list said. The new had no catcher | Each was run, is caught, and is listed |
 | `test_second_revoke_misses_sent_row`, which is new | It skips if it catches no pass, and `tests/skips.txt` lacked that reason, so the skip would have failed CI | Its reason replaces that of the deleted test that it stands for |
 | `test_readers_are_inside_together…`, which is new | A server that stalled for 50 ms changed the message that it asked for | It uses `expect_blame` |
 | Two tests in `test_one_address.py`, which are new | They looked once, and `status` calls a machine down after a second | They wait for the same answer |
@@ -39,6 +40,7 @@ Two lines of the changelog told of logs and of stewards as they were in stage 2,
 | An unrelated guard keeps rows from the steward, which left the README | It is ended through servers. Its test now has a round to warm up, so the first rows under such a guard are not timed |
 | A `lock` behind a steward while a server loses power | It had two rows. The one with a test stays |
 | [A backup's pause of 320 ms](bugs/backup-waits-for-its-own-stray-grant.md) | It was open with no row, and now has one. It has no expected failure, and its test passes by its seed |
+| [An erasure clears the office's ring](bugs/erasure-clears-the-offices-ring.md) | It was open with no row, and now has one. It has no test |
 
 Every test that the README names exists.
 
@@ -46,8 +48,9 @@ Every test that the README names exists.
 
 | Change | Verdict |
 |---|---|
-| Seven removals lost their catchers when their lines moved, and were dropped from `catches.json` | They were in `prefetch` (two), `may_be_under_repair`, `restart_slot_age`, `request_bell`, `scan` and `take_seat`. No list names them. The tests that caught them remain |
-| Fourteen new named removals have no known catcher | Three are of growth, four of rows in parts, four of other tables' guards, two of loans and one of narrow holds. In all, 363 of 1,338 removals have neither a catcher nor an argument |
+| Two old removals lost their catchers when their lines changed | They were in `scan`, for the roster's bell, and in `take_seat`. Neither line is listed as a removal any more. The tests that caught them remain |
+| Four new named removals have no known catcher | They are "a part follows a plain row in its pass", "the decider ends its phase before the other stripes follow", "a row leaves before the guard's life has declared" and "a borrower gives the office a turn that is no seat's". The first three survive the new scripted tests of stewards, and no search was tried. In all, 348 of 1,338 removals have neither a catcher nor an argument, where the manual said one in eight |
+| The new mix `growth` is not in CI | It fails for two seeds of 106, by [an open bug](bugs/erasure-clears-the-offices-ring.md) |
 | The old tests of mirrors gained `--stripes 1` | Each keeps the shape that it had, so none is laxer. But the new default of 24 stripes has only the three tests of `test_usual_stripes.py`, and no old fault test |
 | The checker ends its count of grants past a waiting office when a reader enters | It is the fourth exception above |
 | The simulator's forced timeout clears the timeout that an invalidation owes | It was changed after a seed failed. It copies what the real client's timeout does, so it seems right, but it is a kinder simulator |
@@ -61,11 +64,12 @@ Every test that the README names exists.
 - `long_log_test.cpp` follows the logs' new sizes, and lost the count of a machine's stripes with its function. No list names it.
 - The test of a spare steward now waits for the preferred leader, since a server has one steward process.
 - `NeededColumnStepBesideANeighbour` repeats its set-up until the store is hidden, and asserts what it did.
+- `StripeOutage.GivesTheDeadHoldersSeatToNobody` was changed after it failed. It [asked too late](bugs/outage-test-asked-after-the-outage.md), and now asks more.
 - Seats 16 and 8 became 17 and 9 in two tests of bad input, because of the tools' seat.
 
 ## New tests that could fail by luck
 
-None has a fixed port or an upper bound on a real time. These depend on the product's own timers.
+None has a fixed port or an upper bound on a real time. Three copies each of `test_rebalance`, `test_one_address` and `test_usual_stripes` passed on four cores, and so did twelve runs of the `Machines` tests and of the second `revoke`. These depend on the product's own timers.
 
 | Test | What would fail it |
 |---|---|
