@@ -15,3 +15,11 @@ We first looked for a change to blame, and there is none. At `65dd1109` the old 
 It fails under the removal `outages: an incomplete revocation frees the seat`.
 
 **What is left.** Until the first life of a region has ended, a newcomer waits for a stripe that is out. That is as it was.
+
+## Three other tests of the same hour
+
+- `JointLocks.ARowThatWaitsItsTurnGivesWayToTheHolderInItsWay` failed while it set its scene, and passed with only 8 of the seeds 1 to 20. It needs the row's task to get a lock before another waiter, and left that to luck.
+  The task is now the only waiter at the unlock, and is paused until the other has come. No assertion changed. It passes with the seeds 1 to 40, and fails if the task does not look for a circle.
+- `BusyColumns.SuchRowsFromSeveralPeersDoNotPileUp` is deterministic. A program from before the shorter loans gives 275 round trips every time, against a limit of 250, and later ones pass every time.
+- `Scenario.AFirstLeaderNeverHasTheOnlyFile` timed out once, and we have not found why. A fresh build of what seems to be the same commit passes, alone and in the same shard. Later builds passed 1,100 runs, and Valgrind found nothing.
+  With 2,000 seeds the mirrors were always whole within 149 ms. The failing program had been built over, so a stale object in it is only a guess.

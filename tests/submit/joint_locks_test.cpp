@@ -123,9 +123,12 @@ void expect_a_patient_row_to_give_way(bool holder_is_submitter) {
   const auto row = submit_all(both, std::array{bytes("x"), bytes("y")}).value();
   scene.world.run_for(4s);
   Guard in_the_way = a.lock().value();
+  // The task gets its turn first, whichever seats the two have, and finds the other waiting when it wakes.
+  submitter.process.pause();
+  first_hold.unlock().value();
   auto nested = in_order.process.async([&] { return b.lock().value(); });
   scene.world.run_for(10ms);
-  first_hold.unlock().value();
+  submitter.process.resume();
   nested.get().unlock().value();
   Guard second_hold = holder.column("b").domain().lock().value();
   in_the_way.unlock().value();
