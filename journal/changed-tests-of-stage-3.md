@@ -1,6 +1,6 @@
 # The changed tests of stage 3
 
-This is model-read. A model that wrote none of the code read every change since 65dd1109 to `tests/`, `sim/`, `spec/`, `audit/` and `bench/check/`, and to the README, the headers and the manual, but for the man page. The shim did not change.
+This is model-read. A model that wrote none of the code read every change from 65dd1109 up to f37b2080 in `tests/`, `sim/`, `spec/`, `audit/` and `bench/check/`, and in the README, the headers and the manual, but for the man page. The shim did not change.
 It also read the new tests on real processes. It ran only what is said below, and every other verdict is by reading.
 
 ## Mended
@@ -65,6 +65,7 @@ Every test that the README names exists.
 - The test of a spare steward now waits for the preferred leader, since a server has one steward process.
 - `NeededColumnStepBesideANeighbour` repeats its set-up until the store is hidden, and asserts what it did.
 - `StripeOutage.GivesTheDeadHoldersSeatToNobody` was changed after it failed. It [asked too late](bugs/outage-test-asked-after-the-outage.md), and now asks more.
+- `JointLocks.ARowThatWaitsItsTurn…` was changed after it failed too. It now forces an order that it had left to its seed, and asserts what it did.
 - Seats 16 and 8 became 17 and 9 in two tests of bad input, because of the tools' seat.
 
 ## New tests that could fail by luck
@@ -76,3 +77,5 @@ None has a fixed port or an upper bound on a real time. Three copies each of `te
 | `test_rebalance.py` | A server that stalls for four seconds as a command starts. No call of its load may fail while machines are killed |
 | `Machines.LetGoOfMirrorsThatWereReplaced…` | Mirror 0 is stopped while it is a follower that lacks two of three rows |
 | `test_it_goes_on_through_failovers` | It opens the region as soon as its three servers have started, as an older test does |
+
+The simulated `Scenario.AFirstLeaderNeverHasTheOnlyFile` timed out once, and [nobody has found why](bugs/outage-test-asked-after-the-outage.md#three-other-tests-of-the-same-hour).
