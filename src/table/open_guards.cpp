@@ -228,12 +228,15 @@ bool LifeGuards::ask(const std::function<void(Tenure&)>& question) {
   const std::shared_ptr<Tenure> tenure = tenure_.lock();
   if (!tenure || ended_) return false;
   Member& member = *tenure->member;
+  const Time give_up = member.platform.now() + kLongestSilence;
   const Result<> asked = attempt([&] {
-    const SilenceLimit bounded(member.platform, member.fabric, member.platform.now() + kLongestSilence);
+    const SilenceLimit bounded(member.platform, member.fabric, give_up);
     question(*tenure);
   });
   if (asked.is(Errc::revoked)) return note_end(), false;
-  if (asked.is(Errc::timeout)) fail(Errc::unavailable, asked.error().what());
+  // An earlier timeout is that of the call's own deadline.
+  if (asked.is(Errc::timeout) && member.platform.now() >= give_up)
+    fail(Errc::unavailable, asked.error().what());
   asked.value();
   return true;
 }
