@@ -197,6 +197,25 @@ TEST_P(Reconciling, ARefusedRowThatLandedLongAgoFails) {
   EXPECT_THAT(broken(), IsEmpty());
 }
 
+// A writer stops taking receipts, and its backlog lands while its table closes. The record is honest, so each
+// accusation here is a known fault of the checker: journal/bugs/growth-run-accused.md.
+TEST_P(Reconciling, UnansweredRowsThatLandedLongAgoAreAccusedOnlyIfTheAccountsComeLate) {
+  const auto honest = rows;
+  for (const auto& [unanswered, story] :
+       {std::pair{12, "12 refused rows landed"}, {146, "110 acknowledged rows are not in their column"}}) {
+    rows = honest;
+    for (int row = 0; row < unanswered; ++row) land(streams[0].next_id(1, false));
+    for (std::uint32_t row = 0; row < Reconciler::kMostRowsInDoubt; ++row) streams[0].next_id(1, false);
+    for (int row = 0; row < 400; ++row) land(streams[0].next_id(1, false));
+    EXPECT_EQ(broken().size(), GetParam() ? 1 : 0);
+    if (GetParam()) {
+      EXPECT_THAT(verdict.stories, ElementsAre(testing::HasSubstr(story)));
+    } else {
+      EXPECT_EQ(verdict.doubtful_present, unanswered + 400);
+    }
+  }
+}
+
 INSTANTIATE_TEST_SUITE_P(AccountsComeLate, Reconciling, testing::Bool());
 
 }  // namespace
