@@ -1,13 +1,13 @@
 # The plan
 
-This round grows the system, in four stages. **Stages 1 and 2 have landed, and neither met its goal. Stage 3 comes next, and begins with [what stage 2 left](#left-by-stage-2-in-order).** [The plan of format 5](plan-of-format-5.md) has the round before, and its leads that nobody has run.
+This round grows the system, in four stages. **Stages 1 to 3 have landed, and none met its goal. Stage 4 comes next, and begins with [what stage 3 left](#left-by-stage-3-in-order).** [The plan of format 5](plan-of-format-5.md) has the round before, and its leads that nobody has run.
 
 | Stage | What | State |
 |---|---|---|
 | 1 | No fall-back, the light sender, dense rows, leaders that move, and locks beside busy programs | Landed. 44 machines carried 3 M rows a second, but the start's backlog lasted 18 s, where there should be none |
 | 2 | Loans, no mailboxes, hard traffic, followers, trunks, membership by stripe and failover | Landed. 44 machines carry 4 M rows a second, but with a p99 of 0.7 to 7.1 s, and the mixed load collapsed |
-| 3 | Growth, shared holds, and the operator's remaining tools | Next |
-| 4 | No new protocol or format. The long run, the misses, the last check and the manual | |
+| 3 | Growth, shared holds, and the operator's remaining tools | Landed. Six servers became twelve on separate machines, but the load on them collapsed |
+| 4 | No new protocol or format. The long run, the misses, the last check and the manual | Next |
 
 ## What was decided
 
@@ -32,20 +32,29 @@ This round grows the system, in four stages. **Stages 1 and 2 have landed, and n
 | Datasets, large rows and joint rows; creating and opening | [hard-rows.md](hard-rows.md), [creating-and-opening.md](creating-and-opening.md) |
 | Followers go by a stripe's news; metrics | [following-many.md](following-many.md), [metrics.md](metrics.md) |
 | A machine's stripes share it, and their logs grow | [many-stripes.md](many-stripes.md) |
-| The independent checks | [check-of-stage-1.md](check-of-stage-1.md), [changed-tests-of-format-6.md](changed-tests-of-format-6.md), [check-of-stage-2.md](check-of-stage-2.md), [changed-tests-of-stage-2.md](changed-tests-of-stage-2.md) |
+| One server for each machine, and what its stripes share | [one-address.md](one-address.md), [many-stripes.md](many-stripes.md) |
+| Mirrors move by an entry in their stripe's log | [moves.md](moves.md) |
+| Quotas, banks, and a restore into another shape | [quotas.md](quotas.md), [banks.md](banks.md), [reshaping.md](reshaping.md) |
+| One hold creates for all; a column grows by copying first | [many-creators.md](many-creators.md), [growing-a-column.md](growing-a-column.md) |
+| Shorter loans, and shared holds | [quick-loans.md](quick-loans.md), [shared-holds.md](shared-holds.md) |
+| Consumers; import and export | [consumers.md](consumers.md), [import-and-export.md](import-and-export.md) |
+| Stage 3 against stage 2, on one machine | [stage-3-on-one-machine.md](stage-3-on-one-machine.md) |
+| The independent checks | [check-of-stage-1.md](check-of-stage-1.md), [changed-tests-of-format-6.md](changed-tests-of-format-6.md), [check-of-stage-2.md](check-of-stage-2.md), [changed-tests-of-stage-2.md](changed-tests-of-stage-2.md), [check-of-stage-3.md](check-of-stage-3.md), [changed-tests-of-stage-3.md](changed-tests-of-stage-3.md) |
 
-## Left by stage 2, in order
+## Left by stage 3, in order
 
-1. **The mixed load.** It collapsed at 2 M/s. A catalogue's lock gives 3 to 10 creations a second, and the mix wants 20. The hottest column gives 4 to 8 loans a second on full hosts, and joint rows alone want more, so stewards must commit those. The hosts that also run a follower are full. A row that another `Table`'s guard binds still locks. [The table](where-the-time-goes.md#stage-2) has the runs by ingredient.
-2. **The start, and second leads.** They set the p99 at 4 M/s. The first second is untraced on 12 stripes. A machine with two leads falls behind, and the stage's last rule had the worst run. Compare it with fixed leaders, and try more stripes than machines once a machine has one server. A host spends 4 µs on a row in the thread of its links, and has no single loop.
-3. **Faults miss their Musts** by three to twelve times. Any mirror that keeps stalling delays an election by a second. No reclaim was timed under the mixed load, and no run had a slow disk, a destroyed machine or 32 of 1,024 peers lost.
-4. **A `lock` times out too late** in two seeds of a [wider search](loans.md), during a loss of power. It has no expected failure yet. **Tests that became laxer** are [listed](changed-tests-of-stage-2.md#laxer-and-left-so). 47 removals have no known catcher, and `fablock revoke` lost its test against a steward. The simulator never uses a trunk. Some simulated tests pass only by their seed.
-5. **Membership.** Beats are still durable and on stripe 0, whose outage still blocks reclaims. The crowd factor is only partly gone.
-6. **On memory,** 8 M/s, 16 M/s on `direct`, the large load at 4 M/s and `lock` under steal all miss their Musts. Idle `submit` missed its floor in two runs of twelve.
-7. **Creating and starting** take 16 and 12 to 15 s, for Musts of 8. Mirrors still need a port for each stripe.
-8. **CI** is still over 30 minutes, and nothing was done for that. Its tests take 35 minutes with every build cached, so quicker builds alone will not do.
-9. **Not run:** the cases as a whole, `costs`, and most new features through C and Python. The benchmark takes a documented `busy` for a violation in a slow mixed run.
-10. **From stage 1.** The identifiers that end in `_lines` count a column's units. A peek [may still miss a death](bugs/peek-during-a-repair-misses-the-death.md). Rows that were once [not erased](bugs/dropped-rows-once-not-erased.md) are untraced, and [backups under load](bugs/backups-run-out-of-time-under-load.md) have no fix.
+1. **The growth run on machines collapsed, and its audit accused the product.** [Its entry](bugs/growth-run-accused.md) says what is shown. Five stripes starved for minutes there. Repeat it with a steward's trace, on 12 stripes too.
+2. **The default of 24 stripes is slower than 12** on every set of machines, and on one machine it held only 93% of the headline ([many-stripes.md](many-stripes.md)). Twelve would still spread over 12 servers. Changing the default changes no format. No old fault test runs on it.
+3. **The mixed load.** It holds on one machine, with a p99 of 82 to 94 ms for a Must of 60, and has not held on 44. A joint row across stripes keeps the hottest column for three writes, which is too long once a write takes 25 ms. While a guard is new or unlocking, its sender walks all waiting columns at each packet. A steward behind a backlog walks every blocked parcel at each step.
+4. **The large load** misses its waits wherever leaders are robbed. [The table](where-the-time-goes.md#stage-3) has the runs. The rule for heavy stripes has not shown its gain.
+5. **Open bugs of this round.** [An erasure clears the office's ring](bugs/erasure-clears-the-offices-ring.md), which breaks promise 5 for a steward. A `lock` times out too late during a loss of power. [The independent check](check-of-stage-3.md) has its own.
+6. **Weaker checks and narrower promises** are [listed](changed-tests-of-stage-3.md). One removal in four has no catcher. The simulator has neither trunks nor machines, and the searches cover neither consumers nor another table's guard.
+7. **Faults miss their Musts,** as in stage 2, and were not run on machines again. Beats are still durable and on stripe 0, and the crowd factor is only partly gone. 1,024 peers were not run.
+8. **On memory,** 8 M/s, 16 M/s on `direct`, the large load at 4 M/s and `lock` miss their Musts. [One run](time-on-memory.md#the-large-load-again) held the large load with three throwaway changes.
+9. **CI** is still over 30 minutes, and nothing was done for that.
+10. **Not run:** the long run, whose script exists; the cases as a whole; `costs`; and most new features' times through C and the command. Some cases count three mirrors in `status`, and need `--stripes 1`. `old-machine-ousts-moved-mirror` runs out of time on the default, and `history/pipeline` still counts positions of 64 bytes.
+11. **The manual.** The older sections of `docs/performance.md` are of 0.4.0, and issue 67's pages are not written.
+12. **From stage 1.** The identifiers that end in `_lines` count a column's units. A peek [may still miss a death](bugs/peek-during-a-repair-misses-the-death.md). Rows that were once [not erased](bugs/dropped-rows-once-not-erased.md) are untraced, and [backups under load](bugs/backups-run-out-of-time-under-load.md) have no fix.
 
 ## How the work went
 
@@ -53,3 +62,5 @@ Eight lanes on 32 cores kept the load between 100 and 250, so no lane could time
 Lanes that rebased together compiled the same files at once, and missed the cache. A lock for each object cured that. The first run on the machines came at minute 55, while the lanes could still act on it, and changed the leaders' rule twice and the credit once. One run there was wasted on a kit whose build had not finished.
 
 Stage 1's last commit was refused for [one test](bugs/backup-test-met-a-life-that-a-shortage-had-ended.md) that failed by luck. In stage 2 a quarter of the cluster gave the lanes real profiles in their first quarter of an hour, and a verdict on their first changes half an hour later. It could not show the start or the mixed load, which only the 44 machines did, at minute 70, and that left too little time. Run the mix first.
+
+In stage 3 the lanes had growth working by minute 35. The machines then found that logs which grow under load cost a quarter of the rate, which no local run had shown. But two of five sittings had servers that lost half of their time, and only runs in turn with the old code told a regression from a bad day. Three runs were lost to our own time limits.

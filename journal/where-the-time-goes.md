@@ -449,3 +449,145 @@ The second sitting has one server for each machine, the new rule for leaders, sh
 That sitting found two regressions, so a third asks 5 to 7 again, with logs that are sized by the columns and with stewards that share their machine's passes.
 Its machines lost a fifth of their time, and it showed why a start with limits never drained. So a fourth asks the same, with stage 2's code in turn.
 That one's servers lost up to three of their four cores, and our time limit cut its growth short. So a fifth asks 5 to 7 of the merged stage, beside NATS.
+
+### How long it took
+
+Each sitting had other machines, and every figure is one run of 15 to 20 s, with relays and no leader placed by hand. Times are in ms. *Stolen* is the median server's, and the worst one's, in cores of four.
+
+| Sitting | Code | Stripes | Committed a second, of 4 M | p50 | p99 | Servers' µs for a row | Stolen |
+|---|---|---|---|---|---|---|---|
+| 1 | Stage 2, with fixed leaders | 12 | 3.19 M | 39 | 7,248 | 8.6 | 0.2, 2.3 |
+| | Stage 2 | 12 | 3.08 M | 45 | 8,758 | | |
+| | Stage 2 | 24 | 2.84 M | 520 | 10,368 | 12.8 | 0.3, 1.6 |
+| 2 | One server for each machine, and logs that grow under the load | 12 | 2.80 M | 1,342 | 10,603 | 10.5 | 0.1, 1.4 |
+| | The same, 25 s after the columns were made | 12 | 2.93 M | 638 | 9,127 | 10.5 | 0.2, 0.8 |
+| | The same, with twice the gathering | 24 | 1.86 M | 6,157 | 16,106 | 15.5 | 0.2, 1.2 |
+| | Stage 2 | 12 | 3.95 M | 45 | 525 | | |
+| 3 | Logs sized by the columns, and shared passes | 12 | 3.00 M | 581 | 9,966 | 8.9 | 0.8, 2.3 |
+| | The same | 24 | 2.72 M | 154 | 7,265 | 11.4 | 0.3, 1.9 |
+| 4 | Long logs from the start, for large quotas | 12 | About 1.2 M. Our time limit ended it | | | | Up to 3 |
+| | Stage 2 | 12 | 2.74 M | 124 | 8,137 | 9.6 | 0.5, 1.9 |
+| 5 | **The merged stage** | 12 | **3.86 M, with no timeout** | 92 | **3,297** | **6.5** | 0.4, 2.1 |
+| | Stage 2 | 12 | 2.99 M | 169 | 9,731 | 9.0 | 0.5, 2.4 |
+| | NATS, from 64 senders | 12 | 3.98 M | 37 | 265 | | 0.4, 1.5 |
+
+Every one of these that ended its audit had no violation. From the third sitting on, our runs paused for 10 s after making the columns, which stage 2's did not. **The merged stage misses every Must for the wait,** and its p99 is twelve times NATS's. Its median is eleven times the limit of 8 ms.
+The runs of the fourth sitting followed one that we had killed, whose peers may have lived on. The merged stage was not run on 24 stripes, which is now the default, and which was worse than 12 in rate in every sitting.
+
+Starting 256 peers took 2 to 5 s, and meets its Must of 8. Creating the columns took 6 to 7 s while logs began short, and 17 s in the last sitting, where the servers were filling long ones meanwhile.
+
+### The mixed load, and growth
+
+| Sitting | Load | Result |
+|---|---|---|
+| 2 | The whole mix at 2 M/s | It collapsed: 0.49 M/s, counting the drain. No violation |
+| 3 | Its appends, large rows and creations, at 1.5 M/s | Held, with a p50 of 45 and a p99 of 513. A creation's p99 was 1,304 |
+| 3 | Its cold locks and truncations; its hot locks and joint rows | Neither drained its start, [for one reason that is now mended](steward-pace.md#a-start-with-limits). The whole mix has not run on machines since |
+| 2 | Six servers become twelve, at 0.8 M/s with limits and followers | The six collapsed. 35 of 36 moves ended, with no violation |
+| 4 | The same at 0.75 M/s | The rate was held, and no row failed. Most seconds' longest wait was 300 to 1,000, and the worst 5,814. Our time limit ended it after 22 moves, and before its audit |
+| 5 | The same at 0.6 M/s, with the appends, large rows and creations | **All 36 moves ended, in 255 s, but the load collapsed.** Five stripes had rows that waited over a minute, and 104 lives were revoked. Our time limit ended the drain after 3 of 7 moves. **The audit reported 6,918 violations,** which [have their own entry](bugs/growth-run-accused.md) |
+
+So growth works as a mechanism, and **misses its target of 1.5 M mixed rows a second with no wait over 500 ms.** Six servers of four cores cannot carry 24 stripes for 256 peers: they were full at 17,000 to 32,000 packets a second before any move. A move mostly waits for its new log to be filled.
+
+### The table for 4 M rows a second
+
+This is the bold run. The kernel's workers and the tunnel's two programs count as sending.
+
+| Committed a second | p50, ms | p99, ms | Timeouts | Violations |
+| --- | --- | --- | --- | --- |
+| 3,861,918 | 92.3 | 3,297 | 0 | 0 |
+
+| A row's phases, ms | queued | sent | judged | committed | answered |
+| --- | --- | --- | --- | --- | --- |
+| At the p50 | 12.5 | 8.06 | 15.4 | 34.3 | 17.8 |
+| At the p99 | 2,015 | 24.4 | 400 | 100 | 811 |
+
+| Stripe | 0 | 1 | 2 | 3 | 4 | 5 | 6 | 7 | 8 | 9 | 10 | 11 |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| p99, ms | 537 | 1,007 | 671 | 738 | 1,208 | 5,906 | 3,221 | 537 | 738 | 940 | 2,416 | 503 |
+
+| Hosts | Half | 90% | The last |
+| --- | --- | --- | --- |
+| Its peers were ready, s | 5.35 | 5.41 | 5.44 |
+| Its rows were answered, s | 28.8 | 29.0 | 29.1 |
+| It had audited, s | 57.4 | 59.1 | 68.8 |
+| p50, ms | 77.9 | 121 | 441 |
+| p99, ms | 2,978 | 3,557 | 7,164 |
+| The first second's p99, ms | 1,967 | 2,751 | 3,850 |
+
+| Servers | Median | 90% | Most |
+| --- | --- | --- | --- |
+| Computing, cores | 1.22 | 1.65 | 1.72 |
+| Sending | 0.97 | 1.17 | 1.21 |
+| Waiting for the disk | 0.09 | 0.15 | 0.19 |
+| Stolen | 0.35 | 2.05 | 2.11 |
+| Idle | 0.86 | 1.40 | 1.52 |
+| Threads that wait for a core | 3.25 | 5.76 | 6.39 |
+| Packets a second | 9,943 | 12,150 | 12,721 |
+| Of those, sent again | 3.22 | 13.5 | 22.6 |
+| Sent, MB/s | 60.8 | 117 | 166 |
+| Disk, MB/s | 136 | 181 | 184 |
+| Disk busy, % | 29.9 | 49.3 | 50.0 |
+| `fablock-steward/fablock-tasks` | 0.27 | 0.42 | 0.43 |
+| `fablock/fablock-ckpt` | 0.10 | 0.15 | 0.16 |
+| `fablock/fablock-log` | 0.13 | 0.16 | 0.19 |
+| `fablock/fablock-mirror` | 0.35 | 0.40 | 0.40 |
+| `fablock/fablock-net` | 0.24 | 0.28 | 0.28 |
+| `fablock/fablock-server` | 0.23 | 0.36 | 0.43 |
+| `fablock/fablock-warm` | 0.00 | 0.04 | 0.05 |
+
+| Servers together | Processor, µs | Bytes sent | Bytes received | Bytes on disks |
+| --- | --- | --- | --- | --- |
+| For a row | 6.54 | 204 | 280 | 448 |
+
+| Hosts | Median | 90% | Most |
+| --- | --- | --- | --- |
+| Computing, cores | 0.76 | 1.06 | 1.27 |
+| Sending | 0.21 | 0.27 | 0.32 |
+| Waiting for the disk | 0.00 | 0.00 | 0.00 |
+| Stolen | 0.08 | 0.40 | 0.66 |
+| Idle | 0.76 | 1.09 | 1.28 |
+| Threads that wait for a core | 5.54 | 9.38 | 11.9 |
+| Packets a second | 1,737 | 1,886 | 2,082 |
+| Of those, sent again | 0.33 | 2.89 | 8.72 |
+| Sent, MB/s | 10.5 | 10.6 | 10.6 |
+| Disk, MB/s | 0.00 | 10.9 | 10.9 |
+| Disk busy, % | 0.00 | 0.82 | 1.09 |
+| `bench-peer/bench-peer` | 0.36 | 0.47 | 0.57 |
+| `bench-peer/fablock-tasks` | 0.45 | 0.53 | 0.59 |
+| `fablock/fablock-tasks` | 0.14 | 0.16 | 0.18 |
+| `fablock-bench/fablock-bench` | 0.02 | 0.03 | 0.03 |
+| `python3/python3` | 0.02 | 0.02 | 0.02 |
+
+| Hosts together | Processor, µs | Bytes sent | Bytes received | Bytes on disks |
+| --- | --- | --- | --- | --- |
+| For a row | 8.32 | 86.3 | 11.0 | 23.8 |
+
+| Machine | computing | sending | stolen | idle | queued | disk_busy | packets |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| m0 | 1.32 | 1.04 | 0.20 | 1.33 | 2.86 | 0.25 | 12,098 |
+| m1 | 1.50 | 0.97 | 0.02 | 1.40 | 2.71 | 0.19 | 12,150 |
+| m2 | 1.45 | 1.09 | 0.28 | 1.05 | 3.94 | 0.27 | 11,503 |
+| m3 | 1.31 | 1.03 | 0.70 | 0.86 | 4.97 | 0.28 | 9,943 |
+| m4 | 1.65 | 1.21 | 0.32 | 0.72 | 5.51 | 0.34 | 6,727 |
+| m5 | 0.77 | 0.79 | 1.53 | 0.76 | 3.25 | 0.50 | 3,524 |
+| m6 | 0.47 | 0.60 | 2.05 | 0.74 | 2.58 | 0.49 | 2,967 |
+| m7 | 1.09 | 0.95 | 0.83 | 1.18 | 4.04 | 0.37 | 10,143 |
+| m8 | 0.88 | 0.80 | 0.95 | 1.24 | 2.95 | 0.34 | 6,455 |
+| m9 | 0.56 | 0.70 | 2.11 | 0.54 | 5.76 | 0.47 | 6,742 |
+| m10 | 1.72 | 1.17 | 0.35 | 0.68 | 6.39 | 0.30 | 12,721 |
+| m11 | 1.22 | 0.98 | 0.13 | 1.52 | 2.12 | 0.24 | 10,399 |
+| m26 | 0.51 | 0.14 | 0.00 | 1.28 | 2.38 | 0.00 | 1,667 |
+| m31 | 0.59 | 0.16 | 0.05 | 1.09 | 3.90 | 0.00 | 1,682 |
+| m42 | 1.22 | 0.22 | 0.32 | 0.23 | 11.9 | 0.00 | 1,146 |
+
+### Why the last were last
+
+1. **Leaders on robbed machines.** Three servers lost 1.5 to 2.1 cores, and the two worst stripes, 5 and 6, prefer their mirrors there. The hottest stripe held its 590,000 rows a second on a healthy machine, with 1.5 cores idle.
+2. **The hottest stripe,** in the first sitting. It has 1.8 times the average load, so it falls behind on a machine that loses half a core. [slow-leaders.md](slow-leaders.md#the-hottest-stripe) has the trace. The other stripes had drained their start within half a second, so the start was a wrong guess.
+3. **A full share blocks the sender.** Once one stripe is seconds behind, `submit` waits for room, and that thread's rows for all other stripes wait too.
+
+### What stands in the way
+
+NATS lost as much time to the hypervisor, and kept a p99 of 265 ms. Its streams are one for each host, so they are equal, and its servers use about as much processor time as ours. We did not trace why a robbed leader costs it so much less.
+For us a stripe is behind for good once its leader loses about a third of its machine, and it has only two other machines to go to. A row now costs 6.5 µs, of which the tunnel takes about 3, so little is left to cut. The next step is to let a lead, or a mirror, go to any machine that is well.
