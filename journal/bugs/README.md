@@ -808,6 +808,8 @@ The first is only partly fixed.
 - [containers-restore-shuts-out-original](containers-restore-shuts-out-original.md)
 - [dead-guard-fences-restored-copy](dead-guard-fences-restored-copy.md)
 - [dead-holder-waits-for-stripe](dead-holder-waits-for-stripe.md)
+- [drain-calls-a-restart-a-usage-error](drain-calls-a-restart-a-usage-error.md)
+- [drained-machine-never-joins-again](drained-machine-never-joins-again.md)
 - [flipped-plain-byte-passes-check](flipped-plain-byte-passes-check.md)
 - [frozen-keepers-starve-their-server](frozen-keepers-starve-their-server.md)
 - [frozen-state-folder-dirties-healthy-run](frozen-state-folder-dirties-healthy-run.md)
