@@ -79,3 +79,7 @@ None has a fixed port or an upper bound on a real time. Three copies each of `te
 | `test_it_goes_on_through_failovers` | It opens the region as soon as its three servers have started, as an older test does |
 
 The simulated `Scenario.AFirstLeaderNeverHasTheOnlyFile` timed out once, and [nobody has found why](bugs/outage-test-asked-after-the-outage.md#three-other-tests-of-the-same-hour).
+
+## After this reading
+
+Nobody independent read this one. `tests/tsan.supp` gained `_dl_deallocate_tls`, after `python.test_rebalance` failed once under the thread sanitizer. The report was of the C library freeing the locals of a Python thread that had ended and was never joined. The race was judged false by reading.
