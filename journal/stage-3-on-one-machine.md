@@ -1,7 +1,7 @@
 # Stage 3 against stage 2, on one machine
 
 The question was whether the merged stage 3 (`d79e0128`) lost any of the speed of stage 2 (`65dd1109`).
-No median of a rate, a p50 or a p99 is over 10% worse. The mixed load no longer collapses. Several Musts are missed, as they were in stage 2.
+In the runs made in turn, no median of a rate, a p50 or a p99 is over 10% worse. The mixed load no longer collapses. Several Musts are missed, as they were in stage 2.
 
 ## Method
 
@@ -57,7 +57,7 @@ They show on real processes the ratio of 20 that [shared-holds.md](shared-holds.
 
 ## What the medians may hide
 
-No cause was found for either of these, and nothing was changed.
+No cause was sought for either of these, and nothing was changed.
 
 - Stage 2 had only one quiet run, seed 2. Against that run alone, stage 3's `submit` on memory is about 20% slower (a p50 of 37 µs against 31, and a p99 of 263 against 220), and its `lock` has a p50 that is 12% higher (46 µs against 41). Stage 3 had more steal in both, so this is a suspicion.
 - Stage 3's idle `lock` had a p99 of 178 ms with seed 1, with little steal and a normal p50. Its first second had the same p99. That looks like one stall, and it is longer than any of stage 2's.
@@ -65,3 +65,21 @@ No cause was found for either of these, and nothing was changed.
 ## The large load
 
 The large load through mirrors (256 peers, 65,536 columns, 1 M/s) came last, and had only 9 to 16 s left. It was cut off in all six runs, so they say nothing of it.
+
+A second trial, on a fresh VM, ran stage 3 alone: the idle `lock` again, then the large load with a limit of 42 s. Its host took much more time.
+
+| | Seed 1 | Seed 2 | Seed 3 |
+|---|---|---|---|
+| `vcpu_wait_s`, in a run of 49 s | 66.0 | 55.5 | 36.1 |
+| Large: result | Cut off | Cut off | Cut off |
+| Large: steal, s | 65.8 | 52.8 | 32.2 |
+| Processor time of the whole run, s | 466 | 505 | 273 |
+| `lock`: thousand rows a second | 400 | 400 | 379 |
+| `lock`: p50 and p99, ms | 0.038, 0.54 | 0.058, 64.1 | 0.075, 424 |
+| `lock`: steal, s | 0.0 | 2.7 | 3.3 |
+
+**The large load's Must of 100 ms is not shown.** It did not finish in 42 s, set-up and audit included, and used at most a third of the cores on average.
+Which phase it had reached is not known, and stage 2 had no such trial. The next one needs `--progress` and a limit of minutes.
+
+The `lock` runs had no revocation, violation or timeout. With seed 1 the 178 ms did not come back, and the p50 was below stage 2's best, which speaks against a slower lock.
+The other two show that `lock` still suffers badly from steal.
