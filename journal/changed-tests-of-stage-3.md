@@ -83,3 +83,4 @@ The simulated `Scenario.AFirstLeaderNeverHasTheOnlyFile` timed out once, and [no
 ## After this reading
 
 Nobody independent read this one. `tests/tsan.supp` gained `_dl_deallocate_tls`, after `python.test_rebalance` failed once under the thread sanitizer. The report was of the C library freeing the locals of a Python thread that had ended and was never joined. The race was judged false by reading.
+`Quotas.RefuseWithTheRemedyUntilTheyAreRaised`, which is new, grows its domain to a quarter of the first quota, and not to all of it. The thread sanitizer's smaller layout had no such extent. The quota still refuses that growth until it is raised.

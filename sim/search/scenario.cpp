@@ -14,10 +14,8 @@ Part seated(Script during, Script before = {}) {
 // Takes the first domain often enough for a lock to favour it.
 const Script kRegular(10, &C::lock);
 
-}  // namespace
-
-const std::vector<Scenario>& step_scenarios() {
-  static const std::vector<Scenario> scenarios{
+std::vector<Scenario> scenarios_of_locks() {
+  return {
       {"join", {{{}, {&C::join, &C::lock}}, {{}, {&C::join, &C::lock}}, seated({&C::lock})}},
       {"leave", {seated({&C::lock, &C::leave}), seated({&C::lock_for_long}), seated({&C::lock, &C::idle})}},
       {"bequeath", {seated({&C::lock}), seated({&C::linger, &C::let_go, &C::leave}, {&C::keep}), seated({})}},
@@ -42,6 +40,11 @@ const std::vector<Scenario>& step_scenarios() {
       {"sweep", {seated({&C::idle}), seated({&C::idle}), seated({&C::die}, {&C::keep_all})}, 3},
       {"drop_by", {seated({&C::die_and_drop_by}, {&C::keep_all})}, 8},
       {"damage", {seated({&C::idle}), seated({&C::die}, {&C::keep, &C::damage})}},
+  };
+}
+
+std::vector<Scenario> scenarios_of_rows_and_readers() {
+  return {
       {"append", {seated({&C::append, &C::append}), seated({&C::append}), seated({&C::read_unlocked})}, 1, 1},
       // Appends and submits meet a holder.
       {"serve",
@@ -98,6 +101,16 @@ const std::vector<Scenario>& step_scenarios() {
        1,
        1},
   };
+}
+
+}  // namespace
+
+const std::vector<Scenario>& step_scenarios() {
+  static const std::vector<Scenario> scenarios = [] {
+    std::vector<Scenario> all = scenarios_of_locks();
+    std::ranges::move(scenarios_of_rows_and_readers(), std::back_inserter(all));
+    return all;
+  }();
   return scenarios;
 }
 

@@ -74,14 +74,14 @@ TEST(Quotas, RefuseWithTheRemedyUntilTheyAreRaised) {
 
   names_remedy(trio.world.start_process().open(), Errc::no_seat, "resize --peers");
   names_remedy(table.domain("more"), Errc::table_full, "resize --domains");
-  names_remedy(trio.ann.domain.grow(first.size), Errc::pool_full, "resize --size");
+  names_remedy(trio.ann.domain.grow(first.size / 4), Errc::pool_full, "resize --size");
   trio.bob.table.resize({.peers = 4, .domains = 9}).value();
   names_remedy(table.domain("more"), Errc::pool_full, "resize --size");
 
   const RegionSize last = trio.eve.table.resize({.peers = 1, .size = 2 * first.size}).value();
   EXPECT_EQ(std::tuple(last.peers, last.domains, last.size), std::tuple(4U, 9U, 2 * first.size));
   EXPECT_EQ(table.domain("more")->size(), trio.ann.domain.size());
-  EXPECT_TRUE(trio.ann.domain.grow(first.size));
+  EXPECT_TRUE(trio.ann.domain.grow(first.size / 4));
   EXPECT_TRUE(trio.join().domain.lock(1s));
   EXPECT_THAT(table.resize({.peers = kMaxPeers + 1}), FailsWith(Errc::invalid_argument));
 }

@@ -54,7 +54,11 @@ Reception::Reception(const word::Secret& secret, Channel::Screen screen, unsigne
 
 Reception::~Reception() {
   threads_.stop();
-  for (const auto& [id, caller] : callers_) caller.channel->close_here();
+  for (const auto& [id, caller] : callers_) {
+    caller.channel->close_here();
+    // A link that was opened as its stripe stopped has nobody to close it, and it keeps its bundle.
+    if (caller.bundle) caller.bundle->end(broken(asio::error::eof));
+  }
 }
 
 tcp::endpoint Reception::bind(const tcp::endpoint& address, std::optional<std::uint32_t> stripe) try {
