@@ -64,3 +64,11 @@ Lanes that rebased together compiled the same files at once, and missed the cach
 Stage 1's last commit was refused for [one test](bugs/backup-test-met-a-life-that-a-shortage-had-ended.md) that failed by luck. In stage 2 a quarter of the cluster gave the lanes real profiles in their first quarter of an hour, and a verdict on their first changes half an hour later. It could not show the start or the mixed load, which only the 44 machines did, at minute 70, and that left too little time. Run the mix first.
 
 In stage 3 the lanes had growth working by minute 35. The machines then found that logs which grow under load cost a quarter of the rate, which no local run had shown. But two of five sittings had servers that lost half of their time, and only runs in turn with the old code told a regression from a bad day. Three runs were lost to our own time limits.
+
+## Found by stage 3's last full run
+
+- Growth held on 12 stripes and collapsed on 24 (`where-the-time-goes.md`). `docs/performance.md` lacks the run
+  on 12.
+- Time what [the lower memory limits](bugs/long-log-fills-memory.md) cost.
+- On a crowded machine the lead did not return to the preferred mirror within 60 s. The cause is not known.
+  `test_revoked_peer_hangs_after_move` needs that mirror to lead, so it now forces an election.

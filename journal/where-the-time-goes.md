@@ -591,3 +591,11 @@ This is the bold run. The kernel's workers and the tunnel's two programs count a
 
 NATS lost as much time to the hypervisor, and kept a p99 of 265 ms. Its streams are one for each host, so they are equal, and its servers use about as much processor time as ours. We did not trace why a robbed leader costs it so much less.
 For us a stripe is behind for good once its leader loses about a third of its machine, and it has only two other machines to go to. A row now costs 6.5 µs, of which the tunnel takes about 3, so little is left to cut. The next step is to let a lead, or a mirror, go to any machine that is well.
+
+### Stage 3: growth on 12 stripes
+
+One run of 220 s on the cluster, at `d64e2f79` with scratch switches: 12 stripes, 0.75 million rows a second,
+and of the mix only limits and followers. Six servers became twelve (18 moves, 144 s), and one was drained
+(54 s). No row failed and no peer was revoked. The audit verified all 167,236,496 rows and found no violation.
+The p50 was 33 ms and the p99 225 ms. The longest wait was 1.7 s in the rebalance, 2.3 s in the drain and 10 s
+at the start. That misses the goal of 1.5 million mixed rows a second with no wait over 500 ms.
