@@ -599,3 +599,19 @@ and of the mix only limits and followers. Six servers became twelve (18 moves, 1
 (54 s). No row failed and no peer was revoked. The audit verified all 167,236,496 rows and found no violation.
 The p50 was 33 ms and the p99 225 ms. The longest wait was 1.7 s in the rebalance, 2.3 s in the drain and 10 s
 at the start. That misses the goal of 1.5 million mixed rows a second with no wait over 500 ms.
+
+## Stage 4
+
+### The questions
+
+Each is about 256 or more peers on separate servers, which one machine cannot carry. The first sitting has the code of stage 3, on the 44 machines.
+
+1. What are the main job's figures in three runs, in turn with NATS?
+2. Does the rule for heavy stripes gain anything, in runs in turn with and without it?
+3. Where does the whole mix spend its time when it falls behind?
+4. How long do rows wait at 2 M/s when a steward is killed, a leader is stopped, a machine is cut off, and a disk is slow?
+5. Do 1,024 peers still start with a backlog?
+
+The second has the stage's fixes, and four more servers.
+
+6. Does the long run hold, and is every row verified?
