@@ -5,6 +5,7 @@ from pathlib import Path
 
 CHECKOUT = Path(__file__).resolve().parents[2]
 README = CHECKOUT / "README.md"
+INDEX = CHECKOUT / "docs/README.md"
 MANUAL = sorted(CHECKOUT.glob("docs/*.md"))
 JOURNAL = sorted(CHECKOUT.glob("journal/*.md"))
 
@@ -31,8 +32,13 @@ def test_every_link_leads_somewhere():
     assert not dead, "\n".join(dead)
 
 
-def test_the_readme_links_every_page():
-    assert set(MANUAL) - {file for file, _ in links(README)} == set()
+def test_the_readme_links_the_index_which_links_every_page():
+    assert INDEX in {file for file, _ in links(README)}
+    assert set(MANUAL) - {file for file, _ in links(INDEX)} == {INDEX}
+
+
+def test_the_readme_is_short_before_its_known_issues():
+    assert len(README.read_text().partition("\n## Known issues\n")[0].split()) < 1000
 
 
 def test_every_source_path_in_the_manual_exists():
