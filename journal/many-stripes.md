@@ -30,6 +30,14 @@ The figures are medians for one server with its stewards, but a row's time is th
 - Two changes followed, and were not timed on the quiet machine. A short log now grows as soon as a checkpoint falls behind. And a region of this size no longer takes a gigabyte of disk and memory ahead of its load.
 - Under a moderate load, three machines are several times quicker with 3 stripes than with 24. Each stripe makes its own passes, entries and syncs, however few rows it has. One log for a machine would end that, and the design rules it out.
 
+## The default is 12
+
+The default was 24 so that twelve machines could each lead two stripes, and a busy stripe could share its machine with a quiet one. We had guessed that a stripe would cost little once a machine's stripes shared its threads.
+But 24 was slower than 12 on every set of machines, and [growth collapsed on 24 and held on 12](where-the-time-goes.md). Twelve machines can still each lead one. No format changed, and the rest of this entry was measured with 24.
+
+- The largest domain that fits by default rose from 272 to 546 GiB, which we found by creating ever smaller ones. So `test_usual_stripes` asks for 800 GiB where it asked for 400, and counts 36 mirrors.
+- `fablock cluster` starts one process for each machine from the default number of stripes on, and one for each mirror below it. That bound fell to 12 too.
+
 ## Each change by itself
 
 These are one idle server of 24 stripes, in single runs of a build with little optimisation, on a crowded machine. Counts are sound, and times are good to about a third.

@@ -117,7 +117,7 @@ Action declare_init(CLI::App& command) {
       ->capture_default_str();
   command
       .add_option("--stripes", arguments->stripes,
-                  "The parts that servers share out (default: 1, or 24 with mirrors)")
+                  "The parts that servers share out (default: 1, or 12 with mirrors)")
       ->transform(whole_number());
   command.add_option("--mirrors", arguments->mirrors, "The servers that keep each stripe")
       ->check(CLI::IsMember({1, 3}))

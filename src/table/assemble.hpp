@@ -15,8 +15,9 @@ enum class LayoutKind : std::uint8_t {
   for_servers,  // It is the largest, and the options are its first quotas. See region/quotas.hpp.
 };
 
-// Of a region that `init` makes for mirrors. Twelve machines can share so many evenly.
-inline constexpr std::uint32_t kUsualMirroredStripes = 24;
+// Of a region that `init` makes for mirrors. Twelve machines can each lead one, and more cost
+// every row more (journal/many-stripes.md).
+inline constexpr std::uint32_t kUsualMirroredStripes = 12;
 
 // Checks the options, and gives the layout of a new table.
 Layout plan_layout(Platform& platform, const FormatOptions& options, const Protocol& protocol,

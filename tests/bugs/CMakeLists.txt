@@ -38,7 +38,7 @@ foreach(module IN LISTS modules)
   cmake_path(GET module STEM name)
   add_test(NAME bugs.${name} COMMAND Python::Interpreter -B -m pytest -q -p no:cacheprovider ${module})
   set_tests_properties(bugs.${name} PROPERTIES PROCESSORS 2 TIMEOUT 900 ENVIRONMENT FABLOCK_BUILD=${PROJECT_BINARY_DIR})
-  # The first run eight cells at once, and the others six servers or 72 mirrors.
+  # The first run eight cells at once, and the others six servers or 36 mirrors.
   if(name MATCHES "^test_(call_table_|one_address|usual_stripes)")
     set_tests_properties(bugs.${name} PROPERTIES PROCESSORS 4)
   endif()

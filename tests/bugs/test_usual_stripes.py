@@ -21,7 +21,7 @@ def serving(scene, *options):
 
 def test_is_small_and_loses_nothing_with_a_machine(scene):
     mirrors = serving(scene)
-    assert len(mirrors.look()) == 3 * 24
+    assert len(mirrors.look()) == 3 * 12
     eventually(lambda: len(re.findall(" (leader|follower) ", scene.attempt("status", mirrors.url)[1])) == 3)
     assert all(file.stat().st_blocks * 512 < 128 << 20 for file in mirrors.files)
     assert len(os.listdir(f"/proc/{mirrors.processes[0].pid}/task")) < 80
@@ -39,7 +39,7 @@ def test_is_small_and_loses_nothing_with_a_machine(scene):
 def test_names_the_remedy_for_a_large_domain_and_is_formatted_through_its_servers(scene):
     mirrors = serving(scene, "--size", "2T", "--domains", 2)
     scene.fablock("append", mirrors.url, "usual", stdin="row\n")
-    status, said = scene.attempt("append", "--size", "400G", mirrors.url, "large")
+    status, said = scene.attempt("append", "--size", "800G", mirrors.url, "large")
     assert status not in (0, None) and "fewer --stripes" in said, said
     init(scene, mirrors.url, "--force")
     assert scene.fablock("ls", mirrors.url) == ""
