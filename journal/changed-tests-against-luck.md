@@ -28,7 +28,7 @@ Another model then made three changes that the reader had asked for:
 | `ARelaxedBatchSees…` on mirrors, and the two counts of bytes of `WordClient` | A fault that only real sockets or real mirrors have | The simulator has the same checks and bounds |
 | `RelayProcess.CostsNoRowAndNoLife…` | A relay that takes its callers only at a later try | That only sets the scene |
 | `Partition.CostsAPeerItsLife…`, with the answers cut | A check that wrongly succeeds after the revocation, if the first write had given up | The test cannot tell it from an answer that the cut held back. The next write must be refused |
-| `test_mirrored_stripes_go_into_one_file_which_mirrors_can_serve_again`, `test_a_note_that_another_machine_has_outdated_is_not_trusted` | New mirrors that take over 3 s to have a leader | The manual gives no time for that. But a user's command under `fablock cluster` [can fail as the test did](bugs/cluster-starts-command-before-leader.md) |
+| `test_mirrored_stripes_go_into_one_file_which_mirrors_can_serve_again`, `test_a_note_that_another_machine_has_outdated_is_not_trusted` | New mirrors that take over 3 s to have a leader | The manual gives no time for that. But a user's command under `fablock cluster` [can fail as the test did](bugs/command-runs-before-mirrors-have-a-leader.md) |
 
 ## As strict as before
 

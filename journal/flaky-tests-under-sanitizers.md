@@ -19,7 +19,7 @@ That is at most 14 runs of a module under one sanitizer, and mostly 1 to 5. `cli
 | `test_an_append_that_a_revocation_cuts_short_gives_a_token_that_settles_it`, by path | 1 run, after 760 s | It tried until a revocation met a small row's commit. That is 18 tries in 1,155, and 0 in 820 on a shared core. Its column filled up first | Its rows grow to 512 KiB, which 10 to 70% of revocations meet. It compares and drops every 100 rows. It now takes at most 9 s on one shared core |
 | Two tests of a frozen command | 1 stalled run, and 3 of 3 with a starved command | They waited for state `T`. A command that does not act on its SIGSTOP within an eighth of the lease is held as it is, in state `S` or `t` | They take those too, `S` only in a frozen cgroup with SIGSTOP pending |
 | `test_counts_outlast_the_peers_that_made_them`, and a timeout in `test_leaders`, through a server. By reading, one in `test_raw` | 3 of 18 under stalls, and 1 run | A server that is silent for 100 ms at the deadline is named instead of the holder | Through a server they pass over exactly that message, and [judge the next wait](changed-tests-against-luck.md). `tests/leader/timeout_message_test.cpp` makes the exact demand in the simulator |
-| `test_mirrored_stripes_go_into_one_file_which_mirrors_can_serve_again`. By reading, one in `test_epochs` | 1 run under `tsan` | `fablock cluster` starts its command before the mirrors have a leader, and a tool waits 3 s for one. Filling two mirrors took longer | They wait until `status` shows the leaders. [The bug is open](bugs/cluster-starts-command-before-leader.md) |
+| `test_mirrored_stripes_go_into_one_file_which_mirrors_can_serve_again`. By reading, one in `test_epochs` | 1 run under `tsan` | `fablock cluster` starts its command before the mirrors have a leader, and a tool waits 3 s for one. Filling two mirrors took longer | They wait until `status` shows the leaders. [The bug is open](bugs/command-runs-before-mirrors-have-a-leader.md) |
 | `test_a_hold_is_timed_from_its_grant_and_not_from_its_wait` | 4 of 18 under stalls | An age is counted in the peer's own heartbeats, so a stalled holder seemed younger than its waiter | It waits for both ages. 0 of 96 stalled runs failed |
 | `test_status_names_the_holder_the_waiters_and_what_is_dirty` | 1 of 48 under stalls | Waiters are listed by that age | The first gets a lead of 2 s. Only a longer stall can undo that |
 | The alert on long waits, a waiter that keeps its place, and two tests with timers | By reading | A second look, a sleep of 0.3 s, and timers that were started outside the `try` | They use the first look, wait for the queue, and start the timer inside |

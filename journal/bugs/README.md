@@ -802,7 +802,7 @@ The first is only partly fixed.
 
 ### Open
 
-- [cluster-starts-command-before-leader](cluster-starts-command-before-leader.md)
+- [command-runs-before-mirrors-have-a-leader](command-runs-before-mirrors-have-a-leader.md)
 - [connection-fenced-for-good-by-flow-control](connection-fenced-for-good-by-flow-control.md)
 - [containers-restore-is-hidden-from-hosts-note](containers-restore-is-hidden-from-hosts-note.md)
 - [containers-restore-shuts-out-original](containers-restore-shuts-out-original.md)

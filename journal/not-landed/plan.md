@@ -11,7 +11,7 @@ This round had four stages. **All four have been built, and most targets of spee
 | The large load's start, and overload | large-load.md, overload.md |
 | Senders on memory | light-rows.md, crowds-on-memory.md |
 | Reading, and idle followers | reading.md, following.md |
-| Readers and room | [Shared holds](../shared-holds.md#the-first-build), seats.md, resizing.md |
+| Readers and room | "The first build" in `journal/shared-holds.md`, seats.md, resizing.md |
 | The manual | manual.md |
 
 Performance has each target with its figures, and Known issues each open bug.

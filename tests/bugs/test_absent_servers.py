@@ -35,7 +35,7 @@ def test_frozen_keepers_starve_their_server(scene):
     promised(share < 0.01, f"the keeper took {share:.2f} of a core")
 
 
-def test_cluster_starts_command_before_leader(scene):
+def test_command_runs_before_mirrors_have_a_leader(scene):
     """Two mirrors are paused as they start, which stands for the time that it takes to fill them."""
     cluster = scene.spawn("cluster", scene.folder / "region", "--servers", 1, "--peers", 1, "--memory",
                           "--", "sh", "-c", '"$0" ls "$FABLOCK_REGION"', FABLOCK)

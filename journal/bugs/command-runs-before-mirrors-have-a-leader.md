@@ -1,4 +1,4 @@
-# cluster-starts-command-before-leader
+# command-runs-before-mirrors-have-a-leader
 
 State: open.
 
@@ -15,4 +15,4 @@ The manual gives those times, and does not say that a cluster is ready when its 
 **What was tried.** No fix, for lack of time. `cluster` could wait for each stripe's leader, as long as a signal or `--seconds` still ends it, and a command can still restore mirrors that will never have one.
 A command can itself wait until `fablock status` shows the leaders.
 
-**Test.** `test_cluster_starts_command_before_leader`, an expected failure that may pass. It pauses two mirrors instead of filling them.
+**Test.** `test_command_runs_before_mirrors_have_a_leader`, an expected failure that may pass. It pauses two mirrors instead of filling them.
