@@ -3,7 +3,16 @@
 namespace fablock::bench {
 namespace {
 
+// An account counts rows modulo 256, so beyond 127 it cannot tell a surplus from a loss.
+constexpr std::string_view kCountsWrap = ", counted modulo 256";
+
 bool stands_alone(const Placement& row) { return !row.is_short() && RowId::of(row.id).alone != 0; }
+
+template <class T>
+T& grown_to(std::vector<T>& items, std::size_t index) {
+  if (index >= items.size()) items.resize(index + 1);
+  return items[index];
+}
 
 }  // namespace
 
@@ -33,11 +42,8 @@ void Reconciler::accuse(Promise promise, const Placement& row, const Parts&... s
 
 void Reconciler::add(std::uint32_t domain, const Rows& rows) {
   Audit& audit = audits_[domain];
-  if (has_accounts_) {
-    std::erase_if(audit.waiting, [&](const Placement& row) { return enter(audit, row); });
-  } else if (audit.waiting.size() > 2 * audit.waiting_after_sweep) {
-    enter_old_rows(audit);
-  }
+  if (has_accounts_) std::erase_if(audit.waiting, [&](const Placement& row) { return enter(audit, row); });
+  const std::size_t first_new = audit.waiting.size();
   std::vector<std::byte> scratch;
   for (std::size_t index = 0; index < rows.rows.size(); ++index) {
     const Bytes bytes = rows[index];
@@ -47,6 +53,15 @@ void Reconciler::add(std::uint32_t domain, const Rows& rows) {
     row.is_short() ? audit.short_rows.add(row) : identify(audit, row, bytes, scratch);
   }
   audit.rows += rows.rows.size();
+  if (!has_accounts_) enter_vouched_rows(audit, first_new);
+}
+
+void Reconciler::add_dropped(std::uint32_t domain, std::uint64_t rows) {
+  Audit& audit = audits_[domain];
+  audit.dropped += rows;
+  for (std::vector<Found>& part : audit.found) {
+    for (Found& each : part) each.gap_follows = 1;
+  }
 }
 
 void Reconciler::add_unreadable(std::uint32_t domain, Position position, Errc error) {
@@ -71,13 +86,15 @@ void Reconciler::identify(Audit& audit, const Placement& row, Bytes bytes, std::
       (accounts != nullptr && id.stream >= accounts->streams())) {
     return accuse(Promise::appends, row, "the row at ", row.position, " is damaged or nobody's");
   }
-  std::uint32_t& newest = found(audit, id.part, id.stream).newest;
+  Found& mine = found(audit, id.part, id.stream);
+  const std::uint32_t newest = mine.newest;
   if (id.number == newest) return accuse(Promise::appends, row, "the row at ", row.position, " is repeated");
   if (id.number < newest) {
     accuse(Promise::order, row, "its writer's row ", id.number, " follows its row ", newest, ", at ",
            row.position);
   }
-  newest = std::max<std::uint32_t>(newest, id.number);
+  mine.newest = std::max<std::uint32_t>(newest, id.number);
+  mine.gap_follows = 0;
   if (!has_accounts_ || !enter(audit, row)) audit.waiting.push_back(row);
 }
 
@@ -103,26 +120,37 @@ void Reconciler::enter_acknowledged(Audit& audit, const Placement& row) {
 }
 
 // So that memory does not grow with the length of the run. The digests still expose a row that was refused.
-void Reconciler::enter_old_rows(Audit& audit) {
+void Reconciler::enter_vouched_rows(Audit& audit, std::size_t first_new) {
+  const std::scoped_lock lock(mutex_);
+  for (const Placement& row : std::span(audit.waiting).subspan(first_new)) {
+    const RowId id = RowId::of(row.id);
+    if (const auto block = id.picked_block(); block && id.vouches != 0) vouched_blocks(id)[*block] = true;
+  }
+  if (audit.waiting.size() <= 2 * audit.waiting_after_sweep) return;
   std::erase_if(audit.waiting, [&](const Placement& row) {
     const RowId id = RowId::of(row.id);
-    const bool is_old = id.number + kMostRowsInDoubt < found(audit, id.part, id.stream).newest;
-    if (is_old) enter_acknowledged(audit, row);
-    return is_old;
+    const bool vouched = vouched_blocks(id)[id.block()];
+    if (vouched) enter_acknowledged(audit, row);
+    return vouched;
   });
   audit.waiting_after_sweep = audit.waiting.size();
 }
 
+// It reaches at least to that row's own block.
+std::vector<bool>& Reconciler::vouched_blocks(RowId id) {
+  std::vector<bool>& blocks = grown_to(grown_to(vouched_, id.part), id.stream);
+  if (id.block() >= blocks.size()) blocks.resize(id.block() + 1);
+  return blocks;
+}
+
 Reconciler::Found& Reconciler::found(Audit& audit, std::uint32_t part, std::uint32_t stream) {
-  if (part >= audit.found.size()) audit.found.resize(part + 1);
-  if (stream >= audit.found[part].size()) audit.found[part].resize(stream + 1);
-  return audit.found[part][stream];
+  return grown_to(grown_to(audit.found, part), stream);
 }
 
 Verdict Reconciler::finish(std::span<const std::uint32_t> domains) {
   for (const std::uint32_t domain : domains) close(domain);
-  // A part of the columns cannot show that a row is missing from the rest.
-  if (domains.size() == audits_.size()) {
+  // A part of the columns cannot show that a row is missing from the rest, nor can a column with a gap.
+  if (domains.size() == audits_.size() && verdict_.rows_dropped_unread == 0) {
     for (const auto& [id, columns] : spanning_) {
       if (columns <= RowId::of(id).other_columns) {
         accuse(Promise::appends, {.id = id}, "a row is in only some of its columns");
@@ -149,6 +177,7 @@ void Reconciler::close(std::uint32_t domain) {
   }
   verdict_.rows_of_lost_peers += audit.of_lost_parts;
   verdict_.rows_dropped_unread += audit.dropped;
+  if (audit.dropped != 0) verdict_.rows_unmatched += audit.rows;
   audit = {};
   audit.closed = true;
 }
@@ -164,14 +193,14 @@ void Reconciler::close_waiting_rows(std::uint32_t domain) {
   }
 }
 
-// Only a writer that died can have left such a row.
+// Only a writer that died or gave up waiting can have left such a row.
 void Reconciler::judge_unacknowledged(const Placement& row) {
   const std::scoped_lock lock(mutex_);
   const RowId id = RowId::of(row.id);
   const Accounts& accounts = *parts_[id.part];
   std::set<std::uint32_t>& numbers = unanswered_[RowId{.stream = id.stream, .part = id.part}.packed()];
   numbers.insert(id.number);
-  if (numbers.size() > accounts.unanswered(id.stream) || id.number > accounts.totals(id.stream).issued) {
+  if (numbers.size() > accounts.unanswered(id.stream) || !accounts.may_be_unanswered(id.stream, id.number)) {
     return accuse(Promise::exclusion, row, "a refused row landed, at ", row.position);
   }
   ++verdict_.doubtful_present;
@@ -190,7 +219,7 @@ void Reconciler::close_stream(std::uint32_t domain, const Accounts& accounts, st
   const Placement last{RowId{.number = told.last, .stream = stream, .part = accounts.part()}.packed(),
                        domain};
   if (audit.dropped != 0) {
-    if (mine.newest != 0 && mine.newest < told.last)
+    if (mine.newest != 0 && mine.newest < told.last && mine.gap_follows == 0)
       accuse(Promise::appends, last, "its writer's last row is gone, though an earlier one is kept");
     return;
   }
@@ -198,9 +227,9 @@ void Reconciler::close_stream(std::uint32_t domain, const Accounts& accounts, st
     audit.verified += mine.rows;
   } else if (const auto missing = static_cast<std::int8_t>(told.rows_beyond(mine.account)); missing > 0) {
     accuse(Promise::appends, last, +missing, " acknowledged rows are not in their column, which has ",
-           mine.rows);
+           mine.rows, kCountsWrap);
   } else if (missing < 0) {
-    accuse(Promise::exclusion, last, -missing, " refused rows landed");
+    accuse(Promise::exclusion, last, -missing, " refused rows landed", kCountsWrap);
   } else {
     accuse(Promise::order, last, "one of ", mine.rows, " rows is not at its receipt's position and epoch");
   }
@@ -223,6 +252,7 @@ void Reconciler::close_stream(std::uint32_t domain, const Accounts& accounts, st
 }
 
 void Reconciler::close_short_rows(std::uint32_t domain) {
+  if (audits_[domain].dropped != 0) return;
   const Account there = audits_[domain].short_rows;
   Account told;
   std::uint64_t in_doubt = 0;

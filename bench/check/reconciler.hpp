@@ -11,13 +11,10 @@ namespace fablock::bench {
 
 class Reconciler {
  public:
-  // With no accounts yet, a row is taken for acknowledged once its writer has got so much further. A writer
-  // that dies with more unanswered, or that had one in doubt so far back, is accused wrongly.
-  static constexpr std::uint32_t kMostRowsInDoubt = 1 << 17;
-
   // There are accounts for each part of the run, null for one that is lost.
   Reconciler(std::vector<const Accounts*> parts, std::uint32_t domains);
   // The accounts come only once their writers have stopped, and must be received before a column is closed.
+  // Until then a row is kept, unless its writer has vouched for its block.
   Reconciler(std::uint32_t parts, std::uint32_t domains);
   void receive(std::vector<const Accounts*> parts);
 
@@ -25,7 +22,7 @@ class Reconciler {
   void add(std::uint32_t domain, const Rows& rows);
   void add_unreadable(std::uint32_t domain, Position position, Errc error);
   // Retention has taken so many, so the rest cannot be matched with the accounts' digests.
-  void add_dropped(std::uint32_t domain, std::uint64_t rows) { audits_[domain].dropped += rows; }
+  void add_dropped(std::uint32_t domain, std::uint64_t rows);
   // The writers have stopped, and the column has been added to its end. Several may be closed at once.
   void close(std::uint32_t domain);
   // The same for those of these columns that are still open.
@@ -35,8 +32,9 @@ class Reconciler {
   // One stream's rows in one column.
   struct Found {
     Account account;
-    std::uint32_t rows = 0;    // In the account.
-    std::uint32_t newest = 0;  // Of all.
+    std::uint32_t rows = 0;             // In the account.
+    std::uint32_t newest : 31 = 0;      // Of all.
+    std::uint32_t gap_follows : 1 = 0;  // Rows after that one were dropped unread.
   };
   struct Audit {
     std::vector<std::vector<Found>> found;  // By part and stream.
@@ -57,7 +55,8 @@ class Reconciler {
   // False if the row has not been acknowledged.
   bool enter(Audit& audit, const Placement& row) const;
   static void enter_acknowledged(Audit& audit, const Placement& row);
-  static void enter_old_rows(Audit& audit);
+  void enter_vouched_rows(Audit& audit, std::size_t first_new);
+  std::vector<bool>& vouched_blocks(RowId id);
   static Found& found(Audit& audit, std::uint32_t part, std::uint32_t stream);
 
   void close_waiting_rows(std::uint32_t domain);
@@ -73,6 +72,7 @@ class Reconciler {
   std::vector<Audit> audits_;
   std::recursive_mutex mutex_;  // For all that follows.
   Verdict verdict_;
+  std::vector<std::vector<std::vector<bool>>> vouched_;   // By part, stream and block.
   std::map<CallId, std::set<std::uint32_t>> unanswered_;  // Found, by stream.
   std::map<CallId, std::uint32_t> spanning_;              // In how many columns a row in doubt was found.
 };

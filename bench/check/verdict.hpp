@@ -69,6 +69,7 @@ struct Verdict {
     doubtful_absent += audit.doubtful_absent;
     rows_of_lost_peers += audit.rows_of_lost_peers;
     rows_dropped_unread += audit.rows_dropped_unread;
+    rows_unmatched += audit.rows_unmatched;
   }
   void add_stories(const std::vector<std::string>& more) {
     for (const std::string& story : more) {
@@ -91,6 +92,7 @@ struct Verdict {
   std::uint64_t doubtful_absent = 0;   // and those that are not.
   std::uint64_t rows_of_lost_peers = 0;
   std::uint64_t rows_dropped_unread = 0;  // By retention.
+  std::uint64_t rows_unmatched = 0;  // The other rows of those columns, which no receipt was matched with.
   std::uint64_t dirty_grants = 0;
   std::uint64_t max_bypass = 0;
   std::uint64_t max_bypass_from_call = 0;

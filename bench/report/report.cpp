@@ -235,6 +235,7 @@ Json checks(const Results& results) {
           {"lost_peers", total(results, "lost_peers")},
           {"rows_of_lost_peers", verdict.rows_of_lost_peers},
           {"rows_dropped_unread", verdict.rows_dropped_unread},
+          {"rows_unmatched", verdict.rows_unmatched},
           {"max_bypass", verdict.max_bypass},
           {"max_bypass_from_call", verdict.max_bypass_from_call},
           {"violations", verdict.violations()},

@@ -10,12 +10,26 @@ using nlohmann::json;
 void visit_fields(auto& results, auto&& sum, auto&& most, auto&& histogram) {
   auto& figures = results.figures;
   auto& verdict = results.verdict;
-  for (auto* count :
-       {&figures.requests, &figures.acquires, &figures.appends, &figures.timeouts, &figures.crashed_calls,
-        &figures.revoked_calls, &figures.settled_by_token, &figures.unsettled, &verdict.appends_verified,
-        &verdict.reads_verified, &verdict.doubtful_present, &verdict.doubtful_absent,
-        &verdict.rows_of_lost_peers, &verdict.dirty_grants, &verdict.late_reclaims, &figures.warm_up_appends,
-        &figures.warm_up_timeouts, &figures.truncations, &verdict.rows_dropped_unread}) {
+  for (auto* count : {&figures.requests,
+                      &figures.acquires,
+                      &figures.appends,
+                      &figures.timeouts,
+                      &figures.crashed_calls,
+                      &figures.revoked_calls,
+                      &figures.settled_by_token,
+                      &figures.unsettled,
+                      &verdict.appends_verified,
+                      &verdict.reads_verified,
+                      &verdict.doubtful_present,
+                      &verdict.doubtful_absent,
+                      &verdict.rows_of_lost_peers,
+                      &verdict.dirty_grants,
+                      &verdict.late_reclaims,
+                      &figures.warm_up_appends,
+                      &figures.warm_up_timeouts,
+                      &figures.truncations,
+                      &verdict.rows_dropped_unread,
+                      &verdict.rows_unmatched}) {
     sum(*count);
   }
   for (auto& tally : verdict.tallies) sum(tally.checked), sum(tally.broken);

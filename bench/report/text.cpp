@@ -111,6 +111,12 @@ std::string to_text(const Json& report) {
   if (report.at("lost_peers") != 0) {
     text += fill("{/lost_peers} peers left no whole history, so the dirty notice was not checked.\n", report);
   }
+  if (report.at("rows_dropped_unread") != 0) {
+    text += fill(
+        "Retention took {/rows_dropped_unread} rows unread, so {/rows_unmatched} others were not matched "
+        "with receipts.\n",
+        report);
+  }
   for (const Json& story : report.at("first_violations")) text += "  " + story.get<std::string>() + "\n";
   return text;
 }

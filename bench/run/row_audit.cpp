@@ -67,8 +67,9 @@ Result<> RowAudit::read(std::uint32_t domain) {
     return !rows.rows.empty();
   };
   const auto skip_dropped = [&](std::uint64_t units, detail::RowFraming framing) {
-    if (board_.settings.retain)
-      reconciler_.add_dropped(domain, units / framing.row_units(board_.settings.bytes));
+    // The count takes them all for plain rows.
+    const std::uint64_t each = framing.row_units(board_.settings.bytes);
+    if (board_.settings.retain) reconciler_.add_dropped(domain, (units + each - 1) / each);
     return board_.settings.retain;
   };
   return detail::attempt([&] {

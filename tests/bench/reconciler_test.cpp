@@ -27,11 +27,18 @@ class Reconciling : public testing::TestWithParam<bool> {
   }
   void commit(Accounts::Stream& stream, bool alone = false, std::uint32_t bytes = 24) {
     stream.acknowledge(land(stream.next_id(1, alone), 0, bytes));
-    stream.answered();
+    stream.answered(rows.back().id);
+  }
+  void commit_blocks(std::uint32_t blocks) {
+    for (std::uint32_t row = 0; row < blocks * RowId::kRowsInABlock; ++row) commit(streams[0]);
   }
 
   void read_back(Reconciler& reconciler) const {
     for (const Placement& row : rows) {
+      if (row.position >= dropped.first && row.position < dropped.second) {
+        reconciler.add_dropped(row.domain, 1);
+        continue;
+      }
       Rows read{.rows = {{row.position, row.epoch, 0, row.bytes}}, .bytes = {}};
       make_row(row.id, row.bytes, read.bytes);
       if (row.position == damaged) read.bytes.back() ^= std::byte{1};
@@ -58,6 +65,7 @@ class Reconciling : public testing::TestWithParam<bool> {
   std::array<Accounts::Stream, 2> streams{accounts.open_stream(0), accounts.open_stream(1)};
   std::vector<Placement> rows;
   std::optional<Position> damaged;
+  std::pair<Position, Position> dropped;
   Verdict verdict;
 };
 
@@ -71,7 +79,7 @@ TEST_P(Reconciling, ARowThatIsReadBeforeItsReceiptPasses) {
   Reconciler reconciler({&accounts}, kDomains.size());
   read_back(reconciler);
   streams[0].acknowledge(early);
-  streams[0].answered();
+  streams[0].answered(early.id);
   verdict = reconciler.finish(kDomains);
   EXPECT_EQ(verdict.violations(), 0);
   EXPECT_EQ(verdict.appends_verified, 13);
@@ -111,13 +119,13 @@ TEST_P(Reconciling, RowsOutOfTheirWritersOrderFailsEvenIfTheReceiptsAgree) {
   const RowId first = streams[0].next_id(1, false);
   commit(streams[0]);
   streams[0].acknowledge(land(first));
-  streams[0].answered();
+  streams[0].answered(rows.back().id);
   EXPECT_THAT(broken(), ElementsAre("order"));
 }
 
 TEST_P(Reconciling, ARefusedRowThatLandedFails) {
   land(streams[0].next_id(1, false));
-  streams[0].answered();
+  streams[0].answered(rows.back().id);
   EXPECT_THAT(broken(), ElementsAre("exclusion"));
   commit(streams[0]);
   EXPECT_THAT(broken(), ElementsAre("exclusion"));
@@ -132,7 +140,7 @@ TEST_P(Reconciling, TheUnansweredRowsOfAKilledWriterPasses) {
 
 TEST_P(Reconciling, ARowThatWasSettledAsCommittedNeedsIt) {
   streams[0].except(land(streams[0].next_id(1, false)), /*committed=*/true);
-  streams[0].answered();
+  streams[0].answered(rows.back().id);
   commit(streams[0]);
   EXPECT_THAT(broken(), IsEmpty());
   rows.erase(rows.end() - 2);
@@ -180,43 +188,116 @@ TEST_P(Reconciling, ALargeRowThatIsDamagedOrCutShortFails) {
 
 TEST_P(Reconciling, ANewColumnThatLacksItsOnlyRowFails) {
   streams[0].acknowledge(land(streams[0].next_id(1, false), 1));
-  streams[0].answered();
+  streams[0].answered(rows.back().id);
   EXPECT_THAT(broken(), IsEmpty());
   rows.pop_back();
   EXPECT_THAT(broken(), ElementsAre("appends"));
 }
 
 TEST_P(Reconciling, ARefusedRowThatLandedLongAgoFails) {
-  const RowId refused = streams[0].next_id(1, false);
-  streams[0].answered();
-  const auto place = static_cast<std::ptrdiff_t>(rows.size());
-  land(refused);
-  for (std::uint32_t row = 0; row < 3 * Reconciler::kMostRowsInDoubt; ++row) commit(streams[0]);
+  const auto place = std::ssize(rows);
+  streams[0].answered(land(streams[0].next_id(1, false)).id);
+  commit_blocks(3);
   EXPECT_THAT(broken(), ElementsAre("exclusion"));
   rows.erase(rows.begin() + place);
   EXPECT_THAT(broken(), IsEmpty());
 }
 
-// A writer stops taking receipts, and its backlog lands while its table closes. The record is honest, so each
-// accusation here is a known fault of the checker: journal/bugs/growth-run-accused.md.
-TEST_P(Reconciling, UnansweredRowsThatLandedLongAgoAreAccusedOnlyIfTheAccountsComeLate) {
-  const auto honest = rows;
-  for (const auto& [unanswered, story] :
-       {std::pair{12, "12 refused rows landed"}, {146, "110 acknowledged rows are not in their column"}}) {
-    rows = honest;
-    for (int row = 0; row < unanswered; ++row) land(streams[0].next_id(1, false));
-    for (std::uint32_t row = 0; row < Reconciler::kMostRowsInDoubt; ++row) streams[0].next_id(1, false);
+// A writer stops taking receipts, and some of its backlog lands while its table closes.
+class Overloaded : public Reconciling {
+ protected:
+  Overloaded() {
+    commit_blocks(2);
+    first_unanswered = std::ssize(rows);
+    for (int row = 0; row < 146; ++row) land(streams[0].next_id(1, false));
+    refused = streams[0].next_id(1, false);
+    streams[0].answered(refused.packed());
+    for (int row = 0; row < 1 << 17; ++row) streams[0].next_id(1, false);
     for (int row = 0; row < 400; ++row) land(streams[0].next_id(1, false));
-    EXPECT_EQ(broken().size(), GetParam() ? 1 : 0);
-    if (GetParam()) {
-      EXPECT_THAT(verdict.stories, ElementsAre(testing::HasSubstr(story)));
-    } else {
-      EXPECT_EQ(verdict.doubtful_present, unanswered + 400);
-    }
   }
+
+  std::ptrdiff_t first_unanswered;
+  RowId refused;
+};
+
+TEST_P(Overloaded, UnansweredRowsThatLandedLongAgoPass) {
+  EXPECT_THAT(broken(), IsEmpty());
+  EXPECT_EQ(verdict.appends_verified, first_unanswered);
+  EXPECT_EQ(verdict.doubtful_present, 546);
+}
+
+TEST_P(Overloaded, ALostRowFails) {
+  rows.erase(rows.begin() + 20);
+  EXPECT_THAT(broken(), ElementsAre("appends"));
+}
+
+TEST_P(Overloaded, TheLossOfTheLastAcknowledgedRowFails) {
+  rows.erase(rows.begin() + first_unanswered - 1);
+  EXPECT_THAT(broken(), ElementsAre("appends"));
+}
+
+TEST_P(Overloaded, AnUnansweredRowThatLandedTwiceFails) {
+  rows.push_back(rows.back());
+  EXPECT_THAT(broken(), ElementsAre("appends"));
+}
+
+TEST_P(Overloaded, AMisplacedRowFails) {
+  ++rows[20].position;
+  EXPECT_THAT(broken(), ElementsAre("order"));
+}
+
+TEST_P(Overloaded, ARefusedRowAmongTheUnansweredOnesFails) {
+  rows[first_unanswered + 145].id = refused.packed();
+  EXPECT_THAT(broken(), ElementsAre("exclusion"));
+}
+
+TEST_P(Reconciling, ARowInDoubtLongAgoMayBeThereOrNot) {
+  const auto place = std::ssize(rows);
+  streams[0].except(land(streams[0].next_id(1, false)), /*committed=*/false);
+  streams[0].answered(rows.back().id);
+  commit_blocks(3);
+  EXPECT_THAT(broken(), IsEmpty());
+  EXPECT_EQ(verdict.doubtful_present, 1);
+  rows.erase(rows.begin() + place);
+  EXPECT_THAT(broken(), IsEmpty());
+  EXPECT_EQ(verdict.doubtful_absent, 1);
+  rows.erase(rows.begin() + place);
+  EXPECT_THAT(broken(), ElementsAre("appends"));
+}
+
+TEST_P(Reconciling, ABlockIsVouchedForOnceItsLastRowIsAnsweredAndNeverWithARowInDoubt) {
+  const auto blocks_vouched_for_by_the_next = [&] {
+    const std::size_t first = rows.size();
+    commit_blocks(1);
+    std::set<std::uint32_t> blocks;
+    for (const Placement& row : std::span(rows).subspan(first)) {
+      if (const RowId id = RowId::of(row.id); id.vouches != 0) blocks.insert(id.picked_block().value());
+    }
+    return blocks;
+  };
+  const RowId late = streams[0].next_id(1, false);
+  commit_blocks(1);
+  streams[0].except(land(streams[0].next_id(1, false)), /*committed=*/false);
+  streams[0].answered(rows.back().id);
+  commit_blocks(2);
+  EXPECT_THAT(blocks_vouched_for_by_the_next(), ElementsAre(2));
+  streams[0].answered(late.packed());
+  EXPECT_THAT(blocks_vouched_for_by_the_next(), ElementsAre(0, 2, 3));
+}
+
+TEST_P(Reconciling, RowsThatRetentionTookFromAFollowerAreCountedAndNotLost) {
+  for (int row = 0; row < 3; ++row) commit(streams[0]);
+  dropped = {9, 13};  // With the second writer's last rows.
+  EXPECT_THAT(broken(), IsEmpty());
+  EXPECT_EQ(verdict.rows_dropped_unread, 4);
+  EXPECT_EQ(verdict.rows_unmatched, 11);
+  EXPECT_EQ(verdict.appends_verified, 0);
+  rows.pop_back();
+  EXPECT_THAT(broken(), ElementsAre("appends"));
 }
 
 INSTANTIATE_TEST_SUITE_P(AccountsComeLate, Reconciling, testing::Bool());
+INSTANTIATE_TEST_SUITE_P(AccountsComeLate, Overloaded, testing::Bool());
 
 }  // namespace
 }  // namespace fablock::bench
