@@ -51,7 +51,7 @@ struct OpenOptions {
   std::string host{};
   // The secret shared with a word server. Empty means $FABLOCK_SECRET_FILE, or no secret.
   std::string secret_file{};
-  // How long to try for a seat, beyond the time that it takes to find out that a peer is dead.
+  // How long to wait for servers, and for a dead peer's seat. If live peers have every seat, it fails sooner.
   std::chrono::milliseconds join_timeout{30'000};
   // Direct only: a shell command that cuts $FABLOCK_FENCE_HOST off from the memory, and exits 0 once it has.
   // Empty means $FABLOCK_FENCE_COMMAND, or none. See docs/hardware.md.

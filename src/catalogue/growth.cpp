@@ -95,8 +95,9 @@ void grow_domain(Member& member, const Hold& catalogue, const DomainEntry& entry
   if (over_quota) throw Error(*over_quota);
   if (!address) {
     fail(Errc::pool_full, "cannot grow '", entry.name,
-         "': ", member.layout.geometry().stripes == 1 ? "the pool" : "its stripe", " has no free extent of ",
-         growth.size, growth.size == member.layout.stripe_bytes() ? " bytes or more" : " bytes",
+         "': ", member.layout.geometry().stripes == 1 ? "the pool" : "its stripe, which it cannot leave,",
+         " has no free extent of ", growth.size,
+         growth.size == member.layout.stripe_bytes() ? " bytes or more" : " bytes",
          remedy_for_no_extent(member.layout));
   }
   DomainEntry grown = entry;

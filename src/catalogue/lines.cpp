@@ -86,8 +86,10 @@ std::uint64_t DomainEntry::ring_bytes() const {
 }
 
 void require_no_dataset(const DomainEntry& entry) {
-  if (entry.dataset)
-    fail(Errc::invalid_argument, "domain '", entry.name, "' is a dataset, so open it as one");
+  if (entry.dataset) {
+    fail(Errc::invalid_argument, "domain '", entry.name,
+         "' is a dataset: a program must open it as one, and `fablock import` adds rows to it");
+  }
 }
 
 void fail_damaged_line(Address address) {

@@ -54,7 +54,8 @@ void add_totals(Metrics& metrics, const Report& report, double fullest_fill) {
       .gauge("fullest_column_ratio",
              "The fill of the fullest column that drops no rows to make room, or 0 if none is half full.")
       .add({}, fullest_fill);
-  metrics.gauge("offers", "Whether the region has space for offers.").add({}, report.has_offers ? 1 : 0);
+  metrics.gauge("offers", "Whether the region has all of its reserved space.")
+      .add({}, report.has_offers ? 1 : 0);
   metrics.gauge("peers_max", "Seats.").add({}, report.geometry.seats);
   metrics.gauge("peers", "Seats with a life that is not revoked.").add({}, report.peers.size());
   metrics.gauge("domains_max", "The most domains that the table can have.").add({}, report.geometry.domains);

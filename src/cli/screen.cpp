@@ -130,9 +130,10 @@ void add_table(Lines& lines, const Cells& heading, const Items& items, std::size
 }
 
 // Of several disks, it shows the one that will fill first.
-std::string space_line(const Space& space) {
-  std::string pool = fmt::format("{} free, {} in one piece", human_bytes(space.free_bytes),
-                                 human_bytes(space.largest_free_bytes));
+std::string space_line(const Space& space, std::uint32_t stripes) {
+  std::string pool =
+      fmt::format("{} free, {} in one piece{}", human_bytes(space.free_bytes),
+                  human_bytes(space.largest_free_bytes), stripes > 1 ? " on the roomiest stripe" : "");
   if (space.disks.empty()) return pool;
   const auto disk = std::ranges::min_element(space.disks, {}, &DiskUse::free_bytes);
   return fmt::format(
@@ -160,15 +161,17 @@ Lines summary(const std::string& region, const Report& report) {
               fmt::format("{} of {} seats, {} of {} domains: {} held, {} waiting, {} dirty, {:.0f} grants/s",
                           report.peers.size(), geometry.seats, totals.domains, geometry.domains, totals.held,
                           totals.waiters, totals.dirty, totals.grants_per_s)};
-  lines.push_back(space_line(report.space));
+  lines.push_back(space_line(report.space, geometry.stripes));
   add_second_mark(report.space, lines);
   if (totals.damaged != 0) lines.push_back(fmt::format("! {} damaged: see `fablock check`", totals.damaged));
   if (!report.has_offers) {
-    lines.push_back(report.gap_needed_for_offers == 0
-                        ? "no offers, so hot columns are slower: they need a larger region, or fewer seats"
-                        : fmt::format("no offers, so hot columns are slower: remove domains until each "
-                                      "stripe has {} free in one piece",
-                                      human_bytes(report.gap_needed_for_offers)));
+    lines.push_back(
+        report.gap_needed_for_offers == 0
+            ? "little reserved space, so creations through servers take turns: sharing them needs a "
+              "larger region, or fewer seats"
+            : fmt::format("no reserved space, so no transactions and no counts: remove domains until each "
+                          "stripe has {} free in one piece",
+                          human_bytes(report.gap_needed_for_offers)));
   }
   const auto silent = [&](const PeerReport& peer) {
     return !peer.heard && peer.silence > geometry.dead_after && peer.obstacle.empty();

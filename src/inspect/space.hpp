@@ -8,7 +8,7 @@ namespace fablock::inspect {
 
 struct Space {
   std::uint64_t free_bytes = 0;
-  std::uint64_t largest_free_bytes = 0;  // In one piece, which a new or growing domain needs.
+  std::uint64_t largest_free_bytes = 0;  // In one piece, on any stripe. A domain grows only within its own.
   std::vector<DiskUse> disks{};          // A file's, or that of each stripe's present server.
 };
 

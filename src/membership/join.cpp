@@ -194,6 +194,13 @@ std::vector<SeatedLife> taken_seats(std::span<const Vacancy> vacancies) {
   return taken;
 }
 
+[[noreturn]] void fail_full(const Applicant& applicant, const Admission& admission) {
+  const bool is_direct = applicant.pool.spec().backend == Backend::direct;
+  fail(Errc::no_seat, "none of the region's ", admission.peers, " seats is free for this ",
+       is_direct ? "host: on direct, each host may use only its own equal share" : "process",
+       remedy_for_quota(applicant.layout, "--peers"));
+}
+
 }  // namespace
 
 void fail_formatted() { fail(Errc::bad_region, "the region was formatted again; open it anew"); }
@@ -250,8 +257,7 @@ std::unique_ptr<Member> take_seat(Applicant applicant, Seat first, const std::fu
     const std::vector<SeatedLife> taken = taken_seats(afterwards);
     if (evictor.look(taken).size() == taken.size() && afterwards == vacancies &&
         read_admission(applicant, *observer).seats == admission.seats) {
-      fail(Errc::no_seat, "none of the region's ", admission.peers, " seats is free for this process",
-           remedy_for_quota(applicant.layout, "--peers"));
+      fail_full(applicant, admission);
     }
     platform.sleep_until(platform.now() + with_jitter(platform, evictor.interval()));
   } while (keep_trying());
