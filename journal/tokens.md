@@ -23,7 +23,7 @@ My first version left the whole of a column's largest redo (12 KiB) free. A regi
 
 ## Verdicts
 
-A verdict is copied by the life that would overwrite it: the sender, if an `append` has left with the token, or the seat's next life, if it finds the mailbox open. `docs/offers.md` has the layout.
+A verdict is copied by the life that would overwrite it: the sender, if an `append` has left with the token, or the seat's next life, if it finds the mailbox open. [The format](format-of-offers.md) has the layout.
 A token has 50 bits to spare besides the parcel's name, and that shaped everything.
 
 | What the token carries | Verdict |

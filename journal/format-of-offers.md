@@ -1,11 +1,11 @@
 # Offers of older formats
 
-Up to format 5, a peer could *offer* its rows to the holder of a busy column, which then *served* it by committing them. Today rows go to a [steward](stewards.md) instead, and nobody writes these mailboxes.
+Up to format 5, a peer could *offer* its rows to the holder of a busy column, which then *served* it by committing them. Today rows go to a [steward](../docs/stewards.md) instead, and nobody writes these mailboxes.
 This page says what they hold, because the token of an offered row still settles. The migration wipes their rows and keeps their verdicts.
 
 ## Mailboxes
 
-Each stripe has a *mailbox* from every seat to every other, in [reserved space](catalogue-format.md#space-for-offers).
+Each stripe has a *mailbox* from every seat to every other, in [reserved space](../docs/catalogue-format.md#reserved-space).
 A *hold* is one epoch of one column, and a *parcel* is some rows addressed to one hold. The holder's *verdict* on a parcel is two words: an
 *intent* before the commit and a *seal* after it. Until then a *pledge* stands in the seal's place.
 
