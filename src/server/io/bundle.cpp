@@ -17,16 +17,8 @@ constexpr std::size_t kFewBytes = 8 << 10;
 }  // namespace
 
 std::optional<Error> BundledLink::ending() const {
-  const std::lock_guard lock(mutex_);
+  const std::lock_guard lock(ending_mutex_);
   return ending_;
-}
-
-std::optional<View> BundledLink::take_message() {
-  if (taking_.bytes() == 0) {
-    const std::lock_guard lock(mutex_);
-    taking_.refill_from(inbox_);
-  }
-  return taking_.pop();
 }
 
 void BundledLink::send(View head, View body) {
@@ -113,8 +105,8 @@ void Bundle::take(View message, Intent allowed) {
   auto arrival = std::ranges::find(arrived_, link, &Arrival::link);
   if (arrival == arrived_.end()) arrival = arrived_.insert(arrival, {link});
   arrival->bytes += message.size();
-  const std::lock_guard links_lock(link->mutex_);
-  if (head.kind == Kind::message) return link->inbox_.push(reader.rest());
+  if (head.kind == Kind::message) return link->push(reader.rest());
+  const std::lock_guard links_lock(link->ending_mutex_);
   link->ending_ = head.kind == Kind::absent ? Error(Errc::not_found, "its machine does not have the stripe")
                                             : broken(asio::error::eof);
   links_.erase(found);
@@ -133,7 +125,7 @@ void Bundle::note_drained() {
   const std::lock_guard lock(mutex_);
   for (const auto& [number, link] : links_) {
     if (!link->has_seen_backlog_.exchange(false)) continue;
-    link->drained_ = true;
+    link->set_drained();
     tell(link);
   }
 }
@@ -145,7 +137,7 @@ void Bundle::end(const Error& why) {
   lock.unlock();
   channel_->close();
   for (const auto& [number, link] : ended) {
-    if (const std::lock_guard links_lock(link->mutex_); !link->ending_) link->ending_ = why;
+    if (const std::lock_guard links_lock(link->ending_mutex_); !link->ending_) link->ending_ = why;
     tell(link);
   }
 }

@@ -8,6 +8,7 @@
 
 #include <unordered_map>
 
+#include "server/io/carried_pipe.hpp"
 #include "server/io/channel.hpp"
 #include "server/io/socket_threads.hpp"
 #include "server/io/switchboard.hpp"
@@ -24,20 +25,17 @@ struct BundleHead {
 
 class Bundle;
 
-// The bundle's thread fills it, and the core of its stripe empties it.
-class BundledLink final : public Pipe {
+class BundledLink final : public CarriedPipe {
  public:
   BundledLink(std::shared_ptr<Bundle> bundle, std::uint32_t number, PortHandle port)
       : bundle_(std::move(bundle)), number_(number), port_(std::move(port)) {}
 
   // These are for the core. `ticks` is as in ThreadedLoop.
-  void begin(ConnectionId id, asio::io_context* ticks) { id_ = id, ticks_ = ticks; }
-  ConnectionId id() const { return id_; }  // 0 until then.
-  bool take_drained() { return drained_.exchange(false); }
+  void begin(ConnectionId id, asio::io_context* ticks) { set_id(id), ticks_ = ticks; }
   // Why it has ended, if it has. Messages that came before that may still be taken.
   std::optional<Error> ending() const;
 
-  std::optional<View> take_message() override;
+  std::optional<View> take_message() override { return pop(AfterBurst::keeps_buffers); }
   void serve_first() override {}
   void send(View head, View body) override;
   std::size_t unsent_bytes() const override;
@@ -51,17 +49,13 @@ class BundledLink final : public Pipe {
   const std::shared_ptr<Bundle> bundle_;
   const std::uint32_t number_;
   const PortHandle port_;
-  std::atomic<bool> drained_{false};
   mutable std::atomic<bool> has_seen_backlog_{false};
 
   // Only for the core.
-  ConnectionId id_ = 0;
   asio::io_context* ticks_ = nullptr;
-  word::MessageQueue taking_;
   Bytes head_;
 
-  mutable std::mutex mutex_;  // For the rest.
-  word::MessageQueue inbox_;
+  mutable std::mutex ending_mutex_;
   std::optional<Error> ending_;
 };
 

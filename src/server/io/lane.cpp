@@ -9,28 +9,22 @@ using Kind = word::Piece::Kind;
 void Lane::receive(View message) {
   if (message.empty() || uncredited_.fetch_add(message.size()) >= word::kLaneWindow)
     word::Reader::malformed("a lane has broken the trunk's rules");
-  const std::lock_guard lock(mutex_);
-  inbox_.push(message);
+  push(message);
 }
 
 bool Lane::note_drained() {
   if (queued_.exchange(0) == 0) return false;
-  drained_ = true;
+  set_drained();
   return true;
 }
 
 void Lane::begin(ConnectionId id) {
-  id_ = id;
+  set_id(id);
   send_piece(Kind::open);
 }
 
 std::optional<View> Lane::take_message() {
-  if (taking_.bytes() == 0) {
-    const std::lock_guard lock(mutex_);
-    taking_.refill_from(inbox_);
-    inbox_.shrink();
-  }
-  const std::optional<View> message = taking_.pop();
+  const std::optional<View> message = pop(AfterBurst::shrinks);
   if (message) took_a_parcel_ = precedence_of(*message, served_first_) == Precedence::parcels;
   if (message && (taken_ += message->size()) >= word::kLaneWindow / 4) {
     uncredited_ -= taken_;

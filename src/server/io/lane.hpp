@@ -1,19 +1,14 @@
-// One client's connection, where a trunk carries it. The trunk's thread fills it, and the core of its stripe
-// empties it.
+// One client's connection, where a trunk carries it.
 #pragma once
 
-#include <atomic>
-#include <mutex>
-
-#include "server/io/pipe.hpp"
-#include "wire/message_queue.hpp"
+#include "server/io/carried_pipe.hpp"
 #include "wire/pieces.hpp"
 
 namespace fablock::detail::server {
 
 class Trunk;
 
-class Lane final : public Pipe {
+class Lane final : public CarriedPipe {
  public:
   Lane(std::weak_ptr<Trunk> trunk, word::LaneNumber number) : trunk_(std::move(trunk)), number_(number) {}
 
@@ -25,10 +20,7 @@ class Lane final : public Pipe {
 
   // These are for the core. The first tells the client that it has been taken in.
   void begin(ConnectionId id);
-  ConnectionId id() const { return id_; }  // 0 until then.
   bool has_ended() const { return ended_; }
-  bool take_drained() { return drained_.exchange(false); }
-
   bool is_served_first() const { return served_first_; }
 
   std::optional<View> take_message() override;
@@ -44,19 +36,14 @@ class Lane final : public Pipe {
 
   const std::weak_ptr<Trunk> trunk_;
   const word::LaneNumber number_;
-  std::atomic<bool> ended_{false}, drained_{false}, served_first_{false};
+  std::atomic<bool> ended_{false}, served_first_{false};
   std::atomic<std::size_t> uncredited_{0};
   std::atomic<std::size_t> queued_{0};  // Since its trunk was last seen to have sent everything.
 
   // Only for the core.
-  ConnectionId id_ = 0;
-  word::MessageQueue taking_;
   bool took_a_parcel_ = false;
   std::size_t taken_ = 0;  // Since the last credit.
   Bytes head_;
-
-  std::mutex mutex_;  // For the next.
-  word::MessageQueue inbox_;
 };
 
 }  // namespace fablock::detail::server
