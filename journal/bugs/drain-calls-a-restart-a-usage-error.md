@@ -1,6 +1,6 @@
 # drain-calls-a-restart-a-usage-error
 
-State: open, with no test. It loses nothing.
+State: fixed. It lost nothing.
 
 Found by a model in [the check of stage 3](../check-of-stage-3.md).
 
@@ -9,6 +9,8 @@ The line before does say that the other machine does not answer. But a script th
 
 **To reproduce it.** Run the example in `docs/growing.md` as far as its `rebalance`. Kill the third machine, and drain the fourth.
 
-**Cause.** The refusal in `src/cli/rebalance/plan.cpp` counts only the machines that answer.
+**Cause.** The refusal in `src/cli/rebalance/plan.cpp` counted only the machines that answer.
 
-**What would mend it.** Exit with 69 and name the absent machines, as `rebalance` does, if there would be three with them.
+**Fix.** It exits with 69 and names the absent machines, if there would be three with them. It still exits with 64 if there would not.
+
+**Test.** `test_what_cannot_be_done_is_refused_and_changes_nothing` has gained both cases.

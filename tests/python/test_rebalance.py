@@ -51,6 +51,9 @@ class Cluster:
     def file(self, address):
         return self.folder / address.partition(":")[2] / "pool"
 
+    def log(self, address):
+        return self.file(address).with_name("log")
+
     def start(self, *arguments, **options):
         self.started.append(subprocess.Popen(["fablock", *map(str, arguments)], text=True, **options))
         return self.started[-1]
@@ -58,7 +61,7 @@ class Cluster:
     def serve(self, address, *options):
         """With no options, it starts as it did the last time."""
         options = self.options.setdefault(address, options)
-        with open(self.file(address).with_name("log"), "a") as log:
+        with open(self.log(address), "a") as log:
             self.servers[address] = self.start("serve", self.file(address), "--threads", 1, *options,
                                                stdout=log, stderr=log)
 
@@ -264,9 +267,39 @@ def test_what_cannot_be_done_is_refused_and_changes_nothing(cluster):
     cluster.kill(added)
     refusal = command("rebalance", cluster.url, status=EX_UNAVAILABLE).stderr
     assert f"fablock drain {cluster.url} {added}" in refusal
+    refusal = command("drain", cluster.url, first[0], status=EX_UNAVAILABLE).stderr
+    assert f"once these are back: {added}" in refusal
+    assert "2 would remain" in command("drain", cluster.url, *first[:2], status=EX_USAGE).stderr
     for _ in range(2):
         assert "The plan has 0 moves" in cluster.drain(added)
     assert cluster.counts() == dict.fromkeys(first, STRIPES)
+
+
+@pytest.mark.parametrize("is_down", [False, True])
+def test_a_drained_machine_says_so_at_each_start_and_joins_again_as_it_advises(cluster, is_down):
+    def advice():
+        return cluster.log(added).read_text().count(f"remove {cluster.file(added)}, and start it with --join")
+
+    [added] = cluster.join(1)
+    command("rebalance", cluster.url)
+    assert advice() == 0
+    if is_down:
+        cluster.kill(added)
+    cluster.drain(added)
+    if is_down:
+        cluster.serve(added)
+    eventually(lambda: advice() == 1)
+    cluster.kill(added)
+    cluster.serve(added)
+    eventually(lambda: advice() == 2)
+    assert added not in cluster.plan()
+
+    cluster.kill(added)
+    cluster.file(added).unlink()
+    cluster.serve(added)
+    eventually(lambda: added in cluster.plan(status=None))
+    command("rebalance", cluster.url)
+    assert cluster.counts()[added] >= 4 and advice() == 2
 
 
 def test_nothing_moves_beside_a_dead_mirror_until_that_is_back(cluster):

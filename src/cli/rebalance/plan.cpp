@@ -15,14 +15,22 @@ using mirror::Number;
 
 std::vector<MachineUse> uses_of(const ClusterView& view, const std::set<std::string>& leaving) {
   std::vector<MachineUse> uses;
-  std::vector<std::string> remaining;
+  std::vector<std::string> remaining, silent;
   for (const auto& [name, listing] : view.machines()) {
     uses.push_back(leaving.contains(name) ? MachineUse::leaving
                    : listing              ? MachineUse::open
                                           : MachineUse::silent);
-    if (uses.back() == MachineUse::open) remaining.push_back(name);
+    if (uses.back() != MachineUse::leaving) remaining.push_back(name);
+    if (uses.back() == MachineUse::silent) silent.push_back(name);
   }
-  if (remaining.size() >= kMirrors) return uses;
+  if (remaining.size() - silent.size() >= kMirrors) return uses;
+  if (remaining.size() >= kMirrors) {
+    detail::fail(
+        Errc::unavailable,
+        fmt::format("a stripe needs three machines, and only {} of those that would remain answer. Try "
+                    "again once these are back: {}",
+                    remaining.size() - silent.size(), fmt::join(silent, ", ")));
+  }
   detail::fail(Errc::invalid_argument,
                fmt::format("a stripe needs three machines, and {} would remain [{}]. Add one first, with "
                            "`fablock serve FILE --join URL --listen HOST:PORT`",

@@ -27,7 +27,7 @@ std::optional<ClusterView::Held> move_under_way(const ClusterView& view, std::ui
                                                 const std::set<std::string>& leaving);
 
 // It takes over the moves that an earlier tool has begun, or that another is making. It fails if too few
-// machines would remain, or if a disk has too little room.
+// machines would remain and answer, or if a disk has too little room.
 Plan make_plan(const ClusterView& view, const std::set<std::string>& leaving);
 
 }  // namespace fablock::cli

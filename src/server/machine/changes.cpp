@@ -269,7 +269,15 @@ bool Machine::seems_left_behind() const {
   return !place_.stripe && std::ranges::all_of(running_, is_cut_out);
 }
 
+// It stays off the list however often it starts, so that a restart cannot undo a drain. The caller holds the
+// mutex.
+bool Machine::is_drained() const {
+  return running_.empty() && roster_.atlas.comings_and_goings.contains(address_) &&
+         !std::ranges::binary_search(roster_.atlas.machines(), address_);
+}
+
 void Machine::keep_watch() {
+  bool was_drained = false;
   Courier courier(process_->secret(), label_.id);
   std::future<void> tidying;
   const Time asks_from = std::chrono::steady_clock::now() + kTimeToStart;
@@ -286,6 +294,12 @@ void Machine::keep_watch() {
       }
       if (is_untidy && (!tidying.valid() || tidying.wait_for(0s) == std::future_status::ready))
         tidying = std::async(std::launch::async, [this] { tidy_up(); });
+      if (!std::exchange(was_drained, is_drained()) && was_drained) {
+        options_.report(
+            text("this machine has been drained, and is no longer part of the cluster. To add it again, stop "
+                 "it, remove ",
+                 options_.region, ", and start it with --join"));
+      }
       const bool asks = std::chrono::steady_clock::now() > asks_from && seems_left_behind();
       if (roster_.atlas.has_grown() || asks) {
         for (const Atlas& brought : courier.go_round(roster_.atlas, edition_, address_))

@@ -63,6 +63,7 @@ class Machine : private Desk::Owner {
   void tidy_up();
   bool hear(const Atlas& atlas);
   bool seems_left_behind() const;
+  bool is_drained() const;
 
   const word::ServerOptions options_;
   const mirror::Place place_;
