@@ -808,8 +808,6 @@ The first is only partly fixed.
 - [containers-restore-shuts-out-original](containers-restore-shuts-out-original.md)
 - [dead-guard-fences-restored-copy](dead-guard-fences-restored-copy.md)
 - [dead-holder-waits-for-stripe](dead-holder-waits-for-stripe.md)
-- [drain-calls-a-restart-a-usage-error](drain-calls-a-restart-a-usage-error.md)
-- [drained-machine-never-joins-again](drained-machine-never-joins-again.md)
 - [flipped-plain-byte-passes-check](flipped-plain-byte-passes-check.md)
 - [frozen-keepers-starve-their-server](frozen-keepers-starve-their-server.md)
 - [frozen-state-folder-dirties-healthy-run](frozen-state-folder-dirties-healthy-run.md)
@@ -915,6 +913,7 @@ The first is only partly fixed.
 - [flush-fails-for-good-after-ended-threads-loss](flush-fails-for-good-after-ended-threads-loss.md)
 - [keep-reports-limit-above-domains-size](keep-reports-limit-above-domains-size.md)
 - [polars-misreads-narrow-decimals](polars-misreads-narrow-decimals.md)
+- [preferred-mirror-waits-beside-a-busy-disk](preferred-mirror-waits-beside-a-busy-disk.md)
 - [refused-batch-packs-and-drops](refused-batch-packs-and-drops.md)
 - [snapshot-from-dropped-start-is-truncated](snapshot-from-dropped-start-is-truncated.md)
 - [timed-out-wait-for-append-lands-with-no-token](timed-out-wait-for-append-lands-with-no-token.md)
@@ -1009,6 +1008,8 @@ The first is only partly fixed.
 - [distant-run-keeps-lock-and-never-starts](distant-run-keeps-lock-and-never-starts.md)
 - [distant-run-n-never-gets-free-lock](distant-run-n-never-gets-free-lock.md)
 - [distant-timekeeper-stops-all-expiry](distant-timekeeper-stops-all-expiry.md)
+- [drain-calls-a-restart-a-usage-error](drain-calls-a-restart-a-usage-error.md)
+- [drained-machine-never-joins-again](drained-machine-never-joins-again.md)
 - [drop-and-power-loss-erase-synced-rows](drop-and-power-loss-erase-synced-rows.md)
 - [drop-starts-its-timeout-twice](drop-starts-its-timeout-twice.md)
 - [drops-look-for-waiters-ends-life](drops-look-for-waiters-ends-life.md)

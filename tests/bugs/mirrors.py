@@ -3,6 +3,7 @@ import json
 import pathlib
 import signal
 import subprocess
+import time
 
 from scene import FABLOCK, eventually
 from servers import reserve_port
@@ -66,3 +67,13 @@ class Mirrors:
     def settle(self):
         eventually(self.settled)
         return self
+
+    def leads_or_is_voted_on(self, number):
+        """Beside a busy disk the preferred mirror never asks for the lead, so a pause forces an election."""
+        leaders = [at for at, one in enumerate(self.look()) if one["role"] == "leader"]
+        if leaders and leaders != [number]:
+            self.processes[leaders[0]].pause()
+            time.sleep(2)
+            self.processes[leaders[0]].resume()
+            self.settle()
+        return leaders == [number]

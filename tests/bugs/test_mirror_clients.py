@@ -59,17 +59,6 @@ def test_misplaced_mirror_stops_stripe(scene):
         promised(status == 0, said)
 
 
-def leads_or_is_voted_on(mirrors, number):
-    """A crowded machine's leader does not yield to the preferred mirror, so a pause forces an election."""
-    leaders = [at for at, one in enumerate(mirrors.look()) if one["role"] == "leader"]
-    if leaders and leaders != [number]:
-        mirrors.processes[leaders[0]].pause()
-        time.sleep(2)
-        mirrors.processes[leaders[0]].resume()
-        mirrors.settle()
-    return leaders == [number]
-
-
 def test_revoked_peer_hangs_after_move(scene):
     mirrors = Mirrors(scene).init(dead_after_ms=500).start().settle()
     neighbour = scene.python("table = fablock.Table(sys.argv[1], join_timeout=60); print('joined'); input()",
@@ -92,7 +81,7 @@ def test_revoked_peer_hangs_after_move(scene):
     mirrors.files[0] = scene.folder / "moved"
     mirrors.addresses[0][0] = f"127.0.0.1:{reserve_port(scene)}"
     mirrors.start(0).settle()
-    eventually(lambda: leads_or_is_voted_on(mirrors, 0))
+    eventually(lambda: mirrors.leads_or_is_voted_on(0))
     assert scene.grant(mirrors.url, "held")[1]
     peer.resume()
     peer.say()

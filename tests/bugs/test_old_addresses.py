@@ -96,6 +96,6 @@ def test_healthy_followers_are_called_silent(scene):
 
     def names_the_leader():
         scene.attempt("ls", mirrors.url)  # If mirror 0 has handed over, a caller makes it ask to lead again.
-        return f"it follows {deaf}" in scene.attempt("ls", url)[1]
+        return mirrors.leads_or_is_voted_on(0) and f"it follows {deaf}" in scene.attempt("ls", url)[1]
 
     promised(within(PATIENCE, names_the_leader), "none is named")

@@ -34,7 +34,7 @@ class Scenario : public testing::Test {
 
   void run_until(const std::function<bool()>& condition) {
     for (const Time deadline = world_.now() + 20s; !condition(); world_.run_for(100us)) {
-      ASSERT_LT(world_.now(), deadline);
+      ASSERT_LT(world_.now(), deadline) << stripe_->describe();
     }
   }
 

@@ -95,6 +95,24 @@ TEST_F(Scenario, ThePreferredMirrorDoesNotAskToLeadWhileItsDiskIsSlow) {
   run_until([&] { return stripe_->leader() == 0U; });
 }
 
+// Three mirrors on one machine share its disk, so tests on real processes must not wait for the preferred
+// one.
+TEST_F(Scenario, ThePreferredMirrorDoesNotAskToLeadWhileAllDisksAreAsSlow) {
+  begin();
+  stripe_->kill(0);
+  time_to_replace(0);
+  const Term before = term();
+  stripe_->start(0);
+  for (int stall = 0; stall < 25; ++stall) {
+    for (const Number number : {0, 1, 2}) host(number).process->stall_disk(120ms);
+    world_.run_for(400ms);
+  }
+  EXPECT_TRUE(host(0).report().fit);
+  EXPECT_EQ(term(), before);
+  world_.run_for(2500ms);
+  EXPECT_EQ(stripe_->leader(), 0U);
+}
+
 TEST_F(Scenario, ALeaderThatOnlyTheClientsCannotReachHandsOver) {
   begin();
   const std::vector<Machine> machines = stripe_->machines();
@@ -346,6 +364,22 @@ TEST_F(Scenario, AFirstLeaderNeverHasTheOnlyFile) {
     EXPECT_TRUE(host(1).mirror->replica().has_log() || host(2).mirror->replica().has_log());
     return host(1).whole() && host(2).whole();
   });
+}
+
+// A real clock, an address or a byte that was never set would make a scenario's result a matter of luck.
+TEST(Seed, DecidesEveryMessageOfAStripeAndItsTime) {
+  const auto messages = [](std::uint64_t seed) {
+    std::vector<std::tuple<Time, Machine, Bytes>> sent;
+    World world(seed);
+    world.edit_message = [&](Machine from, Bytes& message) { sent.emplace_back(world.now(), from, message); };
+    Stripe stripe(world, {});
+    stripe.start_all();
+    stripe.await_progress("at first");
+    return sent;
+  };
+  const auto first = messages(1);
+  EXPECT_TRUE(messages(2) != first);
+  EXPECT_TRUE(messages(1) == first);
 }
 
 }  // namespace

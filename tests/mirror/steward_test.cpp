@@ -53,11 +53,21 @@ TEST(StewardsOfMirrors, ASpareTakesTheOfficeOfOneThatIsKilledAndIsItselfReplaced
     all.push_back(servers.back()->pid());
   }
   child_named(all, "fablock-spare");  // Somebody leads.
-  const std::string preferred = detail::word::parse_url(ports.url())[0][0];
-  ASSERT_TRUE(eventually([&] {
+  const auto leads = [&](Number mirror) {
+    const std::string address = detail::word::parse_url(ports.url())[0][mirror];
     const auto status = detail::attempt(
-        [&] { return detail::server::mirror::Status::ask(preferred, {}, std::chrono::seconds(5)); });
+        [&] { return detail::server::mirror::Status::ask(address, {}, std::chrono::seconds(5)); });
     return status && status->numbers.report.standing == detail::server::mirror::Standing::leader;
+  };
+  // Only the preferred mirror keeps the lead. But beside a busy disk it never asks, and needs an election.
+  ASSERT_TRUE(eventually([&] {
+    for (const Number other : {1, 2}) {
+      if (!leads(other)) continue;
+      servers[other]->pause();
+      EXPECT_TRUE(eventually([&] { return leads(0) || leads(3 - other); }));
+      servers[other]->resume();
+    }
+    return leads(0);
   }));
   OfficeUser user(ports.url());
   const std::uint64_t term = user.await_steward(detail::Rank::beside_leader).id;

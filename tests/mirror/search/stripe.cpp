@@ -95,6 +95,20 @@ std::string Stripe::refusal() const {
   return revoker_->refusal();
 }
 
+std::string Stripe::describe() const {
+  std::string all;
+  for (const auto& host : hosts_) {
+    if (!host->up()) continue;
+    const mirror::Status status = host->mirror->status();
+    all += text("\nmirror ", host->number, ": ", name_of(status.numbers.report.standing), " at ",
+                status.numbers.report.last.index, ", applied ", status.numbers.applied, ", stored ",
+                host->mirror->replica().stored().index, ", term ",
+                status.numbers.report.term - mirror::kFirstMirroredTerm, ", whole ", status.numbers.whole,
+                ": ", status.note);
+  }
+  return all;
+}
+
 void Stripe::note(const std::string& news) const {
   if (setup_.trace) std::cout << (world_.now().time_since_epoch() - 1h) / 1ms << " ms: " << news << std::endl;
 }
@@ -279,14 +293,7 @@ void Stripe::await_progress(const std::string& phase) {
       return;
     }
   }
-  for (const auto& host : hosts_) {
-    if (!host->up()) continue;
-    const mirror::Status status = host->mirror->status();
-    note(text(name_of(status.numbers.report.standing), " at ", status.numbers.report.last.index, ", applied ",
-              status.numbers.applied, ", stored ", host->mirror->replica().stored().index, ", term ",
-              status.numbers.report.term - mirror::kFirstMirroredTerm, ", whole ", status.numbers.whole, ": ",
-              status.note));
-  }
+  note(describe());
   throw Violation("no progress " + phase);
 }
 

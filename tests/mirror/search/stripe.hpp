@@ -52,6 +52,8 @@ class Stripe {
   std::optional<Number> leader();
   // The first refusal that any client got.
   std::string refusal() const;
+  // A line for each mirror that is up.
+  std::string describe() const;
 
   void start(Number number) { start(host(number)); }
   void start(Host& it);
