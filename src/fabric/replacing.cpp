@@ -10,4 +10,6 @@ std::shared_ptr<Pool> open_pool(const std::string& region, const OpenOptions& op
   return word::is_remote(region) ? word::open_pool_to_replace(region, options) : open_pool(region, options);
 }
 
+PoolSpec served_spec(const std::string& region) { return word::served_spec(region); }
+
 }  // namespace fablock::detail
