@@ -1,9 +1,11 @@
 // Making a pool, and ending the lives of the one that it replaces.
 #include "fabric/direct/direct_pool.hpp"
+#include "fabric/file/claimed_byte.hpp"
 #include "fabric/file/create.hpp"
 #include "fabric/life_step.hpp"
 #include "fabric/locate.hpp"
 #include "fabric/locate/back_end.hpp"
+#include "fabric/mapped/control.hpp"
 #include "fabric/word/client.hpp"
 #include "platform/fail.hpp"
 #include "platform/system.hpp"
