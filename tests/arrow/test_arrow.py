@@ -77,10 +77,8 @@ def source(rows):
 
 
 @pytest.fixture
-def table(tmp_path):
-    fablock.format(tmp_path / "region", peers=2, domains=8, size=2**26, dead_after=600, profile="free")
-    with fablock.Table(tmp_path / "region") as opened:
-        yield opened
+def shape():
+    return dict(peers=2, domains=8, size=2**26)
 
 
 def read(snapshot):

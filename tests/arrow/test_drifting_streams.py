@@ -3,7 +3,6 @@
 import asyncio
 import decimal
 
-import fablock
 import numpy
 import pyarrow as pa
 import pytest
@@ -49,13 +48,6 @@ OTHER_TYPES = {
     "scale": changed("price", pa.array([decimal.Decimal("1.5")], pa.decimal128(10, 1))),
     "name": GOOD.rename_columns({"count": "total"}),
 }
-
-
-@pytest.fixture
-def table(tmp_path):
-    fablock.format(tmp_path / "region", peers=2, domains=4, size=2**26, dead_after=600, profile="free")
-    with fablock.Table(tmp_path / "region") as opened:
-        yield opened
 
 
 @pytest.fixture

@@ -3,7 +3,6 @@
 import datetime
 
 import duckdb
-import fablock
 import pandas
 import polars
 import pyarrow as pa
@@ -11,13 +10,6 @@ import pytest
 from fablock import errors
 
 WORDS = ["a", None, "", "twelve bytes", "thirteen byte", "größer als zwölf Bytes"]
-
-
-@pytest.fixture
-def table(tmp_path):
-    fablock.format(tmp_path / "region", peers=2, domains=4, size=2**26, dead_after=600, profile="free")
-    with fablock.Table(tmp_path / "region") as opened:
-        yield opened
 
 
 def stored(dataset):

@@ -21,10 +21,8 @@ VALUES = {
 
 
 @pytest.fixture
-def table(tmp_path):
-    fablock.format(tmp_path / "region", peers=4, domains=8, size=2**28, dead_after=600, profile="free")
-    with fablock.Table(tmp_path / "region") as opened:
-        yield opened
+def shape():
+    return dict(peers=4, domains=8, size=2**28)
 
 
 @pytest.fixture

@@ -86,3 +86,17 @@ def pause_in_a_creation(creator, prober):
 
     creator.begin("while True: table.domain('passing', 4096); table.remove('passing')")
     eventually(holds_the_catalogue)
+
+
+def kill_among_transactions(writer, first, second, after):
+    """It writes one count to both domains again and again, and dies `after` seconds past the count 5."""
+    writer.run(f"first, second = table.lock({first!r}), table.lock({second!r})")
+    writer.begin("""
+        for count in range(1 << 62):
+            fill = count.to_bytes(8, "little") * 200
+            fablock.Transaction().write(first, 0, fill).write(second, 0, fill).commit()
+            if count == 5:
+                print("counting", flush=True)
+    """).process.expect("counting")
+    time.sleep(after)
+    writer.process.end()

@@ -1,5 +1,5 @@
 """Finds a domain's lock record in a region's file, by what an append changes."""
-from files import peek
+from files import overwrite, peek
 
 LINE = 64
 TABLE = 2 << 20  # Where the lock table starts. That of a small region fits in the next MiB.
@@ -20,3 +20,13 @@ def record_of(region, holder):
     changes = {at: tag_changes(before[at:at + LINE], after[at:at + LINE]) for at in lines}
     [found] = (at for at, change in changes.items() if len(change) == 1 and change != {0})
     return TABLE + found
+
+
+def die_before_a_commit(region, holder):
+    """The holder leaves the row `never committed` past its column's end. It gives the record's offset."""
+    record = record_of(region, holder)
+    uncommitted = peek(region, record, LINE)
+    holder.run("guard.append(b'never committed')")
+    holder.process.end()
+    overwrite(region, record, uncommitted)
+    return record

@@ -14,6 +14,7 @@ from fablock import aio
 from known import promised
 from scene import PATIENCE, eventually
 from servers import Server
+from tasks import outcome, run
 
 LARGE = bytes(1 << 20)  # Four fill a column's queue.
 
@@ -33,18 +34,6 @@ def table(region):
 def other(region):
     with fablock.Table(region, independent=True) as opened:
         yield opened
-
-
-def run(main):
-    return asyncio.run(asyncio.wait_for(main, PATIENCE))
-
-
-async def outcome(awaitable):
-    """Its result, or the class of its error."""
-    try:
-        return await awaitable
-    except fablock.Error as error:
-        return type(error)
 
 
 async def started(coroutine):

@@ -14,6 +14,7 @@ from known import known_bug, promised, promised_outcome
 from links import Link
 from scene import PATIENCE
 from servers import Server
+from tasks import outcome, run
 
 Refused = fablock.errors.InvalidArgument
 
@@ -36,20 +37,14 @@ def depose(scene, region, table):
     return lambda: scene.fablock("revoke", region, table.identity.seat)
 
 
-def run(main):
-    return asyncio.run(asyncio.wait_for(main, PATIENCE))
-
-
-async def outcome(awaitable):
-    try:
-        return await awaitable
-    except fablock.Error as error:
-        return type(error)
-
-
 async def lands(column):
     """The first try may only tell of the revocation."""
     return any([isinstance(await outcome(aio.append(column, b"row")), fablock.Receipt) for _ in range(3)])
+
+
+async def lands_after(turn, column):
+    await turn.wait()
+    return await lands(column)
 
 
 class Service:
@@ -221,13 +216,9 @@ def test_helper_thread_escapes_fence(table, depose, helper):
 def test_a_task_that_outlives_a_lost_plain_block_stays_refused(table, depose):
     column, turn = table.column("plans"), asyncio.Event()
 
-    async def work():
-        await turn.wait()
-        return await lands(column)
-
     async def main():
         with pytest.raises(fablock.Revoked), table.lock("leader"):
-            worker = asyncio.ensure_future(work())
+            worker = asyncio.ensure_future(lands_after(turn, column))
             depose()
         turn.set()
         return await worker, await lands(column)
@@ -402,13 +393,9 @@ def test_deposed_blocks_tasks_outlive_fence(table, depose, ending):
 def test_a_task_that_outlives_a_sound_block_outlasts_revocations(table, depose):
     column, turn = table.column("plans"), asyncio.Event()
 
-    async def work():
-        await turn.wait()
-        return await lands(column)
-
     async def main():
         async with aio.lock(table.domain("set-up")):
-            worker = asyncio.ensure_future(work())
+            worker = asyncio.ensure_future(lands_after(turn, column))
         depose()
         turn.set()
         return await worker

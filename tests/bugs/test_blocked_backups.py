@@ -8,7 +8,7 @@ import pytest
 from files import find_all, flip
 from known import known_bug, needs_namespaces, promised
 from links import serve_stripes
-from peers import Peer
+from peers import Peer, kill_among_transactions
 from records import LINE, record_of
 from scene import FABLOCK, eventually
 from servers import Server, url_of
@@ -217,16 +217,7 @@ def test_damaged_name_halves_transaction_in_backup(scene, damaged):
         region = scene.region("--fabric", "direct", name=f"region{number}", domains=4, size="4M",
                               dead_after_ms=1000)
         writer = Peer(scene, region, lease=600)
-        writer.run("first, second = table.lock('first-name'), table.lock('second-name')")
-        writer.begin("""
-            for count in range(1 << 62):
-                fill = count.to_bytes(8, "little") * 200
-                fablock.Transaction().write(first, 0, fill).write(second, 0, fill).commit()
-                if count == 5:
-                    print("counting", flush=True)
-        """).process.expect("counting")
-        time.sleep(0.002 + number / 10_000)
-        writer.process.end()
+        kill_among_transactions(writer, "first-name", "second-name", after=0.002 + number / 10_000)
         flip(region, find_all(region, damaged)[0] + 2, 0)
         status, said = scene.attempt("backup", region, backup := region + ".backup")
         assert status == 0, said

@@ -1,9 +1,7 @@
 """A backup of a region with one flipped bit in a lock's record."""
-import time
-
 from files import copy, flip
 from known import promised
-from peers import Peer
+from peers import Peer, kill_among_transactions
 from records import record_of
 
 
@@ -26,16 +24,7 @@ def test_damaged_record_halves_transaction_in_backup(scene):
     for number in range(20):
         region = region_named(f"region{number}")
         writer = Peer(scene, region, lease=600)
-        writer.run("first, second = table.lock('first'), table.lock('second')")
-        writer.begin("""
-            for count in range(1 << 62):
-                fill = count.to_bytes(8, "little") * 200
-                fablock.Transaction().write(first, 0, fill).write(second, 0, fill).commit()
-                if count == 5:
-                    print("counting", flush=True)
-        """).process.expect("counting")
-        time.sleep(0.002 + number / 10_000)
-        writer.process.end()
+        kill_among_transactions(writer, "first", "second", after=0.002 + number / 10_000)
         flip(region, record + 1, 3)
         copy(region, original := region + ".original")
         assert restored(original)[0]

@@ -77,6 +77,12 @@ def doubt(scene, region):
     return next(filter(None, (peer["revocation_held_up"] for peer in scene.status(region)["peers"])), None)
 
 
+def held_up(scene, region, rival):
+    """Why the job's revocation is held up, if it is. The rival must not get its lock."""
+    promised(not rival.can_lock("job", 0.2), "the lock was granted beside the job's work")
+    return doubt(scene, region)
+
+
 def job_in_doubt(scene, region, wrapper=HIDES):
     """An ordinary user's, with no cgroup. One try of its host has looked at it, and left."""
     job = users_run(scene, "--lease", LEASE, region, "job", "--", *wrapper, *WORK)
@@ -274,14 +280,9 @@ def test_work_that_cannot_be_frozen_keeps_the_lock(scene, cgroup):
              "the keeper does not tell of the worker")
     elsewhere = Peer(scene, server.url, inside=CONTAINER)
     relay.cut()
-
-    def is_held_up():
-        promised(not elsewhere.can_lock("job", 0.2), "the lock was granted beside the worker")
-        return doubt(scene, server.url)
-
-    assert "cannot freeze" in eventually(is_held_up)
+    assert "cannot freeze" in eventually(lambda: held_up(scene, server.url, elsewhere))
     relay.mend()
-    assert is_held_up() and is_running(worker)
+    assert held_up(scene, server.url, elsewhere) and is_running(worker)
     os.kill(worker, signal.SIGKILL)
     assert elsewhere.can_lock("job", PATIENCE / 2)
     assert job.finish()[0] == os.EX_TEMPFAIL

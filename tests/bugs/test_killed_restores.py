@@ -5,10 +5,10 @@ import signal
 
 import pytest
 
-from files import copy, overwrite, peek
+from files import copy
 from known import promised
 from peers import Peer
-from records import LINE, record_of
+from records import die_before_a_commit
 
 
 @pytest.mark.parametrize("of_copy", [False, True], ids=["original", "copy"])
@@ -18,12 +18,7 @@ def test_killed_restore_calls_uncommitted_rows_lost(scene, of_copy):
     for sync in itertools.count(1):
         region = scene.region(name=f"region{sync}", domains=4, size="16M")
         scene.fablock("append", region, "events", stdin="first row")
-        writer = Peer(scene, region).holding("events")
-        record = record_of(region, writer)
-        uncommitted = peek(region, record, LINE)
-        writer.run("guard.append(b'never committed')")
-        writer.process.end()
-        overwrite(region, record, uncommitted)  # As if it had died just before its commit.
+        die_before_a_commit(region, Peer(scene, region).holding("events"))
         if of_copy:
             copy(region, region := region + ".copy")
         doomed = os.environ | {"LD_PRELOAD": str(scene.program("killed_at_sync")), "KILL_AT_SYNC": str(sync)}

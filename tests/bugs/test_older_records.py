@@ -6,7 +6,7 @@ from files import find_all, overwrite, peek
 from known import known_bug, promised, promised_outcome
 from machines import empty_the_memory
 from peers import Peer
-from records import LINE, TABLE, record_of
+from records import LINE, TABLE, die_before_a_commit, record_of
 
 PAGE = 4096
 
@@ -181,12 +181,7 @@ def test_power_loss_brings_back_dead_writers_row(scene, later_deaths, loses_cuts
     """The older cuts lie between the lock table and the rows. They are synced, so a region lacks them
     only if it had no room for them."""
     region = scene.region(domains=4, size="16M")
-    writer = Peer(scene, region).holding("events")
-    record = record_of(region, writer)
-    uncommitted = peek(region, record, LINE)
-    writer.run("guard.append(b'never committed')")
-    writer.process.end()
-    overwrite(region, record, uncommitted)  # As if it had died just before its commit.
+    record = die_before_a_commit(region, Peer(scene, region).holding("events"))
     page = find_all(region, b"never committed")[0] // PAGE * PAGE
     lost_from = record // PAGE * PAGE + PAGE if loses_cuts else page
     on_disk = peek(region, lost_from, page + PAGE - lost_from)

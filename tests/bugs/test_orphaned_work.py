@@ -8,7 +8,7 @@ from known import known_bug, needs_namespaces, needs_root, promised
 from peers import CONTAINER, Peer
 from scene import FABLOCK, PATIENCE, eventually, within
 from servers import Relay, Server
-from test_job_proofs import (AS_USER, HIDES, LEASE, USER, as_under_sudo, doubt, is_running, name_of,
+from test_job_proofs import (AS_USER, HIDES, LEASE, USER, as_under_sudo, doubt, held_up, is_running, name_of,
                              shared_region, users_run, watched, worker_of)
 from test_wrapped_jobs import WORK, family, kill_every_fablock_of, numbers_from, stop
 
@@ -164,12 +164,7 @@ def test_sudo_work_runs_beside_next_owner(scene):
     numbers_from(job)
     relay.cut()
     job.say()
-
-    def is_held_up():
-        promised(not elsewhere.can_lock("job", 0.2), "the lock was granted beside the step")
-        return doubt(scene, server.url)
-
-    assert "cannot freeze" in eventually(is_held_up)
+    assert "cannot freeze" in eventually(lambda: held_up(scene, server.url, elsewhere))
     relay.mend()
     assert job.finish()[0] == os.EX_TEMPFAIL
     assert elsewhere.can_lock("job", PATIENCE / 2)

@@ -17,6 +17,11 @@ from volumes import BLOCK, Volume, needs_volumes, small_disk
 BOOT_ID = "/proc/sys/kernel/random/boot_id"
 
 
+def region_on_a_volume(scene, *options):
+    volume = Volume(scene)
+    return volume, scene.region(*options, name="volume/region", domains=8, peers=4, size="32M")
+
+
 def faulty_reads(scene, **settings):
     preloaded = dict(settings, LD_PRELOAD=scene.program("faulty_reads"))
     return os.environ | {name: str(value) for name, value in preloaded.items()}
@@ -47,8 +52,7 @@ def after_a_restart(scene, region):
 @pytest.mark.parametrize("fabric", ["shim", "direct"])
 def test_clean_restart_refuses_region(scene, fabric):
     """A region whose last peer has closed needs no restore after its machine restarts, or loses its power."""
-    volume = Volume(scene)
-    region = scene.region("--fabric", fabric, name="volume/region", domains=8, peers=4, size="32M")
+    volume, region = region_on_a_volume(scene, "--fabric", fabric)
     scene.fablock("append", region, "events", stdin="row")
     for _ in range(2):
         volume.drop_out()
@@ -61,8 +65,7 @@ def test_clean_restart_refuses_region(scene, fabric):
 @needs_volumes
 @pytest.mark.parametrize("also_closed", [False, True], ids=["alone", "beside one that closed"])
 def test_a_file_that_was_opened_again_is_refused_after_a_power_loss(scene, also_closed):
-    volume = Volume(scene)
-    region = scene.region(name="volume/region", domains=8, peers=4, size="32M")
+    volume, region = region_on_a_volume(scene)
     scene.fablock("append", region, "events", stdin="row")
     volume.write_back()
     holder = Peer(scene, region).holding("job")
@@ -88,8 +91,7 @@ def test_a_peer_that_died_before_the_last_one_closed_is_revoked_after_a_restart(
 
 @needs_volumes
 def test_moved_file_misses_its_mark_after_power_loss(scene):
-    volume = Volume(scene)
-    region = scene.region(name="volume/region", domains=8, peers=4, size="32M")
+    volume, region = region_on_a_volume(scene)
     scene.grant(region, "events")
     for name in "first", "second", "third", "fourth", "fifth", "sixth":
         (volume.folder / name).mkdir()
@@ -104,8 +106,7 @@ def test_moved_file_misses_its_mark_after_power_loss(scene):
 
 @needs_volumes
 def test_python_exit_with_daemon_thread_leaves_file_open(scene):
-    volume = Volume(scene)
-    region = scene.region(name="volume/region", domains=8, peers=4, size="32M")
+    volume, region = region_on_a_volume(scene)
     assert scene.python("""
         import threading
         table = fablock.Table(sys.argv[1])
@@ -119,8 +120,7 @@ def test_python_exit_with_daemon_thread_leaves_file_open(scene):
 @needs_volumes
 def test_an_exit_closes_the_file_under_a_daemon_thread_that_holds_and_waits(scene):
     """Its lock is left dirty, and the last rows go in first."""
-    volume = Volume(scene)
-    region = scene.region(name="volume/region", domains=8, peers=4, size="32M")
+    volume, region = region_on_a_volume(scene)
     assert scene.python("""
         import threading
         table, holding = fablock.Table(sys.argv[1]), threading.Event()

@@ -13,6 +13,12 @@ from scene import PATIENCE, within
 from servers import Server
 from volumes import run, small_disk
 
+HIDDEN_STACK = """
+        @contextlib.asynccontextmanager
+        async def holding():
+            async with contextlib.AsyncExitStack() as exits:
+                yield await exits.enter_async_context(aio.lock(events.domain))
+"""
 SELF_WAITS = {
     "exit stack": """
         async def main():
@@ -21,21 +27,13 @@ SELF_WAITS = {
                 await exits.enter_async_context(aio.lock(events.domain))
                 await aio.append(events, b"row")
     """,
-    "hidden stack": """
-        @contextlib.asynccontextmanager
-        async def holding():
-            async with contextlib.AsyncExitStack() as exits:
-                yield await exits.enter_async_context(aio.lock(events.domain))
+    "hidden stack": HIDDEN_STACK + """
         async def main():
             other = asyncio.ensure_future(asyncio.sleep(100))
             async with holding():
                 await aio.append(events, b"row")
     """,
-    "hidden stack on a stack": """
-        @contextlib.asynccontextmanager
-        async def holding():
-            async with contextlib.AsyncExitStack() as exits:
-                yield await exits.enter_async_context(aio.lock(events.domain))
+    "hidden stack on a stack": HIDDEN_STACK + """
         async def main():
             other = asyncio.ensure_future(asyncio.sleep(100))
             async with contextlib.AsyncExitStack() as exits:

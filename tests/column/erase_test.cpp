@@ -94,6 +94,12 @@ struct ContendedTruncation : testing::Test {
     return waiting;
   }
   bool has_secret() { return holds_secret(scene, scene.entry("x").extent); }
+  Guard truncate_before_a_holder_that_stays() {
+    auto staying = queue_up([&] { return theirs.domain().lock().value(); });
+    truncate(guard).value();
+    guard.unlock().value();
+    return staying.get();
+  }
 
   Scene scene{1, {.peers = 6, .domains = 4, .size = 8 << 20}};
   Peer& truncator = scene.join();
@@ -132,20 +138,14 @@ TEST_F(ContendedTruncation, IsFinishedWithinTheHoldByAThreadThatHasOtherLocks) {
 }
 
 TEST_F(ContendedTruncation, DoesNotWaitForAHolderThatStaysAndIsFinishedByTheNext) {
-  auto staying = queue_up([&] { return theirs.domain().lock().value(); });
-  truncate(guard).value();
-  guard.unlock().value();
-  Guard kept = staying.get();
+  Guard kept = truncate_before_a_holder_that_stays();
   ASSERT_TRUE(has_secret());
   truncate(kept).value();
   EXPECT_FALSE(has_secret());
 }
 
 TEST_F(ContendedTruncation, TruncationLeavesDroppedBytes) {
-  auto staying = queue_up([&] { return theirs.domain().lock().value(); });
-  truncate(guard).value();
-  guard.unlock().value();
-  Guard kept = staying.get();
+  Guard kept = truncate_before_a_holder_that_stays();
   scene.world.run_for(1s);
   ASSERT_TRUE(has_secret());
   Draft(kept, bytes("later")).commit_and_unlock().value();
@@ -193,10 +193,7 @@ TEST_F(ClosingTruncator, LeavesWhatAVeryLongHoldKeptFromItToTheNextAppend) {
 }
 
 TEST_F(ContendedTruncation, WhoseTruncatorDiesBetweenTurnsIsFinishedByTheNextAppend) {
-  auto staying = queue_up([&] { return theirs.domain().lock().value(); });
-  truncate(guard).value();
-  guard.unlock().value();
-  Guard kept = staying.get();
+  Guard kept = truncate_before_a_holder_that_stays();
   truncator.process.kill();
   scene.revoke(truncator);
   scene.world.run_for(100ms);
@@ -207,10 +204,7 @@ TEST_F(ContendedTruncation, WhoseTruncatorDiesBetweenTurnsIsFinishedByTheNextApp
 }
 
 TEST_F(ContendedTruncation, WhoseTruncatorDiesBetweenTurnsIsFinishedThoughNobodyUsesTheColumn) {
-  auto staying = queue_up([&] { return theirs.domain().lock().value(); });
-  truncate(guard).value();
-  guard.unlock().value();
-  Guard kept = staying.get();
+  Guard kept = truncate_before_a_holder_that_stays();
   truncator.process.kill();
   scene.revoke(truncator);
   scene.world.run_for(2s);

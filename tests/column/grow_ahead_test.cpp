@@ -1,22 +1,15 @@
 // Growing a column whose rows are copied ahead, with no lock.
 #include "capacity/copy_ahead.hpp"
 #include "catalogue/spare_extent.hpp"
-#include "tests/column/scene.hpp"
+#include "tests/column/wrapped_rows.hpp"
 
 namespace fablock::test {
 namespace {
 
 using testing::ElementsAre;
 using testing::IsEmpty;
-
-const Texts kRows{pattern(1500, 1), pattern(1500, 2)};
-
-// Leaves kRows, wrapped round the end of the ring.
-void fill(const Column& column) {
-  column.append(bytes(pattern(kPage - 400))).value();
-  truncate_all(column);
-  for (const std::string& row : kRows) column.append(bytes(row)).value();
-}
+using wrapped::fill;
+using wrapped::kRows;
 
 Result<> grow_ahead(const Column& column, std::uint64_t size, Deadline deadline = Deadline::never()) {
   return detail::grow_copying_ahead(column.domain(), size, deadline, /*bytes_under_locks=*/64);

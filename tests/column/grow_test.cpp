@@ -1,5 +1,5 @@
 // Growing a domain, with its grower killed or racing a reader at every step.
-#include "tests/column/scene.hpp"
+#include "tests/column/wrapped_rows.hpp"
 
 namespace fablock::test {
 namespace {
@@ -7,15 +7,8 @@ namespace {
 using testing::AnyOf;
 using testing::ElementsAre;
 using testing::IsEmpty;
-
-const Texts kRows{pattern(1500, 1), pattern(1500, 2)};
-
-// Leaves kRows, wrapped round the end of the ring, and no room for another.
-void fill(const Column& column) {
-  column.append(bytes(pattern(kPage - 400))).value();
-  truncate_all(column);
-  for (const std::string& row : kRows) column.append(bytes(row)).value();
-}
+using wrapped::fill;
+using wrapped::kRows;
 
 std::string read(const Domain& domain, std::uint64_t offset, std::size_t size) {
   std::string text(size, '?');

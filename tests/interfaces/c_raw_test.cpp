@@ -3,15 +3,11 @@
 
 #include <array>
 
+#include "c_calls.hpp"
 #include "fablock/fablock.h"
-#include "region_test.hpp"
 
 namespace fablock::test {
 namespace {
-
-constexpr std::int64_t kLong = std::chrono::nanoseconds(kPatience).count();
-
-#define ASSERT_OK(call) ASSERT_EQ(call, 0) << fablock_error_message()
 
 // "plain" has a byte at 0 that points to a word.
 class CRawTest : public RegionTest {

@@ -5,8 +5,8 @@
 #include <array>
 #include <thread>
 
+#include "c_calls.hpp"
 #include "fablock/fablock.h"
-#include "region_test.hpp"
 
 namespace fablock::test {
 namespace {
@@ -14,10 +14,7 @@ namespace {
 using testing::ElementsAre;
 using testing::HasSubstr;
 
-constexpr std::int64_t kLong = std::chrono::nanoseconds(kPatience).count();
 constexpr std::int64_t kShort = FABLOCK_SECOND / 200;
-
-#define ASSERT_OK(call) ASSERT_EQ(call, 0) << fablock_error_message()
 
 std::vector<std::string> take_texts(fablock_rows* rows) {
   std::vector<std::string> texts;

@@ -2,16 +2,12 @@
 
 #include <gmock/gmock.h>
 
-#include "region_test.hpp"
+#include "c_calls.hpp"
 
 namespace fablock::test {
 namespace {
 
 using testing::HasSubstr;
-
-constexpr std::int64_t kLong = std::chrono::nanoseconds(kPatience).count();
-
-#define ASSERT_OK(call) ASSERT_EQ(call, 0) << fablock_error_message()
 
 class CDataset : public RegionTest {
  protected:

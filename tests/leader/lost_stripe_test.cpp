@@ -24,6 +24,15 @@ class LostStripe : public TwoStripes {
     EXPECT_TRUE(rival.remove("healthy", 1s));
     EXPECT_TRUE(creating.get(15s));
   }
+  void expect_a_cut_off_waiter_to_lose_its_place() {
+    Guard held = rival_locks(far).value();
+    const auto waiting = process.async([&] { return far.lock(100s); });
+    world.run_for(100ms);
+    cut_off_for(100s);
+    held.unlock().value();
+    world.run_for(kLease);
+    EXPECT_TRUE(rival_locks(far));
+  }
   static bool warned(Guard& guard) {
     pollfd loss{guard.loss_descriptor().value(), POLLIN, 0};
     return poll(&loss, 1, 0) == 1;
@@ -42,15 +51,7 @@ TEST_F(LostStripe, LossNoticeMissesStripe) {
   EXPECT_TRUE(next && next->dirty());
 }
 
-TEST_F(LostStripe, CostsAWaiterItsPlace) {
-  Guard held = rival_locks(far).value();
-  const auto waiting = process.async([&] { return far.lock(100s); });
-  world.run_for(100ms);
-  cut_off_for(100s);
-  held.unlock().value();
-  world.run_for(kLease);
-  EXPECT_TRUE(rival_locks(far));
-}
+TEST_F(LostStripe, CostsAWaiterItsPlace) { expect_a_cut_off_waiter_to_lose_its_place(); }
 
 TEST_F(LostStripe, CostsNothingIfThePeerHasNothingThere) {
   far.lock()->unlock().value();
@@ -73,13 +74,7 @@ TEST_F(LostStripe, OneTryOnLostStripeCostsOtherLocks) {
 
 TEST_F(LostStripe, CutOffWaiterKeepsGrant) {
   const Guard leading = near.lock().value();
-  Guard held = rival_locks(far).value();
-  const auto waiting = process.async([&] { return far.lock(100s); });
-  world.run_for(100ms);
-  cut_off_for(100s);
-  held.unlock().value();
-  world.run_for(kLease);
-  EXPECT_TRUE(rival_locks(far));
+  expect_a_cut_off_waiter_to_lose_its_place();
 }
 
 TEST_F(LostStripe, CostsAWaiterNoOtherLockWhileItIsInNobodysWay) {

@@ -110,6 +110,12 @@ class Rules : public testing::Test {
     two_->report(kTerm);
   }
 
+  void restart_with_an_empty_disk() {
+    stripe_.kill(0);
+    stripe_.empty_disk(0);
+    stripe_.start(0);
+  }
+
   World world_{1};
   Stripe stripe_{world_, {}};
   std::optional<Puppet> one_, two_;
@@ -148,9 +154,7 @@ TEST_F(Rules, AMirrorFollowsNoLeaderOfATermThatAnotherHasLeft) {
 
 // The candidate may not have heard of the other loss.
 TEST_F(Rules, AMirrorThatHasLostItsDiskVotesForNobodyWhileTheThirdHasToo) {
-  stripe_.kill(0);
-  stripe_.empty_disk(0);
-  stripe_.start(0);
+  restart_with_an_empty_disk();
   Puppet one(world_, 1, {.count = 1, .nonce = 11}), two(world_, 2, {.count = 1, .nonce = 22});
   one.report_a_loss();
   two.report(kTerm);
@@ -161,9 +165,7 @@ TEST_F(Rules, AMirrorThatHasLostItsDiskVotesForNobodyWhileTheThirdHasToo) {
 
 // The two may have elected another since, and lost what it committed.
 TEST_F(Rules, TwoMirrorsThatHaveLostTheirDisksDoNotFollowTheLeaderThatTheyFind) {
-  stripe_.kill(0);
-  stripe_.empty_disk(0);
-  stripe_.start(0);
+  restart_with_an_empty_disk();
   Puppet one(world_, 1, {.count = 1, .nonce = 11}), two(world_, 2, {.count = 1, .nonce = 22});
   one.report_a_loss();
   two.report(kTerm);

@@ -33,43 +33,45 @@ TEST(RetentionsLeftovers, DeadStewardLeavesDroppedRows) {
   EXPECT_FALSE(has_secret(scene.world, "events"));
 }
 
-TEST(RetentionsLeftovers, ADatasetsDropThatIsKilledAtAnyStepIsErased) {
+// `trial(scene, heir, kill_the_dropper)` runs for each step of a drop of a few rows, and of many. The dataset
+// is still empty, and `kill_the_dropper()` fills it first.
+void at_every_step_of_a_drop(const auto& trial) {
   for (const int rows : {2, 30}) {
+    SCOPED_TRACE(detail::text(rows, " rows"));
     at_every_step([&](std::uint64_t step) {
       Scene scene(step, slow_table());
       Peer &victim = scene.join(), &heir = scene.join();
       const Dataset dataset =
           Dataset::open(victim.table, "events", {{"text", "string"}}, kMinDatasetBytes).value();
-      for (int row = 0; row < rows; ++row) dataset.append({kSecret}).value();
-      const bool struck =
-          scene.crash(victim, step, sim::Fate::any, [&] { std::ignore = dataset.drop_before(rows); });
-      scene.world.run_for(3s);
-      const bool dropped = Dataset::find(heir.table, "events")->bounds()->first != 0;
-      EXPECT_NE(has_secret(scene.world, "events"), dropped) << rows << " rows";
+      bool struck = false;
+      trial(scene, heir, [&] {
+        for (int row = 0; row < rows; ++row) dataset.append({kSecret}).value();
+        struck = scene.crash(victim, step, sim::Fate::any, [&] { std::ignore = dataset.drop_before(rows); });
+      });
       return struck;
     });
   }
 }
 
+TEST(RetentionsLeftovers, ADatasetsDropThatIsKilledAtAnyStepIsErased) {
+  at_every_step_of_a_drop([](Scene& scene, Peer& heir, const auto& kill_the_dropper) {
+    kill_the_dropper();
+    scene.world.run_for(3s);
+    const bool dropped = Dataset::find(heir.table, "events")->bounds()->first != 0;
+    EXPECT_NE(has_secret(scene.world, "events"), dropped);
+  });
+}
+
 TEST(RetentionsLeftovers, CleanMarkHidesDeadDroppersRows) {
-  for (const int rows : {2, 30}) {
-    at_every_step([&](std::uint64_t step) {
-      Scene scene(step, slow_table());
-      Peer &victim = scene.join(), &heir = scene.join();
-      const Dataset dataset =
-          Dataset::open(victim.table, "events", {{"text", "string"}}, kMinDatasetBytes).value();
-      const Dataset theirs = Dataset::find(heir.table, "events").value();
-      for (int row = 0; row < rows; ++row) dataset.append({kSecret}).value();
-      const bool struck =
-          scene.crash(victim, step, sim::Fate::any, [&] { std::ignore = dataset.drop_before(rows); });
-      Guard guard = theirs.domain().lock().value();
-      guard.mark_clean();
-      guard.unlock().value();
-      scene.world.run_for(3s);
-      EXPECT_NE(has_secret(scene.world, "events"), theirs.bounds()->first != 0) << rows << " rows";
-      return struck;
-    });
-  }
+  at_every_step_of_a_drop([](Scene& scene, Peer& heir, const auto& kill_the_dropper) {
+    const Dataset theirs = Dataset::find(heir.table, "events").value();
+    kill_the_dropper();
+    Guard guard = theirs.domain().lock().value();
+    guard.mark_clean();
+    guard.unlock().value();
+    scene.world.run_for(3s);
+    EXPECT_NE(has_secret(scene.world, "events"), theirs.bounds()->first != 0);
+  });
 }
 
 TEST(RetentionsLeftovers, TheTimekeeperMakesTheDropOfAWriterThatDiedAfterItsCommit) {

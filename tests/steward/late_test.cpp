@@ -1,7 +1,6 @@
 // Bugs in which stewards make a call or a reclaim late. Those that are open are expected failures.
-#include "steward/standby.hpp"
 #include "tests/steward/eager_sender.hpp"
-#include "tests/steward/steward_scene.hpp"
+#include "tests/steward/standing_by.hpp"
 #include "tests/support/known.hpp"
 
 namespace fablock::test {
@@ -56,16 +55,7 @@ TEST(LateSteward, ALargeRegionsPausedStewardDelaysNoReclaim) {
   StewardScene scene({.servers = {{.round_trip = 1ms}}},
                      {.peers = 128, .domains = 4, .size = 1 << 30, .dead_after = 5s});
   sim::Process& steward = scene.world.start_process();
-  steward.spawn("steward", [&] {
-    const std::shared_ptr<detail::Pool> pool = steward.pool();
-    detail::Standby{steward.platform(),
-                    *pool,
-                    scene.map,
-                    detail::Rank::beside_leader,
-                    [&](const auto& serve) { serve(*pool); },
-                    [&] { return steward.alive(); }}
-        .run({});
-  });
+  steward.spawn("steward", [&] { stand_by(steward, scene.map); });
   const Domain leadership = scene.owner.table.domain("leader", kPage).value();
   const Peer leader = join_as_sender(scene.world.start_process());
   const Guard guard = leader.table.find("leader")->lock().value();

@@ -1,6 +1,5 @@
 // A steward on a host that is short of processors is not revoked again and again.
-#include "steward/standby.hpp"
-#include "tests/steward/steward_scene.hpp"
+#include "tests/steward/standing_by.hpp"
 
 namespace fablock::test {
 namespace {
@@ -31,14 +30,7 @@ class StrainedSteward : public testing::Test {
   detail::OfficeWatch watch{scene.owner.process.platform(), *pool, *observer, scene.map};
   const sim::Task<void> standby = process.async([this] {
     process.sleep_for(500ms);
-    const std::shared_ptr<detail::Pool> own = process.pool();
-    detail::Standby{process.platform(),
-                    *own,
-                    scene.map,
-                    detail::Rank::beside_leader,
-                    [&](const auto& serve) { serve(*own); },
-                    [&] { return process.alive(); }}
-        .run({});
+    stand_by(process, scene.map);
   });
 };
 
