@@ -82,5 +82,16 @@ The simulated `Scenario.AFirstLeaderNeverHasTheOnlyFile` timed out once, and [no
 
 ## After this reading
 
-Nobody independent read this one. `tests/tsan.supp` gained `_dl_deallocate_tls`, after `python.test_rebalance` failed once under the thread sanitizer. The report was of the C library freeing the locals of a Python thread that had ended and was never joined. The race was judged false by reading.
+`tests/tsan.supp` gained `_dl_deallocate_tls`, after `python.test_rebalance` failed once under the thread sanitizer. The report was of the C library freeing the locals of a Python thread that had ended and was never joined. The race was judged false by reading.
 `Quotas.RefuseWithTheRemedyUntilTheyAreRaised`, which is new, grows its domain to a quarter of the first quota, and not to all of it. The thread sanitizer's smaller layout had no such extent. The quota still refuses that growth until it is raised.
+
+## Two changes that were read in stage 4
+
+A model that wrote neither read them. Both stay.
+
+**The suppression `race:_dl_deallocate_tls` is right, and the test cannot do without it.** In the report, one thread cleared its own `locals` pointer in the destructor of its key (`SystemPlatform::locals`). Another then freed that thread's storage, inside the dynamic loader. The C library does that only for a stack whose thread the kernel has declared gone, so the two are ordered, by a word that the sanitizer does not watch.
+The first thread was made by `PyThread_start_new_thread`. Python 3.11 detaches every thread, and does not even import `pthread_join`. Its `Thread.join()` waits for a lock which the thread gives up *before* the keys' destructors run. So shutting down the test's pool of threads would order nothing, and any test with Python threads can meet the same report.
+What the line can hide is a use of one thread's locals by another thread that races with their freeing. The address sanitizer runs the same Python tests with no such exception. The report was read from its log, and was not reproduced.
+
+**Allowing `served_spec` in the inspection is right.** The test (`inspect_objects.py`) shows that the upper layers cannot come by a pointer into the region, a kernel lock or a socket. `served_spec` returns a `PoolSpec` by value, which the list already let them have from `Pool::spec()`, and its connection is closed before it returns.
+The allowed `open_pool` cannot replace it: servers that await a restore or a format refuse that, and a format needs their shape just then. Nor can `create_pool`, which takes the shape as an argument. The entry could go only if `create_pool` called back for the shape, which would add a mechanism and prove nothing more.
