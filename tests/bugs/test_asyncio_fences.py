@@ -231,6 +231,18 @@ def test_the_standard_library_is_left_as_it_is():
     assert not hasattr(socket.socket.accept, "__wrapped__")
 
 
+async def handled_under_a_lost_lock(table, depose, handle):
+    """The handler's task is made directly, in a context from before the lock."""
+    loop, listening = asyncio.get_running_loop(), contextvars.copy_context()
+    request = loop.create_future()
+    with pytest.raises(fablock.Revoked):
+        async with aio.lock(table.domain("leader")):
+            depose()
+            loop.call_soon(lambda: request.set_result(asyncio.Task(handle())), context=listening)
+            landed = await (await request)
+    return landed
+
+
 @pytest.mark.parametrize("in_a_child", [False, True])
 def test_aiohttp_on_uvloop_escapes_leaders_fence(table, depose, in_a_child):
     """Its handlers' tasks are made with no help from the loop."""
@@ -239,17 +251,7 @@ def test_aiohttp_on_uvloop_escapes_leaders_fence(table, depose, in_a_child):
     async def handle():
         return await (asyncio.ensure_future(lands(column)) if in_a_child else lands(column))
 
-    async def main():
-        loop, listening = asyncio.get_running_loop(), contextvars.copy_context()
-        request = loop.create_future()
-        with pytest.raises(fablock.Revoked):
-            async with aio.lock(table.domain("leader")):
-                depose()
-                loop.call_soon(lambda: request.set_result(asyncio.Task(handle())), context=listening)
-                landed = await (await request)
-        return landed
-
-    promised(not run(main()), "the deposed leader's row landed")
+    promised(not run(handled_under_a_lost_lock(table, depose, handle)), "the deposed leader's row landed")
 
 
 @pytest.mark.parametrize("first", ["the server calls", "it starts a task", "nothing"])
@@ -268,14 +270,7 @@ def test_unseen_handlers_threads_escape_fence(table, depose, first):
     async def main():
         if first == "the server calls":
             table.column("plans")
-        loop, listening = asyncio.get_running_loop(), contextvars.copy_context()
-        request = loop.create_future()
-        with pytest.raises(fablock.Revoked):
-            async with aio.lock(table.domain("leader")):
-                depose()
-                loop.call_soon(lambda: request.set_result(asyncio.Task(handle())), context=listening)
-                landed = await (await request)
-        return landed
+        return await handled_under_a_lost_lock(table, depose, handle)
 
     promised(not UnknownLoop().run(main()), "the deposed leader's row landed")
 

@@ -39,6 +39,14 @@ def append(scene, region, name):
     return json.loads(scene.fablock("append", "--json", region, name, stdin="row"))["token"]
 
 
+def order_and_go_back(scene, region):
+    """The token of a row that a restore has undone."""
+    backup = back_up(scene, region)
+    token = append(scene, region, "orders")
+    go_back(scene, backup, region)
+    return token
+
+
 def rows_by_position(region, name):
     rows = fablock.ColumnReader(region, name).read()
     return dict(zip(rows.positions(), map(bytes, rows)))
@@ -102,9 +110,7 @@ def test_append_prints_position_zero(scene, attempt):
 def test_settle_after_restore_guesses(scene):
     region = scene.region()
     append(scene, region, "other")
-    backup = back_up(scene, region)
-    token = append(scene, region, "orders")
-    go_back(scene, backup, region)
+    token = order_and_go_back(scene, region)
     with fablock.Table(region) as table:
         table.column("orders")
         with pytest.raises(fablock.errors.Deleted):
@@ -114,9 +120,7 @@ def test_settle_after_restore_guesses(scene):
 def test_settle_calls_restored_column_corrupt(scene):
     region = scene.region()
     append(scene, region, "orders")
-    backup = back_up(scene, region)
-    token = append(scene, region, "orders")
-    go_back(scene, backup, region)
+    token = order_and_go_back(scene, region)
     crash_holders(scene, region, 4)
     answer = scene.attempt("settle", region, token)
     promised(answer == (1, "not committed\n"), answer)

@@ -190,17 +190,22 @@ TEST_F(LostStripe, ShortPauseAfterOutageRevokesHolder) {
   EXPECT_TRUE(keeps_its_life());
 }
 
-// Every peer but the rival has lost the stripe, and the holder sits furthest from it.
-TEST(LostStripes, CutOffNeighboursKeepLock) {
-  constexpr std::uint32_t kPeers = 8;
-  sim::World world({.servers = {{}}});
-  world.format({.peers = kPeers, .domains = 8, .size = 16 << 20, .dead_after = 2s, .stripes = 2});
+auto fill_every_seat(sim::World& world, std::uint32_t seats) {
+  world.format({.peers = seats, .domains = 8, .size = 16 << 20, .dead_after = 2s, .stripes = 2});
   std::map<detail::Seat, std::pair<sim::Process*, Table>> peers;
-  while (peers.size() < kPeers) {
+  while (peers.size() < seats) {
     sim::Process& process = world.start_process();
     const Table table = process.open().value();
     peers.emplace(table.identity().seat, std::pair(&process, table));
   }
+  return peers;
+}
+
+// Every peer but the rival has lost the stripe, and the holder sits furthest from it.
+TEST(LostStripes, CutOffNeighboursKeepLock) {
+  constexpr std::uint32_t kPeers = 8;
+  sim::World world({.servers = {{}}});
+  const auto peers = fill_every_seat(world, kPeers);
   const Guard leading = peers.at(kPeers - 1).second.domain("far", kPage)->lock().value();
   for (detail::Seat seat = 1; seat < kPeers; ++seat)
     world.servers().wires().cut(peers.at(seat).first->number(), world.servers().server(1).machine(), 100s);
@@ -212,13 +217,7 @@ TEST(LostStripes, CutOffNeighboursKeepLock) {
 TEST(LostStripes, AWaiterWatchesWhoeverIsInItsWay) {
   constexpr std::uint32_t kPeers = 8;
   sim::World world({.servers = {{}}});
-  world.format({.peers = kPeers, .domains = 8, .size = 16 << 20, .dead_after = 2s, .stripes = 2});
-  std::map<detail::Seat, std::pair<sim::Process*, Table>> peers;
-  while (peers.size() < kPeers) {
-    sim::Process& process = world.start_process();
-    const Table table = process.open().value();
-    peers.emplace(table.identity().seat, std::pair(&process, table));
-  }
+  const auto peers = fill_every_seat(world, kPeers);
   const auto& [process, table] = peers.at(kPeers / 2);
   Guard held = peers.at(0).second.domain("far", kPage)->lock().value();
   const Guard leading = table.domain("near", kPage)->lock().value();
