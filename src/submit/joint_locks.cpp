@@ -17,6 +17,9 @@ namespace {
 constexpr int kAccessesOfPatience = 32;
 // Out of order it waits so many times as long, unless it sees that the holder wants one of its columns.
 constexpr int kPatiencesForAQueue = 16;
+// The usual order may keep the busiest column through several loans, which makes its queue longer still. So a
+// task turns to it only after so many tries, each of which waits longer than the last.
+constexpr int kTriesOutOfOrder = 5;
 constexpr int kLooksInAPatience = 4;
 constexpr std::size_t kMostHelpers = 7;
 constexpr double kClearlyMore = 1.3;
@@ -97,10 +100,11 @@ JointLocks::JointLocks(std::vector<Domain> domains)
 }
 
 Result<std::vector<Guard>> JointLocks::take(const Lock& lock, LockTable& table) {
-  if (!std::exchange(has_begun_, true)) {
+  if (tries_out_of_order_++ < kTriesOutOfOrder) {
     const auto order = attempt_in_memory([&] { return busiest_last(table.member()); });
     if (order && !order->places.empty()) return take_busiest_last(*order, lock, table);
   }
+  tries_out_of_order_ = kTriesOutOfOrder;
   if (!obstacle_) ask_offices(table, order_);
   return obstacle_ ? take_obstacle_first(*obstacle_, lock, table) : take_in_order(lock, table);
 }
@@ -109,7 +113,7 @@ Result<std::vector<Guard>> JointLocks::take(const Lock& lock, LockTable& table) 
 // so on with the rest, so that tasks seldom disagree.
 JointLocks::Order JointLocks::busiest_last(Member& member) const {
   if (!member.pool.costs().network || member.roster.live_count() < kCrowd) return {};
-  const ScopedDeadline bounded(member.fabric, peer_.platform().now() + patience_);
+  const ScopedDeadline bounded(member.fabric, peer_.platform().now() + kPatiencesForAQueue * patience_);
   const auto office = [&](DomainIndex index) {
     return office_of(member.office_spaces, member.fabric, member.pool.costs(), index);
   };
@@ -145,7 +149,7 @@ JointLocks::Order JointLocks::busiest_last(Member& member) const {
   if (!has_a_steward || alike == places.size()) return {};
   // Tasks that want the same columns would meet in circles.
   has_a_locker[places.back()] = false;
-  return {places, std::ranges::count(has_a_locker, true) == 0};
+  return {places, tries_out_of_order_ == 1 && std::ranges::count(has_a_locker, true) == 0};
 }
 
 Result<std::vector<Guard>> JointLocks::take_busiest_last(const Order& order, const Lock& lock,
@@ -186,7 +190,8 @@ void JointLocks::take_out_of_order(std::size_t place, const Lock& lock, LockTabl
     const auto held = attempt_in_memory([&] { return taken.indices(); });
     return held && !held->empty() && holder_wants(table, wanted, *held);
   });
-  Result<std::vector<Guard>> guards = lock({&domains_[place], 1}, kPatiencesForAQueue * patience_, nullptr);
+  Result<std::vector<Guard>> guards =
+      lock({&domains_[place], 1}, tries_out_of_order_ * kPatiencesForAQueue * patience_, nullptr);
   if (guards.is(Errc::cancelled) && watch.has_seen()) fail(Errc::timeout, guards.error().what());
   const std::lock_guard noting(taken.mutex);
   taken.guards[place] = std::move(guards.value().front());

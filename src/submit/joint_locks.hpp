@@ -4,7 +4,7 @@
 //
 // Each column that a steward holds takes several round trips to borrow, and a busy one must not be kept for
 // all of those. So in a crowd the task first tries another order: the others side by side, and then the
-// busiest.
+// busiest. If it has to give way, it takes them one by one in that order.
 #pragma once
 
 #include <functional>
@@ -64,7 +64,7 @@ class JointLocks {
   // For each column that others wait for while they hold an earlier one, how long its queue may take. Taking
   // it first would only stop them, so the task waits its turn as they do.
   std::map<std::size_t, Duration> turns_;
-  bool has_begun_ = false;
+  int tries_out_of_order_ = 0;
   bool has_tried_ = false;  // Whether the task has taken an obstacle first before.
 };
 

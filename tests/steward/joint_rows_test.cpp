@@ -121,7 +121,7 @@ TEST(RowForSeveralColumns, DoesNotHoldTheBusiestWhileItWaitsForAnother) {
     took_the_busiest |= index == busy.index && branch == "unlock.handed_back";
   });
   const Submission joint = submit_all(columns, std::vector(2, bytes("joint"))).value();
-  for (const Time until = scene.world.now() + 300ms; scene.world.now() < until;)
+  for (const Time until = scene.world.now() + 1500ms; scene.world.now() < until;)
     column.submit(bytes("row"))->wait()->value();
   EXPECT_FALSE(took_the_busiest);
   guard.unlock().value();
