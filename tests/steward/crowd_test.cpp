@@ -260,6 +260,20 @@ TEST_F(CrowdOfSenders, FortyHoldsASecondKeepLockersAndAppendsWithinHalfASecond) 
   EXPECT_LT(longest, 500ms);
 }
 
+TEST_F(CrowdOfSenders, AnAppendThatRunsOutOfTimeDoesNotQueueForTheLock) {
+  start_sending();
+  start_locking(220ms, 1s);
+  world.run_until([&] { return grants_to_lockers != 0; }, 1s);
+  queued.clear();
+  Sender& sender = senders[1];
+  const Receipt late =
+      sender.process.async([&] { return sender.column.append(bytes("late"), 180ms); }).get(1s);
+  EXPECT_TRUE(late.is(Errc::timeout));
+  EXPECT_EQ(late.outcome, Outcome::not_committed);
+  expect_each_row_once_and_in_order();
+  EXPECT_EQ(queued.size(), 0);
+}
+
 TEST_F(CrowdOfSenders, OneSenderRepairsAColumnForAll) {
   start_sending();
   sim::Process& dying = world.start_process();
