@@ -21,6 +21,8 @@ void Loans::note_pace(Duration time_to_send_again) {
   patience_ = std::clamp(2 * time_to_send_again, kLeastPatience, kMostPatience);
 }
 
+Duration Loans::longest_absence() const { return kHoldsToWaitFor * patience_; }
+
 // A sender that has just begun to bind its rows may be about to unlock, on whichever stripe.
 void Loans::note_bound_row(Seat sender, Time now) {
   BoundRows& bound = bound_[sender];
@@ -37,7 +39,7 @@ Loan& Loans::note_out(DomainIndex index, Time now) {
 
 void Loans::note_back(Loan& loan, bool has_waiters, Time now) const {
   if (loan.out_since != kNever)
-    loan.was_long = now - std::exchange(loan.out_since, kNever) > kHoldsToWaitFor * patience_;
+    loan.was_long = now - std::exchange(loan.out_since, kNever) > longest_absence();
   loan.turn_ends = now + std::max(patience_, kLeastTimeForATurn);
   loan.is_asked_for |= has_waiters;
   const SeatSet skipped = std::exchange(loan.hurried, {}) & ~loan.passed_over;
@@ -49,7 +51,7 @@ void Loans::note_back(Loan& loan, bool has_waiters, Time now) const {
 bool Loans::is_worth_waiting(const Loan& loan, Time now) const {
   if (!loan.is_expected || loan.was_long) return false;
   return loan.out_since == kNever ||
-         now < std::min(loan.moved_at + patience_, loan.out_since + kHoldsToWaitFor * patience_);
+         now < std::min(loan.moved_at + patience_, loan.out_since + longest_absence());
 }
 
 bool Loans::awaits_senders() const {
