@@ -103,6 +103,7 @@ class HandoverLock final : public DomainLock {
   void see(const Record& record);
   bool try_enter(bool look_first = true);
   bool dash();
+  bool is_granted() const;
   bool is_among_loans() const;
   void request_turns_ahead(Seat from, int count);
   void request_owners_lines();

@@ -12,7 +12,11 @@ bool HandoverLock::ask_office(const Call& call) {
   if (!record_.delegated() && !(view_.met_the_office() && view_.read_office_slot_later()())) return false;
   attempt_.hurried = 0;
   const bool again = attempt_.asking.begun();
-  if (!attempt_.asking.due(view_.now(), member_.pool.costs().access) || call.office == nullptr) return true;
+  // In a large crowd an answer takes a write to the disk, or several, and each repeat costs the steward's
+  // leader.
+  const int trips = member_.roster.live_count() > Pace::kCrowd ? 4 : 1;
+  if (!attempt_.asking.due(view_.now(), trips * member_.pool.costs().access) || call.office == nullptr)
+    return true;
   const DomainIndex index = view_.index();
   // A steward that has moved the record since is alive, and in a crowd the look at it would delay a loan.
   const bool is_at_work = std::exchange(attempt_.asked_at, record_) != record_ && member_.in_a_crowd();
