@@ -24,13 +24,15 @@ struct Settings {
   std::uint32_t peers = 256, stripes = 4, columns = 1024;
   double trip_ms = 8, sync_ms = 8, seconds = 8;
   double rows = 25'000, holds = 5, cold_holds = 33, joint_rows = 20;  // Each second.
+  double wide_rows = 0, appends = 0;                                  // The same, to the hottest column.
   std::uint64_t seed = 1;
   bool trace = false;
 };
 
 constexpr std::uint32_t kMirrors = 3, kHotColumns = 16, kColumnsOfAJointRow = 4;
-constexpr std::uint64_t kColumnBytes = 256 << 10;
+constexpr std::uint64_t kColumnBytes = 256 << 10, kHottestBytes = 16 << 20;
 constexpr std::array<std::byte, 64> kRow{};
+constexpr std::array<std::byte, 500> kWideRow{};
 
 Duration from_ms(double ms) { return Duration(static_cast<Duration::rep>(ms * 1e6)); }
 double in_ms(Duration span) { return std::chrono::duration<double, std::milli>(span).count(); }
@@ -61,6 +63,14 @@ class Scene {
     ends_ = began_ + from_ms(1e3 * settings_.seconds);
     watch_the_hottest();
     for (Peer& peer : peers_) start_load(peer);
+    world_.run_until(began_);
+    const std::vector<std::uint64_t> before = packets_to_leaders();
+    world_.run_until(ends_);
+    for (std::uint32_t stripe = 0; const std::uint64_t packets : packets_to_leaders()) {
+      fmt::print("stripe {}: {:.0f} packets a second\n", stripe,
+                 (packets - before[stripe]) / settings_.seconds);
+      ++stripe;
+    }
     await_tasks();
     for (auto& [name, waits] : waits_) {
       std::ranges::sort(waits);
@@ -88,6 +98,7 @@ class Scene {
     }
     popular_ = {shares.begin(), shares.end()};
     const Table table = world_.start_process().open().value();
+    Column::open_all(table, std::span(names_).first(1), kHottestBytes, {.bytes = kHottestBytes / 2}).value();
     const auto columns = Column::open_all(table, names_, kColumnBytes, {.bytes = kColumnBytes / 2}).value();
     for (std::uint32_t rank = 0; rank < kHotColumns; ++rank) {
       const std::vector<std::byte> filling(kColumnBytes / 16);
@@ -125,6 +136,16 @@ class Scene {
     world_.run_for(20ms);
   }
 
+  std::vector<std::uint64_t> packets_to_leaders() {
+    std::vector<std::uint64_t> packets(settings_.stripes);
+    for (std::uint32_t stripe = 0; stripe < settings_.stripes; ++stripe) {
+      const auto leader = world_.servers().leader(stripe).machine();
+      for (const Peer& peer : peers_)
+        packets[stripe] += world_.servers().wires().packets(peer.process->number(), leader);
+    }
+    return packets;
+  }
+
   void await_tasks() {
     for (sim::Task<void>& task : std::exchange(tasks_, {})) task.get(600s);
   }
@@ -148,14 +169,21 @@ class Scene {
 
   void start_load(Peer& peer) {
     const Receipts receipts(*peer.table);
-    repeat(peer, settings_.rows, world_.now(), [=, this, &peer](Random& random, Time due) {
-      const auto tag = static_cast<std::uint64_t>(due.time_since_epoch().count());
-      peer.columns[popular_(random)].submit(kRow, {.receipts = &receipts, .tag = tag}).value();
+    const auto submit = [=, &peer](std::uint32_t rank, Bytes row, Time due) {
+      const auto tag = static_cast<std::uint64_t>(due.time_since_epoch().count()) << 1 | (rank == 0 ? 1 : 0);
+      peer.columns[rank].submit(row, {.receipts = &receipts, .tag = tag}).value();
+    };
+    repeat(peer, settings_.rows, world_.now(),
+           [=, this](Random& random, Time due) { submit(popular_(random), kRow, due); });
+    repeat(peer, settings_.wide_rows, world_.now(), [=](Random&, Time due) { submit(0, kWideRow, due); });
+    repeat(peer, settings_.appends, began_, [&](Random&, Time due) {
+      note(peer.columns[0].append(kRow, 2s) ? "append" : "append, late", due);
     });
     tasks_.push_back(peer.process->async([=, this, &peer] {
       for (std::vector<TaggedReceipt> taken; world_.now() < ends_ || !flush(*peer.table, 0s); taken.clear()) {
         receipts.take(taken, 100ms).value();
-        for (const auto& [tag, receipt] : taken) receipt.value(), note("rows", Time(Duration(tag)));
+        for (const auto& [tag, receipt] : taken)
+          receipt.value(), note(tag % 2 != 0 ? "rows, hot" : "rows, cold", Time(Duration(tag >> 1)));
       }
     }));
     repeat(peer, settings_.holds, began_, [&](Random&, Time due) { hold(peer, 0, "lock, hot", due); });
@@ -241,6 +269,8 @@ int main(int count, char** arguments) {
   app.add_option("--sync-ms", settings.sync_ms, "A durable write takes this and two round trips");
   app.add_option("--seconds", settings.seconds);
   app.add_option("--rows", settings.rows);
+  app.add_option("--wide-rows", settings.wide_rows, "Of 500 bytes, to the hottest column");
+  app.add_option("--appends", settings.appends, "To the hottest column, each with a timeout of 2 s");
   app.add_option("--holds", settings.holds, "Of the hottest column");
   app.add_option("--cold-holds", settings.cold_holds);
   app.add_option("--joint-rows", settings.joint_rows);
