@@ -45,14 +45,7 @@ struct ServedDataset {
   std::uint64_t parcel = 0, lines_in_parcel = 0;
 };
 
-ServedDatasets::ServedDatasets(Term& term)
-    : platform_(term.platform()),
-      pool_(term.pool()),
-      fabric_(term.fabric()),
-      map_(term.map()),
-      stream_(open_stream(term.fabric(), map_.stripe())),
-      batch_(term.pool().spec(), map_.stripe()),
-      surveys_(platform_, kMostSurveys) {}
+ServedDatasets::ServedDatasets(Term& term) : TermStream(term), surveys_(platform_, kMostSurveys) {}
 
 void ServedDatasets::move_in(ServedColumn& column, const DomainEntry& entry,
                              const std::optional<HeadLine>& line) {

@@ -10,11 +10,10 @@
 
 #include <deque>
 
-#include "fabric/batch_stream.hpp"
-#include "lock/office/term.hpp"
 #include "steward/column_tasks.hpp"
 #include "steward/dataset_survey.hpp"
 #include "steward/log_image.hpp"
+#include "steward/term_stream.hpp"
 
 namespace fablock::detail {
 
@@ -22,7 +21,7 @@ struct ServedColumn;
 struct ServedDataset;
 
 // Only advance() and the surveys make accesses. Only move_out() and the destructor wait. Not thread-safe.
-class ServedDatasets {
+class ServedDatasets : private TermStream {
  public:
   explicit ServedDatasets(Term& term);
 
@@ -68,12 +67,6 @@ class ServedDatasets {
   void give_up(ServedDataset& dataset);
   void forget_idle_images(Time now);
 
-  Platform& platform_;
-  Pool& pool_;
-  Fabric& fabric_;
-  const OfficeMap map_;
-  const std::shared_ptr<BatchStream> stream_;
-  AccessBatch batch_;
   std::deque<Shared> due_;
   std::deque<std::pair<Time, Shared>> with_images_;  // With the time at which each is next looked at.
   std::uint64_t parcel_ = 0;

@@ -17,12 +17,11 @@
 
 #include "column/retention_lines.hpp"
 #include "column/row_plan.hpp"
-#include "fabric/batch_stream.hpp"
 #include "lock/office/records.hpp"
-#include "lock/office/term.hpp"
 #include "steward/parcel.hpp"
 #include "steward/row_starts.hpp"
 #include "steward/served_datasets.hpp"
+#include "steward/term_stream.hpp"
 
 namespace fablock::detail {
 
@@ -30,7 +29,7 @@ struct ServedColumn;
 struct RetainedColumn;
 
 // Only advance() and those tasks make accesses, and only move_out() and the destructor wait. Not thread-safe.
-class ServedRetention {
+class ServedRetention : private TermStream {
  public:
   explicit ServedRetention(Term& term);
 
@@ -97,12 +96,6 @@ class ServedRetention {
   void see_lines(const Shared& column, const Line& policy, const Line& expiry, const Line& sources);
   void see_policy(const Shared& column, const RetentionPolicy& policy, const Line& sources);
 
-  Platform& platform_;
-  Pool& pool_;
-  Fabric& fabric_;
-  const OfficeMap map_;
-  const std::shared_ptr<BatchStream> stream_;
-  AccessBatch batch_;
   BatchTicket answered_;
   std::deque<Shared> to_ask_;
   std::vector<Question> asked_;
