@@ -153,6 +153,10 @@ class History:
     def has_servers(self) -> bool:
         return self.back_end() == "servers"
 
+    def share_a_stripe(self, columns: list[str]) -> bool:
+        stripes = {call["domain"]: call["stripe"] for call in self.calls("placed")}
+        return stripes.keys() >= set(columns) and len({stripes[name] for name in columns}) == 1
+
     def has_every_fault(self) -> bool:
         """On separate machines some come from outside the audit, and are not in the record."""
         return not self.setting("hosts", list[str]())

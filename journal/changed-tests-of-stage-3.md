@@ -7,7 +7,7 @@ It also read the new tests on real processes. It ran only what is said below, an
 
 | Test | What was wrong | Now |
 |---|---|---|
-| The audit's `may_share` | It let a `submit_all` share an epoch with a later call on every back end. Only a steward through servers commits one | On memory the old rule is back, and four scenarios pass. Through servers it still excuses a row for several stripes, and one that took the locks |
+| The audit's `may_share` | It let a `submit_all` share an epoch with a later call on every back end. Only a steward through servers commits one | On memory the old rule is back, and four scenarios pass. Through servers it excuses only a row whose columns share a stripe, as `fablock describe` told `prepare`. In eleven records, 1,136 of 1,462 committed `submit_all` calls lost their excuse and none broke the rule. A forged epoch was rejected in each of the nine with several stripes, and `test_excuses.py` has ten made-up cases. A row of one stripe that took the locks is still excused, since no receipt shows that |
 | Five old removals, and three new ones of growth | The old had moved and were dropped from `catches.json`, which no list said. The new had no catcher | Each was run, is caught, and is listed |
 | `test_second_revoke_misses_sent_row`, which is new | It skips if it catches no pass, and `tests/skips.txt` lacked that reason, so the skip would have failed CI | Its reason replaces that of the deleted test that it stands for |
 | `test_readers_are_inside_together…`, which is new | A server that stalled for 50 ms changed the message that it asked for | It uses `expect_blame` |

@@ -36,8 +36,8 @@ def one_owner(history: History, verdict: Verdict) -> None:
 
 
 def may_share(history: History, call: Call) -> bool:
-    """Whether another call's grant may commit it. For a `submit_all` that is so only through servers."""
-    may_be_joint = "queued" in call and history.has_servers()
+    """Whether another call's grant may commit it. A `submit_all` needs one server's steward for that."""
+    may_be_joint = "queued" in call and history.has_servers() and history.share_a_stripe(call["domains"])
     is_queued = call["op"] == "append" and (len(call["domains"]) == 1 or may_be_joint)
     return is_queued and not {"abandoned", "doomed"} & call.keys()
 

@@ -28,6 +28,8 @@ def prepare(peer: Peer) -> None:
         peer.table.domain(name, 4096)
     for name in COLUMNS:
         peer.table.domain(name, COLUMN_BYTES)
+        described = run_command("describe", "--json", peer.region, name, check=True)
+        peer.recorder.note("placed", domain=name, stripe=json.loads(described.stdout)["stripe"])
     with peer.table.domain("sprint", 4096).lock() as guard:
         guard.write(0, bytes(8))
 

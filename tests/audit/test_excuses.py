@@ -132,3 +132,23 @@ def test_a_lost_row_explains_one_late_flush_of_each_thread(tmp_path, check, resu
     for number, thread in enumerate(threads, 60):
         records["victim"] += call(number, "flush", (number * SECOND, number * SECOND), result, thread=thread)
     assert judge(check, tmp_path, records) == expected
+
+
+@pytest.mark.parametrize("back_end, stripes, queued, expected", [
+    ("servers", [1, 1], True, 0),
+    ("servers", [0, 1], True, 1),
+    ("servers", [1], True, 1),
+    ("servers", [1, 1], False, 1),
+    ("mapped", [0, 0], True, 1),
+])
+@pytest.mark.parametrize("joint_comes_first", [True, False])
+def test_only_a_submit_all_for_one_servers_steward_shares_an_epoch(tmp_path, back_end, stripes, queued,
+                                                                   expected, joint_comes_first):
+    conductor = call(1, "scenario", (0, 0), back_end=back_end)
+    for number, (name, stripe) in enumerate(zip("ab", stripes), 2):
+        conductor += call(number, "placed", (0, 0), domain=name, stripe=stripe)
+    joint, plain = dict(domains=["a", "b"], **{"queued": True} if queued else {}), dict(domains=["a"])
+    first, second = (joint, plain) if joint_comes_first else (plain, joint)
+    victim = [*call(1, "append", (1, 2), outcome="committed", epoch=7, **first),
+              *call(2, "append", (3, 4), outcome="committed", epoch=7, **second)]
+    assert judge(locks.epochs_rise, tmp_path, {"conductor": conductor, "victim": victim}) == expected
