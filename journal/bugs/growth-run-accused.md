@@ -77,6 +77,8 @@ This is arithmetic, for 3 million rows a second over 20 minutes, with 256 peers 
 | For good, if every writer gets an `unknown` at one moment | 17 MB |
 | All the accounts, on a follower's host once its peers have left | 3.3 GB |
 
+A scratch program fed one reconciler an even share of that load's plain rows, with every receipt in time. Its private memory, with the program's own tables, was 516 MB after 30 s of the load, 569 after 120 and 575 after 270, where a time limit ended it. A row cost 320 ns. No run on machines had used this checker when this was written.
+
 ## Tests changed
 
 `UnansweredRowsThatLandedLongAgoAreAccusedOnlyIfTheAccountsComeLate` asked for the false accusation. The `Overloaded` tests replace it: one passes the honest record, and five reject forgeries of it. `ARefusedRowThatLandedLongAgoFails` now goes three blocks on, where it went three windows. The others only name the row that they answer.
