@@ -1,6 +1,5 @@
 """What a region's file keeps and forgets: erasure, and positions through a restore."""
 
-import errno
 import os
 from collections.abc import Callable
 from contextlib import ExitStack
@@ -13,6 +12,7 @@ from audit.drills.servers import BAD_REGION, REFUSED, server_with_backup, turn_b
 from audit.faults.cluster import Cluster
 from audit.faults.fleet import await_condition
 from audit.faults.server import Server, url
+from audit.files import stretches
 from audit.workload import PATIENCE, run_command
 
 
@@ -29,19 +29,8 @@ def sizes_are_respected(drill: Drill) -> None:
 
 
 def has_bytes(path: Path, word: bytes) -> bool:
-    """It passes over the holes, which are terabytes in a mirror's file."""
     with path.open("rb", buffering=0) as file:
-        end = 0
-        while True:
-            try:
-                start = os.lseek(file.fileno(), end, os.SEEK_DATA)
-            except OSError as error:
-                if error.errno == errno.ENXIO:
-                    return False
-                raise
-            end = os.lseek(file.fileno(), start, os.SEEK_HOLE)
-            if word in os.pread(file.fileno(), end - start, start):
-                return True
+        return any(word in os.pread(file.fileno(), end - start, start) for start, end in stretches(file))
 
 
 def erase(drill: Drill, region: str, disks: list[Path]) -> None:

@@ -4,7 +4,7 @@ import os
 import random
 import signal
 import time
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from itertools import count
 
@@ -78,35 +78,36 @@ def cut_off_leader(world: World) -> Iterator[Hosts]:
             link.heal()
 
 
-@contextmanager
-def old_leader(world: World) -> Iterator[Hosts]:
-    """It comes back at once, with its file as it was before the load."""
+def returning(world: World, spoil: Callable[[Cluster, Server], None]) -> Iterator[Hosts]:
+    """The leader stops, and comes back as soon as its file has been spoilt."""
     with striking(world) as (cluster, leader):
         leader.stop()
-        copy_disk(cluster.backup_of(leader), leader.disk)
+        spoil(cluster, leader)
         leader.launch()
         yield from outage(world)
+
+
+@contextmanager
+def old_leader(world: World) -> Iterator[Hosts]:
+    """Its file is as it was before the load."""
+    yield from returning(world, lambda cluster, leader: copy_disk(cluster.backup_of(leader), leader.disk))
 
 
 @contextmanager
 def empty_leader(world: World) -> Iterator[Hosts]:
-    with striking(world) as (_, leader):
-        leader.stop()
-        leader.disk.unlink()
-        leader.launch()
-        yield from outage(world)
+    yield from returning(world, lambda _, leader: leader.disk.unlink())
 
 
 @contextmanager
 def zeroed_leader(world: World) -> Iterator[Hosts]:
     """As a loss of power leaves a copy that was never synced."""
-    with striking(world) as (_, leader):
-        leader.stop()
+
+    def zero(_: Cluster, leader: Server) -> None:
         size = leader.disk.stat().st_size
         os.truncate(leader.disk, 0)
         os.truncate(leader.disk, size)
-        leader.launch()
-        yield from outage(world)
+
+    yield from returning(world, zero)
 
 
 @contextmanager

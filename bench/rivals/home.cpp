@@ -6,7 +6,6 @@
 #include "bench/rivals/bakery.hpp"
 #include "bench/rivals/makers.hpp"
 #include "bench/rivals/recorded.hpp"
-#include "platform/fail.hpp"
 
 namespace fablock::bench {
 
@@ -158,9 +157,9 @@ class HomeLock : public DomainLock {
   std::unique_ptr<Granter> granter_;
 };
 
-class Home : public RivalProtocol {
+class Home : public SimulatedRival {
  public:
-  explicit Home(RivalSetting setting) : setting_(std::move(setting)) {}
+  explicit Home(const RivalSetting& setting) : SimulatedRival("the home granter", setting) {}
 
  private:
   std::uint32_t spare_lines(std::uint32_t seats) const override {
@@ -170,15 +169,10 @@ class Home : public RivalProtocol {
     if (index != kCatalogueIndex) return std::make_unique<HomeLock>(member, index, setting_);
     return with_record(member, index, std::make_unique<Bakery>(Flags(member, index)));
   }
-
-  RivalSetting setting_;
 };
 
 }  // namespace
 
-std::unique_ptr<Protocol> make_home(const RivalSetting& setting) {
-  if (!setting.simulated()) fail(Errc::invalid_argument, "the home granter runs only in the simulator");
-  return std::make_unique<Home>(setting);
-}
+std::unique_ptr<Protocol> make_home(const RivalSetting& setting) { return std::make_unique<Home>(setting); }
 
 }  // namespace fablock::bench

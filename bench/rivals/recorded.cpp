@@ -71,6 +71,10 @@ std::unique_ptr<DomainLock> with_record(Member& member, DomainIndex index,
   return std::make_unique<RecordedLock>(member, index, std::move(exclusion));
 }
 
+SimulatedRival::SimulatedRival(std::string_view name, RivalSetting setting) : setting_(std::move(setting)) {
+  if (!setting_.simulated()) fail(Errc::invalid_argument, name, " runs only in the simulator");
+}
+
 void RivalProtocol::post_new_domain(Fabric& fabric, const Layout& layout, DomainIndex index,
                                     const Record& record) const {
   const DomainLines lines = layout.domain(index);

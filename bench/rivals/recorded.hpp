@@ -2,6 +2,7 @@
 #pragma once
 
 #include "bench/rivals/flags.hpp"
+#include "bench/rivals/rivals.hpp"
 
 namespace fablock::bench {
 
@@ -27,6 +28,14 @@ class RivalProtocol : public detail::Protocol {
  protected:
   virtual std::unique_ptr<detail::DomainLock> open_one(detail::Member& member,
                                                        detail::DomainIndex index) const = 0;
+};
+
+// A rival that needs what only the simulator has.
+class SimulatedRival : public RivalProtocol {
+ protected:
+  SimulatedRival(std::string_view name, RivalSetting setting);
+
+  const RivalSetting setting_;
 };
 
 // It reads the record and writes "owned" after entering, and writes "free" before leaving.

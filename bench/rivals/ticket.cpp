@@ -2,7 +2,6 @@
 // recover.
 #include "bench/rivals/makers.hpp"
 #include "bench/rivals/recorded.hpp"
-#include "platform/fail.hpp"
 
 namespace fablock::bench {
 
@@ -51,23 +50,20 @@ class TicketLock : public DomainLock {
   Record record_;
 };
 
-class Ticket : public RivalProtocol {
+class Ticket : public SimulatedRival {
  public:
-  explicit Ticket(RivalSetting setting) : setting_(std::move(setting)) {}
+  explicit Ticket(const RivalSetting& setting) : SimulatedRival("the ticket lock", setting) {}
 
  private:
   std::uint32_t spare_lines(std::uint32_t /*seats*/) const override { return 1; }
   std::unique_ptr<DomainLock> open_one(Member& member, DomainIndex index) const override {
     return std::make_unique<TicketLock>(member, index, setting_);
   }
-
-  RivalSetting setting_;
 };
 
 }  // namespace
 
 std::unique_ptr<Protocol> make_ticket(const RivalSetting& setting) {
-  if (!setting.simulated()) fail(Errc::invalid_argument, "the ticket lock runs only in the simulator");
   return std::make_unique<Ticket>(setting);
 }
 

@@ -1,11 +1,15 @@
 """A file's bytes, for tests that damage them or look for what should be gone."""
 import contextlib
 import ctypes
-import errno
 import mmap
 import os
 import struct
 import subprocess
+import sys
+from pathlib import Path
+
+sys.path.append(str(Path(__file__).parents[2]))
+from audit.files import stretches  # noqa: E402
 
 
 def peek(path, offset, size):
@@ -26,20 +30,6 @@ def flip(path, offset, bit):
 def copy(source, target):
     """Keeps the holes, and the inode of a target that exists."""
     subprocess.run(["cp", "--sparse=always", source, target], check=True)
-
-
-def stretches(file):
-    """The start and end of each part of a sparse file that has data."""
-    end = 0
-    while True:
-        try:
-            start = os.lseek(file.fileno(), end, os.SEEK_DATA)
-        except OSError as error:
-            if error.errno == errno.ENXIO:
-                return
-            raise
-        end = os.lseek(file.fileno(), start, os.SEEK_HOLE)
-        yield start, end
 
 
 def find_all(path, wanted):
