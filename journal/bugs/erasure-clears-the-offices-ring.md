@@ -1,9 +1,11 @@
 # erasure-clears-the-offices-ring
 
-State: open. It delays a steward, and loses nothing. It has no test of its own yet.
+State: fixed. It delayed a steward, and lost nothing.
 
-**How it showed.** `fablock-search swarm --mix growth` fails with "promise 5: the office was passed 3 times, among 2 peers", for seeds 88 and 106 of the first 106. That mix is not in CI. `fablock-search replay swarm/growth/88/2/1000` showed it when this was written.
+**How it showed.** `fablock-search swarm --mix growth` failed with "promise 5: the office was passed 3 times, among 2 peers", for seeds 88 and 106 of the first 106.
 
-**Cause, as read from that trace.** On memory, a borrower that erases dropped rows asks `HandoverLock::wanted()` between its steps. That begins a round, which clears the bell, and looks at the seats' slots but not at the office's. The release then finds the bell silent, and frees the column though the office waits. No growth was under way. Larger columns probably just make erasures of several steps more common.
+**Cause.** On memory, a borrower that erases dropped rows asks `HandoverLock::wanted()` between its steps. That began a round, which clears the bell, and looked at the seats' slots but not at the office's. The release then found the bell silent, and freed the column though the office waited. No growth was under way.
 
-**Likely fix, not tried.** `wanted()` should read the office's slot too, and ring again if the office waits.
+**Fix.** `wanted()` and a release now look at the turns through one function, so both read the office's slot at the same times. If the office waits, `wanted()` leaves the cursor where it was, rings again and says yes. Merely ringing again would have let a long erasure keep the steward waiting.
+
+**Test.** `Loan.AHolderThatAsksWhoWaitsFindsTheOfficeAndLeavesItItsTurn`, which catches the removal "a holder that asks who waits overlooks the office". The mix `growth` passes 300 seeds, and CI runs those.

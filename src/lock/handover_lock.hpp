@@ -133,6 +133,7 @@ class HandoverLock final : public DomainLock {
   std::optional<Heir> finish_round();
   static bool waits_for(const std::optional<OfficeWait>& office, Cargo cargo);
   std::optional<Succession> choose_without_reading(Cargo cargo);
+  Turns look_at_turns(bool new_round);
   Turns load_turns(Seat end, bool heeds_office, bool has_every_slot = false);
   Succession share_turns(const Turns& turns, Seat began_at);
   bool cursor_rests();

@@ -121,6 +121,20 @@ TEST_P(Loan, TheOfficeQueuesBehindAHolderThatItNeverLentTo) {
   EXPECT_TRUE(record().delegated());
 }
 
+// An erasure asks so between its steps.
+TEST_P(Loan, AHolderThatAsksWhoWaitsFindsTheOfficeAndLeavesItItsTurn) {
+  steward.let_go();
+  Guard guard = bob.lock();
+  steward.queue();
+  world.run_for(1ms);
+  detail::Holding& holding = *detail::Access::holding(guard);
+  holding.hold().request_bell();
+  holding.fabric().fence();
+  EXPECT_TRUE(holding.hold().wanted());
+  guard.unlock().value();
+  EXPECT_TRUE(record().delegated());
+}
+
 // A growth shows another stamp until its release.
 TEST_P(Loan, ComesBackThoughItsBorrowerShowedAnotherStampMeanwhile) {
   Guard guard = lend_to(bob);
@@ -219,6 +233,23 @@ TEST_P(Loan, GoesToTheFirstWaiterFromTheCursor) {
   steward.lend();
   const Guard guard = ahead.get().value();
   EXPECT_FALSE(behind.done());
+}
+
+// Eve releases on the slots that came with her grant, which are those of empty seats.
+TEST(LoanToTheLastPeer, GivesTheOfficeNoTurnBeforeAWaiterInTheFirstSeat) {
+  Trio trio({.seats = 32, .world = served()});
+  QueueingHolder steward(trio.ann);
+  sim::Process& eve = trio.eve.process;
+  ASSERT_LT(trio.eve.seat() + 1, trio.world.layout().seats()) << kSceneNotSet;
+  eve.at_mark("lock.announced", [&] { eve.pause(); });
+  auto borrowed = eve.async([&] { return trio.eve.lock().epoch(); });
+  trio.await([&] { return eve.paused(); });
+  trio.world.run_for(1ms);
+  steward.lend();
+  Asking next = trio.queue(trio.ann);
+  eve.resume();
+  const detail::Epoch eves = borrowed.get();
+  EXPECT_EQ(next.get().value().epoch(), eves + 1);
 }
 
 TEST_P(Loan, TheOfficeHasTheTurnOfASeatThatDoesNotLock) {

@@ -34,6 +34,7 @@ SEARCHES = [
     "swarm --runs 150 --mix leaders",
     "swarm --runs 150 --mix helpers",
     "swarm --runs 100 --mix capacity",
+    "swarm --runs 300 --mix growth",
     "swarm --runs 100 --mix raw",
     "swarm --runs 150 --peers 6 --calls 100 --mix names",
     "swarm --runs 100 --mix datasets",
