@@ -39,6 +39,22 @@ The price is that a stray write by a client, or a bit that flips in a server's m
 
 A line of garbage passes as a torn cell about once in 2^34. Among the 16 million blank slots of 256 peers and 65,536 columns, that would have blocked a domain in one region of a thousand. So a line with more than four different tags is blank whatever its checksum says.
 
+## A stricter blank
+
+That price was two owners after one flipped bit, so the rule was narrowed, on the reader's side alone. "Only zeros are blank" cannot work, for the reasons above. A slot that was never written is one of two things, and each can be recognised.
+
+| The line | It is | How a reader knows |
+|---|---|---|
+| Over four different tags | Blank if it is a hole, and otherwise damaged | The mask is an odd number times the powers of a constant, in an exclusive or with one word. That fixes the lowest bit in which two of its words differ, whatever the label's id. So the earlier guess, that a client needs that id, was wrong. Random bytes pass once in 2^31 |
+| A half has this table's checksum | This table's, whole or damaged | Damage to a word spares the other half. A life writes its slot once before it locks, so both halves are in use whenever the slot matters |
+| One word eight times, such as zeros | Damaged | No cell is so |
+| Any other | An earlier table's cell, and so blank | [A stray write can look so](bugs/stray-write-hides-a-slot.md) |
+
+This has a price too. After `init --force` through servers, one in 2^23 of the slots that the earlier table wrote has this table's checksum by chance. It then gives `corrupt` for its domain, until a restore. For 65,536 such slots that is under one format in a hundred, and a region that was never formatted twice has none.
+Requiring that one flipped bit explain the line would have made that 256 times rarer, but would have missed a stray byte. A named error was preferred to a second owner.
+
+The simulator's format used to fill the unwritten slots of a written page with its own garbage. It now leaves them as holes, as a real format does.
+
 ## By path
 
 The design marked a backup as being for servers only. It turned out simpler to let the reader's back end decide. By path a blank slot is damage, as it always was, and a restore or a creation there writes the slots of the open seats.

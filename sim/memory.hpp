@@ -22,6 +22,8 @@ class Memory final : public detail::Fabric {
   void write(Address line, const Line& contents, detail::WordMask words = detail::kAllWords);
   // Has the real processor fetch the line, while other simulated threads run.
   void prefetch(Address line) const { __builtin_prefetch(find(line)); }
+  // What the line holds until it is written.
+  Line garbage(Address line) const;
   // Turns the whole pages of the range back into garbage.
   void forget(Address address, std::uint64_t size);
   // Those that have been written, in order.
@@ -50,7 +52,6 @@ class Memory final : public detail::Fabric {
     const Page* page = folder != nullptr ? (*folder)[line / kPageBytes % kFolderPages].get() : nullptr;
     return page != nullptr ? &page->lines[line % kPageBytes / kLineBytes] : nullptr;
   }
-  Line garbage(Address line) const;
   std::unique_ptr<Page>& place_of(Address address);
   Page& page_for_writing(Address address);
 

@@ -304,6 +304,10 @@ void Servers::fill_disks() {
     for (std::size_t word = 0; word < stored.size() * 8; ++word) {
       stored[word / 8][word % 8] ^= label_.garbage(address + word * word::kWordBytes);
     }
+    // A real format leaves zeros in the file for the slots that it does not write.
+    for (std::size_t line = 0; core_.options.for_servers && line < lines.size(); ++line) {
+      if (lines[line] == core_.device->memory().garbage(address + line * kLineBytes)) stored[line] = {};
+    }
     for (Server& server : servers_) {
       if (server.stripe_ != address / label_.spec.stripe_bytes) continue;
       server.disk_.write(detail::kRegionOffset + address, std::as_bytes(std::span(stored)));

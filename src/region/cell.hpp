@@ -56,8 +56,8 @@ class Cell {
   // too. That need not make it torn().
   bool has_a_stray_tag() const;
 
-  // Whether no write of this cell has left that line. It is for a line that cannot have been damaged, and
-  // that was not read while it changed.
+  // Whether the line is one that this slot has never been written over: a hole in the region's file, or a
+  // cell of an earlier table. It must not have been read while it changed.
   bool is_blank(const Line& line) const;
 
   Address address() const { return address_; }

@@ -1,5 +1,8 @@
 #include "region/cell.hpp"
 
+#include <gtest/gtest-spi.h>
+
+#include "fabric/file/label.hpp"
 #include "tests/faults/cluster.hpp"
 
 namespace fablock::test {
@@ -286,6 +289,30 @@ TEST_F(CellTest, ReportsZerosAndLinesFromAnotherPlaceOrTableAsDamage) {
   EXPECT_THAT(read(), FailsWith(Errc::corrupt));
   set_line({});
   EXPECT_THAT(read(), FailsWith(Errc::corrupt));
+}
+
+TEST(BlankLine, IsAHoleOrAnEarlierTablesCellButNoOtherGarbage) {
+  sim::Chance chance(1);
+  for (int trial = 0; trial < 10000; ++trial) {
+    const Address address = chance.next() >> 24 << 6;
+    const Cell cell(address, chance.next(), Cell::Kind::slot);
+    Cell earlier(address, chance.next(), Cell::Kind::slot);
+    detail::Label label;
+    label.id = chance.next();
+    Line garbage, fill;
+    std::ranges::generate(garbage, [&] { return chance.next(); });
+    fill.fill(trial % 2 == 0 ? 0 : garbage[0]);
+    ASSERT_TRUE(cell.is_blank(label.line_garbage(address)));
+    ASSERT_TRUE(cell.is_blank(earlier.next({chance.next(), 0, 0})));
+    ASSERT_FALSE(cell.is_blank(garbage));
+    ASSERT_FALSE(cell.is_blank(fill));
+  }
+}
+
+// This is a known issue. Such a line over a holder's slot would hide that holder.
+TEST(BlankLine, SmallNumbersPassForAnEarlierTablesCell) {
+  const Cell cell(128, 77, Cell::Kind::slot);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(cell.is_blank({1, 2, 3, 4, 5, 6, 7, 8})), "is_blank");
 }
 
 }  // namespace

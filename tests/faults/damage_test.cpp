@@ -1,7 +1,7 @@
 // A damaged lock line gives a named error on its own domain, or does no harm. It never gives two owners.
 #include "fablock/column.hpp"
 #include "fabric/access.hpp"
-#include "tests/faults/cluster.hpp"
+#include "tests/faults/trio.hpp"
 
 namespace fablock::test {
 namespace {
@@ -39,9 +39,19 @@ Damage turn_back() {
   return {"", [](Line& line) { line[0] -= std::uint64_t{3} << 56; }};
 }
 
+sim::WorldOptions with_blank_slots() {
+  sim::WorldOptions world = served(8us);
+  world.for_servers = true;
+  return world;
+}
+
 struct Scene {
   bool ann_sits_last = false;
-  Cluster cluster{{.seats = 3, .domains = 2, .dead_after = 50ms}};
+  bool has_blank_slots = false;
+  Cluster cluster{{.seats = 3,
+                   .domains = 2,
+                   .dead_after = 50ms,
+                   .world = has_blank_slots ? with_blank_slots() : sim::WorldOptions{}}};
   const std::vector<Peer*> seated = cluster.join_many(3);
   const Peer &ann = *seated[ann_sits_last ? 2 : 0], &eve = *seated[1], &bob = *seated[ann_sits_last ? 0 : 2];
   const Domain elsewhere = eve.table.domain("elsewhere").value();
@@ -51,7 +61,7 @@ struct Scene {
   // The domain's lock lines: the record, the claim, the door, the bell and the slots.
   Address line(std::size_t number) const {
     return number < 4 ? cluster.lines().record() + number * detail::kLineBytes
-                      : cluster.lines().slot(number - 4);
+                      : cluster.lines().slot(seated[number - 4]->seat());
   }
 
   // Nobody sweeps, so the death stays fresh enough to explain a tear.
@@ -79,7 +89,14 @@ struct State {
   const char* name;
   void (*reach)(Scene&);
   bool ann_sits_last = false;
+  bool has_blank_slots = false;
 };
+
+// The same state in a region for servers. Only its slots are damaged, since its other lines are as ever.
+constexpr State among_blank_slots(State state) {
+  state.has_blank_slots = true;
+  return state;
+}
 
 constexpr std::array kStates{
     State{"Free", [](Scene& scene) { scene.ann.lock(); }},
@@ -117,11 +134,16 @@ void expect_grant_or_named_error(const Result<Guard>& result) {
 // `trial(scene, strike)` chooses the moment.
 template <class Trial>
 void with_every_damage(const State& state, std::initializer_list<std::size_t> lines, Trial&& trial) {
+  // A scene with servers is far dearer, so it gets zeros and a sample of the rest.
+  const std::size_t stride = !state.has_blank_slots ? 1 : kSanitized ? 37 : 17;
+  const std::vector<Damage> damages = all_damage();
   for (const std::size_t line : lines) {
-    for (const Damage& damage : all_damage()) {
+    if (state.has_blank_slots && line < 4) continue;
+    for (std::size_t number = 0; number < damages.size(); number += stride) {
+      const Damage& damage = damages[number];
       SCOPED_TRACE(detail::text("line ", line, ", ", damage.name));
       if (testing::Test::HasFailure()) return;
-      Scene scene{state.ann_sits_last};
+      Scene scene{state.ann_sits_last, state.has_blank_slots};
       state.reach(scene);
       trial(scene, [&] { scene.spoil(scene.line(line), damage); });
       EXPECT_TRUE(scene.elsewhere.lock(1s));
@@ -213,7 +235,8 @@ constexpr std::array kAfterBob{
 class DamageThatADeathCouldExplain : public testing::TestWithParam<State> {};
 
 TEST_P(DamageThatADeathCouldExplain, AdmitsNobodyBesideALiveHolder) {
-  with_every_damage(GetParam(), {0}, [](Scene& scene, const Action& strike) {
+  const std::size_t line = GetParam().has_blank_slots ? 4 : 0;  // Ann's slot, or the record.
+  with_every_damage(GetParam(), {line}, [](Scene& scene, const Action& strike) {
     scene.crash_unswept(scene.bob);
     strike();
     EXPECT_FALSE(scene.eve.domain.lock(300us));
@@ -344,6 +367,14 @@ TEST(Damage, ToASlotDoesNotHideAHoldersDeathOnceItIsOverwritten) {
 
 INSTANTIATE_TEST_SUITE_P(, DamageWhile, testing::ValuesIn(kStates), kByName);
 INSTANTIATE_TEST_SUITE_P(, DamageThatADeathCouldExplain, testing::ValuesIn(kAfterBob), kByName);
+// Over a network no peer is a favourite.
+INSTANTIATE_TEST_SUITE_P(AmongBlankSlots, DamageWhile,
+                         testing::Values(among_blank_slots(kStates[0]), among_blank_slots(kStates[2]),
+                                         among_blank_slots(kStates[4]), among_blank_slots(kStates[7])),
+                         kByName);
+INSTANTIATE_TEST_SUITE_P(AmongBlankSlots, DamageThatADeathCouldExplain,
+                         testing::Values(among_blank_slots(kAfterBob[0]), among_blank_slots(kAfterBob[2])),
+                         kByName);
 
 }  // namespace
 }  // namespace fablock::test
