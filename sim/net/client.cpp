@@ -2,7 +2,6 @@
 
 #include "fabric/batch_stream.hpp"
 #include "fabric/lines.hpp"
-#include "fabric/word/caller.hpp"
 #include "fabric/word/client.hpp"
 #include "fabric/word/word_pool.hpp"
 #include "sim/net/servers.hpp"
@@ -169,10 +168,8 @@ class SteppedFabric final : public Fabric {
     process_.spend(kAccessTime);
     require_alive(process_, Errc::revoked);
     const Result<> in_time = detail::attempt([&] { core_.maybe_time_out(); });
-    // The client's own timeout pays the one that an invalidation owes, and so must this one.
-    if (!in_time) {
-      for (auto& reads : detail::word::this_call(process_.platform()).fabrics) reads.owes_timeout = false;
-    }
+    // If an invalidation of this fabric owes a timeout, the client gives its own, from a load of nothing.
+    if (!in_time) fabric_->load(0, {});
     in_time.value();
     call();
     require_alive(process_, Errc::revoked);
