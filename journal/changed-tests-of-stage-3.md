@@ -95,3 +95,24 @@ What the line can hide is a use of one thread's locals by another thread that ra
 
 **Allowing `served_spec` in the inspection is right.** The test (`inspect_objects.py`) shows that the upper layers cannot come by a pointer into the region, a kernel lock or a socket. `served_spec` returns a `PoolSpec` by value, which the list already let them have from `Pool::spec()`, and its connection is closed before it returns.
 The allowed `open_pool` cannot replace it: servers that await a restore or a format refuse that, and a format needs their shape just then. Nor can `create_pool`, which takes the shape as an argument. The entry could go only if `create_pool` called back for the shape, which would add a mechanism and prove nothing more.
+
+## Made strict again, in stage 4
+
+The model that made these changes wrote this section.
+
+| What was narrower or laxer | Now |
+|---|---|
+| An erasure cleared the office's ring, and the mix `growth` was not in CI | [Fixed](bugs/erasure-clears-the-offices-ring.md). CI runs 300 seeds |
+| Damage to a slot went unnoticed through servers | Flipped bits, words, zeros and random lines [are noticed again](banks.md#a-stricter-blank). [One kind of stray write](bugs/stray-write-hides-a-slot.md) is not, and has an expected failure |
+| A row for several columns may stay in only some | Still so. It has [an argument](bugs/damaged-journal-halves-joint-row.md), an expected failure and a row |
+| The fourth exception to an `append`'s bound | It stays. It holds only for a column that has had a shared hold, which the release did not have, so no released program meets it. The README has its row, and no test shows it |
+| Two old removals had lost their catchers | Both are listed again, and their old tests catch them |
+| Four new named removals had no catcher | Each has a new scripted test that catches it |
+| The simulator's forced timeout | It was kinder than the client. The client's timeout pays the debt of its own fabric, and the simulator's cleared that of every fabric of the call. It now has the client give that timeout itself |
+
+| Test that changed | Why |
+|---|---|
+| `damage_test.cpp` | Its scenes also run in a region for servers, for six of their states, the slots' lines, and every 17th damage. The old cases are as they were |
+| `PartsAtACrash` and `IsRefusedByAStewardThatComesAfterTheRevocation` | Some of their lines became functions, which new tests share. They do what they did |
+| The simulator's format of a region for servers | Unwritten lines are holes, as in a real file, and no longer other garbage |
+| The removal "wanted: ignoring !waiter" | Its line is gone |

@@ -806,6 +806,7 @@ The first is only partly fixed.
 - [connection-fenced-for-good-by-flow-control](connection-fenced-for-good-by-flow-control.md)
 - [containers-restore-is-hidden-from-hosts-note](containers-restore-is-hidden-from-hosts-note.md)
 - [containers-restore-shuts-out-original](containers-restore-shuts-out-original.md)
+- [damaged-journal-halves-joint-row](damaged-journal-halves-joint-row.md)
 - [dead-guard-fences-restored-copy](dead-guard-fences-restored-copy.md)
 - [dead-holder-waits-for-stripe](dead-holder-waits-for-stripe.md)
 - [flipped-plain-byte-passes-check](flipped-plain-byte-passes-check.md)
@@ -903,6 +904,7 @@ The first is only partly fixed.
 - [with-many-locks-takes-quadratic-time](with-many-locks-takes-quadratic-time.md)
 - [zeroed-flag-of-running-peer-stops-office](zeroed-flag-of-running-peer-stops-office.md)
 - [zeroed-record-halves-transaction](zeroed-record-halves-transaction.md)
+- [stray-write-hides-a-slot](stray-write-hides-a-slot.md)
 
 ### Neither open nor fixed
 
@@ -1149,6 +1151,7 @@ The first is only partly fixed.
 - [backup-test-met-a-life-that-a-shortage-had-ended](backup-test-met-a-life-that-a-shortage-had-ended.md)
 - [outage-revokes-a-crowds-holders](outage-revokes-a-crowds-holders.md)
 - [peek-during-a-repair-misses-the-death](peek-during-a-repair-misses-the-death.md)
+- [erasure-clears-the-offices-ring](erasure-clears-the-offices-ring.md)
 - [polling-standby-delays-reclaim-by-seconds](polling-standby-delays-reclaim-by-seconds.md)
 - [pool-threads-flush-confirms-lost-row](pool-threads-flush-confirms-lost-row.md)
 - [power-loss-gives-new-domain-deleted-bytes](power-loss-gives-new-domain-deleted-bytes.md)

@@ -10,4 +10,6 @@ Found by the fault search, in seeds beyond CI's.
 
 **What was weighed.** A read has no hard deadline, so that a call with no time still succeeds. The wait for the office would have to shrink to nothing for the sum to fit, and `try_lock` would then fail behind a live steward. Polling by batches with a hard deadline would cover the looks, but not the stand-in or the withdrawal.
 
+It was looked at again in the last stage, and left. The word client gives up only on a server that has been silent for its patience, in every wait. The fix is a kind of wait that ends at a fixed time, for the looks, the withdrawal and the naming of the holder. That was no quick change.
+
 **Test.** `LateSteward.LockBehindAStewardAndASilentServerIsLateTwice` is an expected failure.

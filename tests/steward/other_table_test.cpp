@@ -66,8 +66,7 @@ TEST(RowUnderAnotherTablesGuard, KeepsTheRepairWaitingForAPassThatIsOnItsWay) {
   EXPECT_GT(late_passes, 0) << "the scene was not set";
 }
 
-TEST(RowUnderAnotherTablesGuard, IsRefusedByAStewardThatComesAfterTheRevocation) {
-  TwoTables scene;
+void expect_refusal_by_a_later_steward(TwoTables& scene) {
   scene.steward.process.pause();
   const Submission submission = scene.rows_of_x.submit(bytes("row")).value();
   scene.world.run_for(5ms);
@@ -75,6 +74,20 @@ TEST(RowUnderAnotherTablesGuard, IsRefusedByAStewardThatComesAfterTheRevocation)
   EXPECT_FALSE(scene.depose());
   scene.add_steward();
   scene.expect_outcome(submission, false);
+}
+
+TEST(RowUnderAnotherTablesGuard, IsRefusedByAStewardThatComesAfterTheRevocation) {
+  TwoTables scene;
+  expect_refusal_by_a_later_steward(scene);
+}
+
+// The sender has declared its own life by then, and has forgotten the leader's.
+TEST(RowUnderAnotherTablesGuard, NamesTheLeadersLifeInASecondReignToo) {
+  TwoTables scene;
+  scene.guard.unlock().value();
+  EXPECT_TRUE(scene.rows_of_x.submit(bytes("between"))->wait().value());
+  scene.guard = scene.leader.table.find("leader")->lock().value();
+  expect_refusal_by_a_later_steward(scene);
 }
 
 TEST(RowUnderAnotherTablesGuard, IsWaitedForByTheUnlock) {

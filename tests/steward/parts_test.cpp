@@ -1,4 +1,6 @@
 // A steward commits a row for several of its columns to all of them or to none, and takes no lock for it.
+#include <gtest/gtest-spi.h>
+
 #include "fablock/submit.hpp"
 #include "tests/steward/eager_sender.hpp"
 #include "tests/steward/steward_scene.hpp"
@@ -19,6 +21,20 @@ std::vector<TestRun*> send_parts(PlainSender& sender, const std::vector<DomainEn
   return parts;
 }
 
+// It resumes a paused steward. False if that decides everything before the step.
+bool crash_at_step(StewardScene& scene, TestSteward& steward, std::uint64_t step, sim::Fate fate) {
+  const auto is_over = std::make_shared<bool>(false);
+  const auto crash = [&scene, &steward, fate, is_over] {
+    if (!std::exchange(*is_over, true)) scene.crash(steward, fate);
+  };
+  steward.process.at_step(step, crash, "task");
+  steward.process.resume();
+  EXPECT_TRUE(scene.world.run_until([&] { return *is_over || scene.all_decided(); }));
+  const bool struck = std::exchange(*is_over, true);
+  scene.world.run_for(1ms);
+  return struck;
+}
+
 class PartsAtACrash : public testing::TestWithParam<std::uint64_t> {};
 INSTANTIATE_TEST_SUITE_P(, PartsAtACrash, testing::Range<std::uint64_t>(0, kSanitized ? 1 : 4));
 
@@ -35,15 +51,7 @@ TEST_P(PartsAtACrash, ShowInAllColumnsOrInNoneBeforeAndAfterTheRedo) {
     for (const DomainEntry& column : columns) ann.send(column, {"plain"});
     send_parts(bob, columns);
     scene.world.run_for(2ms);
-    bool struck = false, may_strike = true;
-    const auto crash = [&] {
-      if ((struck = may_strike)) scene.crash(steward, static_cast<sim::Fate>(GetParam()));
-    };
-    steward.process.at_step(step, crash, "task");
-    steward.process.resume();
-    EXPECT_TRUE(scene.world.run_until([&] { return struck || scene.all_decided(); }));
-    may_strike = false;
-    scene.world.run_for(1ms);
+    const bool struck = crash_at_step(scene, steward, step, static_cast<sim::Fate>(GetParam()));
 
     const auto parts_in = [&](const char* name) { return std::ranges::count(scene.rows(name), "part"); };
     const auto seen = parts_in("x");
@@ -53,6 +61,76 @@ TEST_P(PartsAtACrash, ShowInAllColumnsOrInNoneBeforeAndAfterTheRedo) {
     scene.expect_all_committed();
     return struck;
   });
+}
+
+// A reader could not find such a part before its column's record has it.
+TEST(PartsBehindAPlainRow, WaitForAnotherPass) {
+  StewardScene scene;
+  const std::vector columns{scene.column("x"), scene.column("y")};
+  PlainSender& ann = scene.add_sender();
+  scene.start_steward();
+  for (const DomainEntry& column : columns) scene.verdict_of(ann.send(column, {"warm"}));
+  ann.send(columns.back(), {"plain"});
+  const std::vector<TestRun*> parts = send_parts(ann, columns);
+  scene.expect_all_committed();
+  for (const TestRun* part : parts) EXPECT_EQ(part->verdicts.front().kind, RunVerdict::send_again);
+}
+
+// This is a known issue. It fails once the promise is kept, and if the row is halved without the damage.
+TEST(PartsAtADeath, DamagedJournalHalvesRowForSeveralColumns) {
+  const auto count_halved_rows = [](bool damages_journal) {
+    int halved = 0;
+    at_every_step([&](std::uint64_t step) {
+      StewardScene scene({.hazard_one_in = 2}, StewardScene::small_table());
+      const std::vector columns{scene.column("x", kPage), scene.column("y", kPage)};
+      PlainSender& ann = scene.add_sender();
+      TestSteward& steward = scene.start_steward();
+      for (const DomainEntry& column : columns) scene.verdict_of(ann.send(column, {"warm"}));
+      steward.process.pause();
+      send_parts(ann, columns);
+      scene.world.run_for(2ms);
+      const bool struck = crash_at_step(scene, steward, step, sim::Fate::lost);
+      if (damages_journal) scene.overwrite(scene.map.journal(), 8);
+      scene.add_steward();
+      EXPECT_TRUE(scene.decide_all());
+      halved += scene.rows("x") != scene.rows("y") ? 1 : 0;
+      return struck;
+    });
+    return halved;
+  };
+  EXPECT_EQ(count_halved_rows(/*damages_journal=*/false), 0);
+  const int halved = count_halved_rows(/*damages_journal=*/true);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(halved, 0), "halved");
+}
+
+// The writer is cut off from the other column's server at each step in turn, and dies a little later.
+TEST(PartsOnTwoStripes, StayInBothColumnsOrInNeitherIfTheWriterIsCutOffFromOne) {
+  for (const std::uint32_t stripe : {0, 1}) {
+    at_every_step([&](std::uint64_t step) {
+      FormatOptions table = StewardScene::small_table();
+      table.stripes = 2;
+      StewardScene scene({.servers = {{.memory = true}}}, table);
+      sim::Servers& servers = scene.world.servers();
+      sim::Process& process = scene.world.start_process();
+      const Peer writer{process, process.open().value()};
+      const std::vector columns{writer.column("x", kPage), writer.column("y", kPage)};
+      bool struck = false, done = false;
+      const auto cut = [&] {
+        if ((struck = !done)) servers.wires().cut(process.number(), servers.server(stripe).machine(), 1h);
+      };
+      process.at_step(step, cut, "task");
+      const auto writing = process.async([&] {
+        std::ignore = append_all(columns, std::vector(2, bytes("joint")));
+        done = true;
+      });
+      scene.world.run_for(20ms);
+      const Identity life = writer.table.identity();
+      process.kill();
+      scene.world.revoke(life.seat, life.life);
+      EXPECT_EQ(scene.rows("x"), scene.rows("y"));
+      return struck;
+    });
+  }
 }
 
 TEST(UnsoundParts, AreSentToTheLock) {
