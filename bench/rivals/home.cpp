@@ -95,14 +95,10 @@ class Granter {
   std::unique_ptr<Activity> thread_;
 };
 
-class HomeLock : public DomainLock {
+class HomeLock : public LockInRecord {
  public:
   HomeLock(Member& member, DomainIndex index, const RivalSetting& setting)
-      : member_(member),
-        index_(index),
-        setting_(setting),
-        home_(index % setting.hosts),
-        cell_(member.layout.domain(index).record(), member.layout.salt()) {}
+      : LockInRecord(member, index), index_(index), setting_(setting), home_(index % setting.hosts) {}
 
   void sign_in() override {
     if (home_ == setting_.host) see_that_it_is_served();
@@ -119,13 +115,6 @@ class HomeLock : public DomainLock {
         if (granted()) return Grant{record_.epoch, record_.dirty, record_.cargo};
       }
     }
-  }
-
-  void commit(Cargo cargo) override {
-    record_.cargo = cargo;
-    member_.fabric.fence();
-    cell_.post(member_.fabric, pack(record_));
-    member_.fabric.complete();
   }
 
   void release(const Grant& outcome) override {
@@ -147,12 +136,9 @@ class HomeLock : public DomainLock {
     return record_.owned && record_.seat == member_.seat && !cell_.torn();
   }
 
-  Member& member_;
   DomainIndex index_;
   const RivalSetting& setting_;
   std::uint32_t home_;
-  Cell cell_;
-  Record record_;
   std::uint64_t calls_ = 0;
   std::unique_ptr<Granter> granter_;
 };

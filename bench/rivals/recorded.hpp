@@ -30,6 +30,25 @@ class RivalProtocol : public detail::Protocol {
                                                        detail::DomainIndex index) const = 0;
 };
 
+// The lock of a rival that passes a domain on through its record alone.
+class LockInRecord : public detail::DomainLock {
+ public:
+  LockInRecord(detail::Member& member, detail::DomainIndex index)
+      : member_(member), cell_(member.layout.domain(index).record(), member.layout.salt()) {}
+
+  void commit(detail::Cargo cargo) override {
+    record_.cargo = cargo;
+    member_.fabric.fence();
+    cell_.post(member_.fabric, detail::pack(record_));
+    member_.fabric.complete();
+  }
+
+ protected:
+  detail::Member& member_;
+  detail::Cell cell_;
+  detail::Record record_;
+};
+
 // A rival that needs what only the simulator has.
 class SimulatedRival : public RivalProtocol {
  protected:

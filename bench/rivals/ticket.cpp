@@ -10,14 +10,13 @@ using namespace detail;
 namespace {
 
 // The record says which ticket is served, since it must be read for the column's tail anyway.
-class TicketLock : public DomainLock {
+class TicketLock : public LockInRecord {
  public:
   TicketLock(Member& member, DomainIndex index, const RivalSetting& setting)
-      : member_(member),
+      : LockInRecord(member, index),
         setting_(setting),
         flags_(member, index),
-        lines_(member.layout.domain(index)),
-        cell_(lines_.record(), member.layout.salt()) {}
+        lines_(member.layout.domain(index)) {}
 
   std::optional<Grant> acquire(Time /*deadline*/) override {
     const Request ticket = setting_.fetch_and_add(lines_.spare(0), 1);
@@ -29,25 +28,15 @@ class TicketLock : public DomainLock {
     }
   }
 
-  void commit(Cargo cargo) override {
-    record_.cargo = cargo;
-    member_.fabric.fence();
-    cell_.post(member_.fabric, pack(record_));
-    member_.fabric.complete();
-  }
-
   void release(const Grant& outcome) override {
     record_ = {.epoch = outcome.epoch, .request = record_.request + 1, .dirty = outcome.dirty};
     commit(outcome.cargo);
   }
 
  private:
-  Member& member_;
   const RivalSetting& setting_;
   Flags flags_;
   DomainLines lines_;
-  Cell cell_;
-  Record record_;
 };
 
 class Ticket : public SimulatedRival {
