@@ -100,13 +100,27 @@ So the two were alike, because the rule made no move under that load. We had bla
 | Predict each machine's fullness from its own cost for a byte, since processors differ | Not built. Without stolen time, that machine and its follower cost 1.44 and 1.40 µs for a unit of work, so the difference was steal |
 | Let a follower pass entries on to the other | It would take about 0.4 cores from the hottest leader, by calculation. It is a new protocol, and was not built |
 | Move the hottest column to a stripe of its own | Domains never move |
-| **Heavier stripes choose first** | Built, as the fifth form |
+| **Heavier stripes choose first** | Built, as the fifth form, and [deleted](#the-rule-for-heavy-stripes-is-deleted) |
 
 A leader is *squeezed* if its machine would be 80% full even without its lighter leads. It then judges its followers without their lighter leads, needs a margin of 10 and not 15, and leaves at its third sample. The lead that it displaces is squeezed in its turn. Each is lighter than the last, so that ends.
 One process now has all of a machine's mirrors, so `WorkShares` divides its time among them by the bytes that they log. A stripe is loaded from 0.2 cores, since 24 stripes are half as heavy as 12.
 
-**Its gain has not been shown on machines.** In `FullMachines` it moves the measured case in 1.2 s. By calculation the follower would then be 80% full, so there is little to spare even so. The later sittings had other regressions, or machines that lost half of their time. On those the lead moved often, and no machine was fit for it.
+**Its gain was never shown on machines.** In `FullMachines` it moves the measured case in 1.2 s. By calculation the follower would then be 80% full, so there is little to spare even so. The later sittings had other regressions, or machines that lost half of their time. On those the lead moved often, and no machine was fit for it.
 `kWithTwoLeads` in those tests now says that it has another lead, which it had left out.
+
+## The rule for heavy stripes is deleted
+
+The same build ran with and without it on 44 machines, in turn, at 4 M rows a second. The rates were alike.
+
+| | p99 of the two runs, ms | Hand-overs |
+|---|---|---|
+| With the rule | 975 and 2,135 | 3 and 7 |
+| Without it | 1,481 and 253 | 4 and 0 |
+
+Two runs of each that overlap do not show that it harms. But they show no gain either, and it cost a field in each `Ack`, a second margin, and a comparison in which added work could be negative. Our wrong guess was that the one traced run, with a robbed leader beside an idle follower, was the usual case.
+`bench/alternatives/heavy-stripes-first.patch` puts it back, with its test.
+
+The fifth form's other parts stay, and were in both builds: `WorkShares`, the bound of 0.2 cores, and a follower's report of its latest load. That bound was lowered for 24 stripes, and we have not tried 0.3 again with 12. The field is sent as zero, so the wire is as it was.
 
 ## The first attempt
 
@@ -133,3 +147,5 @@ Stalls that followed the lead moved it four times in 38 s. Stolen time alone als
 | `Leeway.OutlastsSecondsWithNoLeader` | It asks `is_overloaded()`, and passes no processor time | `any_overloaded()` is gone. With one mirror the two were the same |
 | `SlowMachines.OnlyAVerySlowLeaderAddsToAPileAndThenRests`, `.APileOfLeadsIsShedWithNoLoadAndPreferenceDoesNotRebuildIt` | The leader that must stay loses 25% of its time, and not 40% | The fourth form moves a leader that loses 40%, on purpose |
 | `FullMachines.ALeadGoesOnlyWhereItWouldBeClearlyBetterOff` | A robbed leader must leave in 1.2 s, and not 2. Its helper also counts the shedding of a pile as a move | The same |
+| `FullMachines.TheHeaviestStripeTakesTheBestMachineAndALighterOneMakesWay` | Deleted | Its rule is deleted |
+| `WorkShares.GoByWhatEachMirrorLogsAndForgetOneThatHasLeft` | It no longer checks the lighter leads' time. It shows that a stripe is forgotten by the share of the one that is left, and not by a count of leads | Those two figures went with the rule |

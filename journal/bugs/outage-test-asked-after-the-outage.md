@@ -23,3 +23,17 @@ It fails under the removal `outages: an incomplete revocation frees the seat`.
 - `BusyColumns.SuchRowsFromSeveralPeersDoNotPileUp` is deterministic. A program from before the shorter loans gives 275 round trips every time, against a limit of 250, and later ones pass every time.
 - `Scenario.AFirstLeaderNeverHasTheOnlyFile` timed out once, and we have not found why. A fresh build of what seems to be the same commit passes, alone and in the same shard. Later builds passed 1,100 runs, and Valgrind found nothing.
   With 2,000 seeds the mirrors were always whole within 149 ms. The failing program had been built over, so a stale object in it is only a guess.
+
+## The first leader's test, again
+
+**We still have not found why it failed.** Its log shows that the limit was the scenario's own 20 simulated seconds, and not a real clock's.
+
+| Guess | Trial | Result |
+|---|---|---|
+| A clock, an address or an unset byte reaches the mirrors | We hashed every message with its time, for 59 seeds, in five processes whose allocator filled fresh memory with five different bytes | All five agree, bit for bit |
+| Some order of messages stalls the start | 26,140 seeds | Both followers were always whole within 160 ms |
+| An object was stale. `Leader` had gained a member about a minute before that run, and this test reads `Host::up()` inline, at an offset that moved with it | We built `11642181`, and linked the tests' object as it compiles with older headers | With the old `Leader` it reads the wrong byte, but passes with 20 seeds. With headers of 12 minutes earlier the first scenario crashes. Neither is what was seen |
+
+Most other scenarios begin with the same seed and the same start, and wait for the same thing, and none failed in that program. So the fault was probably in that build or that process, and not in the mirrors.
+
+`Seed.DecidesEveryMessageOfAStripeAndItsTime` now keeps the first result true within one process. A scenario that runs out of time prints each mirror's state, so another failure would say more. The test itself is unchanged.

@@ -130,8 +130,6 @@ struct Machine {
   double busy, stolen;
   double stalled = 0;  // A share of the time.
   unsigned other_leads = 0;
-  bool is_one_process = false;
-  double own = 0.75, lighter_leads = 0;  // In cores, as MirrorShare has them.
 };
 constexpr Machine kWithNoLead{1.4, 0.1, 0.02}, kWithALead{2.9, 0.2, 0.05}, kWithTwoLeads{3.3, 0.3, 0.14, 1};
 constexpr double kNever = 0;
@@ -147,9 +145,7 @@ double seconds_to_hand_over(const Machine& leader, const Machine& follower, unsi
                      .stolen = times(machine.stolen),
                      .busy = times(machine.busy),
                      .idle = times(4 - machine.busy - machine.stolen),
-                     .share = {.own = times(machine.own),
-                               .lighter_leads = times(machine.lighter_leads),
-                               .leads_beside = machine.is_one_process ? machine.other_leads : 0}},
+                     .own = times(0.75)},
                     machine.other_leads);
   };
   sample(own, leader, 0s);
@@ -182,22 +178,6 @@ TEST(FullMachines, ARobbedLeaderGoesToAFreeCoreBesideAnotherLeadAndStaysThere) {
   EXPECT_EQ(seconds_to_hand_over({2.85, 0.11, 0.04, 1}, {1.2, 0.4, 0.07}), kNever);
 }
 
-// These were measured at 4 million rows a second, where the first fell 10 s behind.
-TEST(FullMachines, TheHeaviestStripeTakesTheBestMachineAndALighterOneMakesWay) {
-  const auto machine = [](double busy, double stolen, unsigned other_leads, double own, double lighter) {
-    return Machine{busy, stolen, 0.04, other_leads, /*is_one_process=*/true, own, lighter};
-  };
-  const Machine heavy = machine(2.85, 0.6, 0, 0.85, 0);
-  EXPECT_DOUBLE_EQ(seconds_to_hand_over(heavy, machine(2.3, 0.1, 1, 0.4, 0.5)), 1.2);
-  EXPECT_EQ(seconds_to_hand_over(heavy, machine(2.6, 0.1, 1, 0.4, 0)), kNever) << "that lead is heavier";
-  EXPECT_EQ(seconds_to_hand_over(heavy, machine(2.3, 0.6, 1, 0.4, 0.5)), kNever) << "it is as robbed";
-
-  const Machine healthy = machine(1.9, 0.05, 1, 0.25, 0);
-  EXPECT_DOUBLE_EQ(seconds_to_hand_over(machine(3.6, 0.15, 1, 0.5, 0), healthy), 1.2);
-  EXPECT_EQ(seconds_to_hand_over(machine(3.6, 0.15, 1, 0.85, 0.5), machine(2.3, 0.1, 1, 0.4, 0.5)), kNever)
-      << "the lighter lead goes first";
-}
-
 // A loaded leader's machine is healthy for 10 s, and then loses 35% of its time for so many samples.
 std::optional<int> samples_to_hand_over(int robbed_samples) {
   using namespace detail::server::mirror;
@@ -213,7 +193,7 @@ std::optional<int> samples_to_hand_over(int robbed_samples) {
     (is_robbed ? times.stolen : times.idle) += tuning.sample * 14 / 10;
     times.idle += tuning.sample * 6 / 10;
     times.busy += tuning.sample * 2;
-    times.share.own += tuning.sample * 6 / 10;
+    times.own += tuning.sample * 6 / 10;
     own.add_sample(Time(sample * tuning.sample), times, /*other_leads=*/0);
     if (comparison.favours(1)) return sample - kHealthySamples;
   }
@@ -238,7 +218,7 @@ TEST(FullMachines, PreferenceMovesNoBusyLead) {
     const Tuning tuning;
     RecentLoad own(tuning);
     own.add_sample(Time(0s), {}, /*other_leads=*/0);
-    own.add_sample(Time(1s), {.busy = 2s, .idle = 14s, .share = {own_work_in_a_second}}, /*other_leads=*/0);
+    own.add_sample(Time(1s), {.busy = 2s, .idle = 14s, .own = own_work_in_a_second}, /*other_leads=*/0);
     Comparison comparison(own, tuning, /*rank=*/1, /*was_invited=*/false);
     comparison.hear(0, own.usual());
     return comparison.yields_to_preference(0);

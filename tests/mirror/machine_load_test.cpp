@@ -31,7 +31,7 @@ TEST(MachineGauge, CountsTheCoresTimesAndItsProcessesOwn) {
   const MachineTimes first = gauge.read(0, {});
   EXPECT_TRUE(test::eventually([&] {
     const MachineTimes now = gauge.read(0, {});
-    return now.share.own > first.share.own && now.busy > first.busy;
+    return now.own > first.own && now.busy > first.busy;
   }));
 }
 
@@ -42,22 +42,18 @@ TEST(WorkShares, GoByWhatEachMirrorLogsAndForgetOneThatHasLeft) {
     const MirrorWork work{std::uint64_t{100'000'000} * second * (stripe + 1), stripe != 2};
     return shares.update(stripe, work, Time(second * 1s), second * 900ms);
   };
-  std::array<MirrorShare, 3> before{}, after{};
+  std::array<Duration, 3> before{}, after{};
   for (int second = 0; second < 3; ++second) {
     before = after;
     for (const std::uint32_t stripe : {0, 1, 2}) after.at(stripe) = share_after(second, stripe);
   }
-  const auto gain_in_ms = [&](std::uint32_t stripe, Duration MirrorShare::*total) {
-    return static_cast<double>((after.at(stripe).*total - before.at(stripe).*total) / 1.0ms);
+  const auto gain_in_ms = [&](std::uint32_t stripe) {
+    return static_cast<double>((after.at(stripe) - before.at(stripe)) / 1.0ms);
   };
-  EXPECT_NEAR(gain_in_ms(0, &MirrorShare::own), 200, 1);
-  EXPECT_NEAR(gain_in_ms(1, &MirrorShare::own), 400, 1);
-  EXPECT_NEAR(gain_in_ms(2, &MirrorShare::own), 300, 1);
-  EXPECT_EQ(gain_in_ms(0, &MirrorShare::lighter_leads), 0);
-  EXPECT_NEAR(gain_in_ms(1, &MirrorShare::lighter_leads), 200, 1);
-  EXPECT_NEAR(gain_in_ms(2, &MirrorShare::lighter_leads), 600, 1);
-  EXPECT_EQ(after[2].leads_beside, 2);
-  EXPECT_EQ(share_after(10, 2).leads_beside, 0);
+  EXPECT_NEAR(gain_in_ms(0), 200, 1);
+  EXPECT_NEAR(gain_in_ms(1), 400, 1);
+  EXPECT_NEAR(gain_in_ms(2), 300, 1);
+  EXPECT_EQ(share_after(10, 2) - after[2], 8 * 900ms) << "it is alone";
 }
 
 TEST(MachineLeads, AreCountedAmongTheServersOfOneCluster) {

@@ -61,7 +61,7 @@ MachineTimes MachineGauge::read(std::uint32_t stripe, const MirrorWork& work) {
     times_.idle = cores->idle;
   }
   const Duration process = Duration(1s) / CLOCKS_PER_SEC * std::clock();
-  times_.share = shares_.update(stripe, work, std::chrono::steady_clock::now(), process);
+  times_.own = shares_.update(stripe, work, std::chrono::steady_clock::now(), process);
   return times_;
 }
 

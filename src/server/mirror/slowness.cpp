@@ -14,8 +14,8 @@ std::uint16_t percent(Duration part, Duration whole) {
   return std::clamp<std::int64_t>(100 * part / whole, 0, std::numeric_limits<std::uint16_t>::max());
 }
 
-unsigned fullness_of(const MachineLoad& load, int added) {
-  return load.cores == 0 ? 0 : 100 * std::max(load.wanted + added, 0) / load.cores;
+unsigned fullness_of(const MachineLoad& load, unsigned added) {
+  return load.cores == 0 ? 0 : 100 * (load.wanted + added) / load.cores;
 }
 
 // Only time that is wanted can be stolen. But the few wake-ups of a nearly idle machine say little, so
@@ -23,28 +23,24 @@ unsigned fullness_of(const MachineLoad& load, int added) {
 constexpr unsigned kLeastWantedPercent = 50;
 
 // Of the whole machine.
-unsigned stolen_of(const MachineLoad& load, int added) {
+unsigned stolen_of(const MachineLoad& load, unsigned added) {
   return load.stolen * std::clamp(fullness_of(load, added), kLeastWantedPercent, 100U) / 100;
 }
 
 // A stall is often stolen time too, so the two are not added up.
-unsigned loss_of(const MachineLoad& load, int added = 0) {
+unsigned loss_of(const MachineLoad& load, unsigned added = 0) {
   return std::max<unsigned>(load.stalled, stolen_of(load, added));
 }
-
-// The steward and the kernel's work for the packets take about as much again as the mirror itself. A follower
-// has a quarter of that sum already.
-int work_of_leading(unsigned work_of_leader) { return static_cast<int>(3 * work_of_leader / 2); }
 
 bool is_slower_by(unsigned margin, unsigned one, unsigned other) { return one > other + other / 2 + margin; }
 
 }  // namespace
 
-unsigned slowness_of(const MachineLoad& load, int added) {
+unsigned slowness_of(const MachineLoad& load, unsigned added) {
   return loss_of(load, added) + std::max(fullness_of(load, added), kFullPercent) - kFullPercent;
 }
 
-std::string describe(const MachineLoad& load, int added) {
+std::string describe(const MachineLoad& load, unsigned added) {
   return text(slowness_of(load, added), " (", load.stalled, "% stalled, ", stolen_of(load, added),
               "% stolen, ", fullness_of(load, added), "% full, ", load.other_leads, " other leads)");
 }
@@ -66,10 +62,7 @@ void RecentLoad::begin_rest() {
 
 MachineLoad RecentLoad::reported() const {
   MachineLoad load = usual_;
-  if (latest_.wanted > load.wanted) {
-    load.wanted = latest_.wanted;
-    load.lighter_leads = latest_.lighter_leads;
-  }
+  load.wanted = std::max(load.wanted, latest_.wanted);
   return load;
 }
 
@@ -81,18 +74,7 @@ MachineLoad RecentLoad::between(const Sample& first, const Sample& last) {
           .stolen = percent(stolen, std::max(wanted, all * kLeastWantedPercent / 100)),
           .cores = percent(all, length),
           .wanted = percent(wanted, length),
-          .own = percent(last.times.share.own - first.times.share.own, length),
-          .lighter_leads = percent(last.times.share.lighter_leads - first.times.share.lighter_leads, length)};
-}
-
-bool Comparison::is_squeezed() const {
-  const MachineLoad& own = own_.latest();
-  return is_loaded() && own_.knows_other_leads() &&
-         fullness_of(own, -work_of_leading(own.lighter_leads)) >= kFullPercent;
-}
-
-int Comparison::work_added_to(const MachineLoad& follower) const {
-  return work_of_leading(own_work()) - (is_squeezed() ? work_of_leading(follower.lighter_leads) : 0);
+          .own = percent(gain(&MachineTimes::own), length)};
 }
 
 // A leader whose machine has time to spare keeps up, and a second lead might sink the other machine.
@@ -106,7 +88,7 @@ unsigned Comparison::slowness(Number follower) const {
   const MachineLoad& its = followers_[follower];
   const unsigned more_leads = its.other_leads - std::min(its.other_leads, own_.usual().other_leads);
   const unsigned piling = more_leads * more_leads * charge_for_a_lead();
-  return std::max(slowness_of(its, work_added_to(its)), loss_of(its, work_added_to(its)) + piling);
+  return std::max(slowness_of(its, work_of_leading()), loss_of(its, work_of_leading()) + piling);
 }
 
 bool Comparison::yields_to_preference(Number follower) const {
@@ -120,16 +102,15 @@ Duration Comparison::patience(unsigned theirs) const {
       is_slower_by(tuning_.clearly_slower, slowness_of(own_.usual()), slowness_as_follower_))
     return is_loaded() ? tuning_.rest_under_load : tuning_.rest;
   const unsigned worst_loss = std::max(loss_of(own_.usual()), loss_of(own_.latest()));
-  if (is_squeezed() || (is_loaded() && is_slower_by(tuning_.far_slower_under_load, worst_loss, theirs)))
+  if (is_loaded() && is_slower_by(tuning_.far_slower_under_load, worst_loss, theirs))
     return tuning_.far_slower_under_load_for;
   if (is_slower_by(tuning_.far_slower, loss_of(own_.usual()), theirs)) return tuning_.far_slower_for;
   return tuning_.slower_for + turns_ * tuning_.turn;
 }
 
 bool Comparison::favours(std::optional<Number> fastest) {
-  const unsigned margin = is_squeezed() ? tuning_.clearly_slower_if_squeezed : tuning_.clearly_slower;
   const auto is_slower = [&](const MachineLoad& own) {
-    return fastest && is_slower_by(margin, slowness_of(own), slowness(*fastest));
+    return fastest && is_slower_by(tuning_.clearly_slower, slowness_of(own), slowness(*fastest));
   };
   // A loaded leader would be seconds behind by the time that the usual figure showed it.
   if (!is_slower(own_.usual()) && !(is_loaded() && is_slower(own_.latest()))) {
@@ -160,8 +141,7 @@ bool Comparison::sheds_to(std::optional<Number> taker) {
 std::string Comparison::describe(Number self) const {
   std::string all = "Slowness here: " + mirror::describe(own_.usual(), 0);
   for (const Number other : others(self))
-    all += text("; at mirror ", other, ": ",
-                mirror::describe(followers_[other], work_added_to(followers_[other])));
+    all += text("; at mirror ", other, ": ", mirror::describe(followers_[other], work_of_leading()));
   return all;
 }
 

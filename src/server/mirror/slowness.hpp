@@ -9,13 +9,9 @@
 // machine leads fewer gets the lead unless it is slow. Under load a slow leader leaves sooner, and no other
 // moves. But it adds to another machine's leads only if its own is full, or very slow.
 //
-// The heaviest stripes get the best machines. A loaded leader is squeezed if its machine would be full even
-// without the lighter stripes that it leads. It then leaves soon, and judges each follower as if that one's
-// lighter leads had left too. Those are squeezed in their turn, and since each is lighter, that ends.
-//
-// Stripes in different processes know nothing of each other's weights, and would all move to the same
-// machine. So unless the matter is urgent they take turns, in which each sees what the last move has done.
-// Their mirrors on one machine mostly have different ranks, and the preferred one goes last.
+// Stripes that share machines know nothing of each other's plans, and would all move to the same one. So
+// unless the matter is urgent they take turns, in which each sees what the last move has done. Their mirrors
+// on one machine mostly have different ranks, and the preferred one goes last.
 #pragma once
 
 #include <algorithm>
@@ -34,24 +30,17 @@ struct MirrorWork {
   bool leads = false;
 };
 
-// The first two are totals of its process's processor time.
-struct MirrorShare {
-  Duration own{};
-  Duration lighter_leads{};   // That of the leaders whose stripes log less than this one.
-  unsigned leads_beside = 0;  // How many other stripes the process leads.
-};
-
 // Totals that only grow. All but the first are summed over the cores that the process may use.
 struct MachineTimes {
   Duration stalled{};  // The time by which a thread that only naps has overslept.
   Duration stolen{};   // The hypervisor ran something else.
   Duration busy{}, idle{};
-  MirrorShare share{};  // Of `busy`.
+  Duration own{};  // This mirror's part of `busy`.
 };
 
 // `added` is more work for the machine, in the unit of MachineLoad::wanted.
-unsigned slowness_of(const MachineLoad& load, int added = 0);
-std::string describe(const MachineLoad& load, int added);
+unsigned slowness_of(const MachineLoad& load, unsigned added = 0);
+std::string describe(const MachineLoad& load, unsigned added);
 
 // The last few samples of one mirror's machine.
 class RecentLoad {
@@ -67,8 +56,6 @@ class RecentLoad {
   const MachineLoad& latest() const { return latest_; }
   // For the leader. A load that has just begun must not make this machine look like a place to go.
   MachineLoad reported() const;
-  // Whether the machine's other leads are all this process's, so that their weights are known.
-  bool knows_other_leads() const { return samples_.back().times.share.leads_beside >= usual_.other_leads; }
   Time sampled_at() const { return samples_.back().at; }
 
  private:
@@ -108,10 +95,9 @@ class Comparison {
  private:
   unsigned own_work() const { return std::max(own_.usual().own, own_.latest().own); }
   bool is_loaded() const { return own_work() >= tuning_.loaded; }
-  // Its machine is full, and would be so even if all lighter leads left.
-  bool is_squeezed() const;
-  // What the lead would add to that follower's machine. It is less than nothing if more would make way.
-  int work_added_to(const MachineLoad& follower) const;
+  // The steward and the kernel's work for the packets take about as much again as the mirror itself. A
+  // follower has a quarter of that sum already.
+  unsigned work_of_leading() const { return 3 * own_work() / 2; }
   unsigned charge_for_a_lead() const;
   Duration patience(unsigned theirs) const;
 

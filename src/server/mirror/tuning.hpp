@@ -51,7 +51,7 @@ struct Tuning {
   Duration sample = std::chrono::milliseconds(400);
   std::size_t samples = 5;
   // Beyond one and a half times the other's slowness. The second counts only the time that a machine loses.
-  unsigned clearly_slower = 15, clearly_slower_if_squeezed = 10, far_slower = 27;
+  unsigned clearly_slower = 15, far_slower = 27;
   unsigned about_as_fast = 5;
   unsigned piling = 10;  // What an idle machine is charged for leading one stripe more than another.
   // Before a leader hands over. One that is not far slower waits for its turn too. A pile of leads needs only

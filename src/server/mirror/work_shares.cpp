@@ -15,8 +15,7 @@ double WorkShares::Account::weight() const {
   return (bytes_a_second + kBytesOfAnIdleSecond) * (work.leads ? kFollowersInALeader : 1);
 }
 
-const MirrorShare& WorkShares::update(std::uint32_t stripe, const MirrorWork& work, Time now,
-                                      Duration process) {
+Duration WorkShares::update(std::uint32_t stripe, const MirrorWork& work, Time now, Duration process) {
   std::erase_if(accounts_, [&](const auto& each) {
     return each.first != stripe && now - each.second.at > kForgottenAfter;
   });
@@ -27,17 +26,10 @@ const MirrorShare& WorkShares::update(std::uint32_t stripe, const MirrorWork& wo
   own.at = now;
   own.work = work;
 
-  double all = 0, lighter = 0;
-  own.share.leads_beside = 0;
-  for (const auto& [number, other] : accounts_) {
-    all += other.weight();
-    if (number == stripe || !other.work.leads) continue;
-    ++own.share.leads_beside;
-    if (other.bytes_a_second < own.bytes_a_second) lighter += other.weight();
-  }
+  double all = 0;
+  for (const auto& [number, other] : accounts_) all += other.weight();
   const Duration spent = process - std::exchange(own.process, process);
-  own.share.own += std::chrono::duration_cast<Duration>(spent * own.weight() / all);
-  own.share.lighter_leads += std::chrono::duration_cast<Duration>(spent * lighter / all);
+  own.share += std::chrono::duration_cast<Duration>(spent * own.weight() / all);
   return own.share;
 }
 

@@ -10,9 +10,9 @@ namespace fablock::detail::server::mirror {
 
 class WorkShares {
  public:
-  // `process` is the process's total. Each mirror should ask a few times a second, and one that stops asking
-  // is forgotten.
-  const MirrorShare& update(std::uint32_t stripe, const MirrorWork& work, Time now, Duration process);
+  // `process` is the process's total, and the result is that stripe's. Each mirror should ask a few times a
+  // second, and one that stops asking is forgotten.
+  Duration update(std::uint32_t stripe, const MirrorWork& work, Time now, Duration process);
 
  private:
   struct Account {
@@ -20,7 +20,7 @@ class WorkShares {
     Duration process{};
     MirrorWork work{};
     double bytes_a_second = 0;
-    MirrorShare share{};
+    Duration share{};
 
     double weight() const;
   };
