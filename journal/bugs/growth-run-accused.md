@@ -24,6 +24,7 @@ State: fixed, in the benchmark's checker. No sign of a lost row was found, but t
 
 - Those six are in hot columns, where a surplus can pass 127. The 24 kept reports of refused rows are in columns 159 to 486, with 1 to 34 rows each.
 - No row was out of its writer's order or dropped unread, and no account had the right count and a wrong digest. A damaged or repeated row or a falling epoch is reported as it is read, so one that a follower met would have come first, and none did. 98,196,455 rows matched their receipts exactly.
+- A later overloaded mix at 2 million rows a second, still with the old checker, had one report: 19 refused rows in column 2. That writer's last acknowledged row there was number 29,794 of about 219,000 that were due, and 542,904 unanswered rows had landed in the run. So it fits this cause too, which is no proof.
 
 ## What is not shown
 
