@@ -60,7 +60,8 @@ Table open_as_tool(const RegionArguments& region, Deadline deadline) {
 }
 
 void add_region(CLI::App& command, RegionArguments& region) {
-  command.add_option("REGION", region.path, "A path, or tcp://HOST:PORT[,HOST:PORT...]")->required();
+  command.add_option("REGION", region.path, "A path, tcp://HOST:PORT[,...], or tcp://A+B+C for mirrors")
+      ->required();
   command
       .add_option("--secret-file", region.options.secret_file,
                   "The secret shared with a word server (default: $FABLOCK_SECRET_FILE)")

@@ -98,7 +98,9 @@ void mark_as_mirrored(const std::string& path) {
 Action declare_init(CLI::App& command) {
   const auto arguments = std::make_shared<InitArguments>();
   FormatOptions& options = arguments->options;
-  command.add_option("REGION", arguments->region, "A path, or tcp://HOST:PORT[,HOST:PORT...]")->required();
+  command
+      .add_option("REGION", arguments->region, "A path, tcp://HOST:PORT[,...], or tcp://A+B+C for mirrors")
+      ->required();
   command.add_option("--peers", options.peers, "The most peers at one time")
       ->transform(whole_number())
       ->capture_default_str();

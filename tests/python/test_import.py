@@ -17,6 +17,10 @@ class NullBecameEmpty(Exception):
     pass
 
 
+class RowsWereDoubled(Exception):
+    pass
+
+
 class Command:
     def __init__(self, region, folder):
         self.region, self.file = region, folder / "in.csv"
@@ -199,6 +203,19 @@ def test_a_full_dataset_stops_it_and_it_goes_on_after_a_growth(command):
     assert "fablock grow" in command.load(more, status=73), "it has other rows now, so it does not grow"
     command("grow", "it", "16M"), command.load(more)
     assert command("cat", "it") == text + more.partition("\n")[2]
+
+
+@pytest.mark.xfail(reason="a known issue", strict=True, raises=RowsWereDoubled)
+def test_changed_file_at_another_path_doubles_no_row(command):
+    text = numbers(20_000)
+    assert "run this again to go on" in command.load(text, "--size", "1M", status=73)
+    command("grow", "it", "16M")
+    moved = command.file.with_name("moved.csv")
+    moved.write_text(text + "20000,x\n")
+    subprocess.run(["fablock", "import", command.region, "it", moved], capture_output=True)
+    rows = command.rows()
+    if len(set(rows)) < len(rows):
+        raise RowsWereDoubled
 
 
 def test_a_new_dataset_grows_to_fit(command, local):

@@ -39,3 +39,13 @@ def test_append_to_a_dataset_names_the_command_that_can(region):
     with fablock.Table(region) as table:
         table.dataset("sales", {"n": "int64"})
     assert "`fablock import`" in said_by("append", region, "sales", succeeds=False)
+
+
+def test_keep_spares_a_consumers_cursors(region):
+    fablock.format(region, dead_after=600)
+    with fablock.Table(region) as table:
+        table.column("orders")
+        table.consumer("billing", ["orders"])
+    for limit in ["--age", "1s"], ["--bytes", "4K"]:
+        assert "a consumer's cursors" in said_by("keep", region, ".consumer/billing", *limit, succeeds=False)
+    said_by("keep", region, ".consumer/billing", "--no-age", "--no-bytes")
