@@ -28,6 +28,20 @@ A model that tried 0.5.0 as a platform engineer read 19,000 words on 18 pages be
 
 **The page on offers moved to [the journal](format-of-offers.md).** Only the tokens of older formats need it.
 
+**The rules for moving a lead or a mirror went to a page of their own,** `docs/leads-and-moves.md`. They were a fifth of the page on mirrors, and an operator needs none of them to run a cluster.
+
+## What a newcomer found
+
+Another model followed the pages on the pipeline, monitoring, keys and growing. All ran to their ends as written. It then tried mistakes of its own.
+
+| Finding | Outcome |
+|---|---|
+| A changed file at another path is imported again after an interruption | [A known issue](bugs/changed-file-at-another-path-doubles-rows.md) |
+| `keep` drops a consumer's cursors | [Refused by the command](bugs/keep-drops-a-consumers-cursors.md) |
+| The refusal of a read-only key was garbled, and the help showed no URL for mirrors | Both are reworded |
+| "Take the first row that fits" blamed a busy server for a client's holds. `its office`, `shim fabric`, `second mark`, a finished import's offset and its refused rows, `run -s`, and that `key add` makes a missing file were not explained | The pages say so now |
+| A bad `--metrics` address does not name the option. An address with no `tcp://` is taken for a missing file. `import` gives poor hints for `.xlsx`, an unknown type and a decimal comma. A removed plain secret gets a vague refusal | **Not mended** |
+
 ## What went wrong
 
 - The first consumer opened its columns before their writers had made them, and printed a `NotFound` before its loop started it again. It now creates them.
@@ -44,5 +58,5 @@ Each of the three pages passed 16 of 16 runs, eight at a time on three cores of 
 | Test | Change | Why |
 |---|---|---|
 | `test_the_readme_links_every_page` | It is now `test_the_readme_links_the_index_which_links_every_page` | The list of pages moved to the index. Every page must still be linked |
-| `test_the_readme_is_short_before_its_known_issues`, `test_refusals.py` | New | |
+| `test_the_readme_is_short_before_its_known_issues`, `test_refusals.py`, `test_changed_file_at_another_path_doubles_no_row` | New | |
 | `tests/times.json` | `install.test_manual` has 85 s, not 54 | It runs three more clusters |

@@ -11,7 +11,7 @@ The old rule added up gaps of 60 ms or more between a leader's ticks, in which i
 
 ## The rule
 
-This is its third form, and [the fourth](#in-overload-and-with-cheaper-leads) changes some bounds. `src/server/mirror/slowness.hpp` has it, and [the manual](../docs/mirrors.md#which-mirror-leads) says it in plain words. There is one figure, slowness, and one comparison. Each part has a reason.
+This is its third form, and [the fourth](#in-overload-and-with-cheaper-leads) changes some bounds. `src/server/mirror/slowness.hpp` has it, and [the manual](../docs/leads-and-moves.md#which-mirror-leads) says it in plain words. There is one figure, slowness, and one comparison. Each part has a reason.
 
 | Part | Why | Instead of |
 |---|---|---|
