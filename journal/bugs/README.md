@@ -1277,6 +1277,7 @@ The first is only partly fixed.
 - [stop-gives-timeout-beside-an-unlock](stop-gives-timeout-beside-an-unlock.md)
 - [stop-never-ends-followers-aio-read](stop-never-ends-followers-aio-read.md)
 - [stopped-mirrors-claim-a-restore](stopped-mirrors-claim-a-restore.md)
+- [stopping-mirrors-pass-the-lead-around](stopping-mirrors-pass-the-lead-around.md)
 - [stranger-fills-servers-memory](stranger-fills-servers-memory.md)
 - [stranger-on-dead-mirrors-port-takes-writes](stranger-on-dead-mirrors-port-takes-writes.md)
 - [submit-all-deadlocks-guard-again](submit-all-deadlocks-guard-again.md)

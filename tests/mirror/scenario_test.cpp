@@ -39,6 +39,19 @@ TEST_F(Scenario, ThePreferredMirrorGetsTheLeadBackAtItsFirstTryOnABusyStripe) {
   EXPECT_EQ(term(), before + 1);
 }
 
+// A process goes on serving each of its stripes until all have been handed over.
+TEST_F(Scenario, TheLeadIsNotHandedToAMirrorThatIsStoppingToo) {
+  begin();
+  const Term before = term();
+  for (const Number number : {2, 0}) host(number).mirror->leave([] {});
+  world_.run_for(1s);
+  EXPECT_EQ(stripe_->leader(), 1U);
+  EXPECT_EQ(term(), before + 1);
+  host(1).mirror->leave([] {});
+  world_.run_for(1s);
+  EXPECT_EQ(term(), before + 1);
+}
+
 TEST_F(Scenario, NoTroubleOfOneFollowerCostsAnElection) {
   begin();
   const Term before = term();

@@ -30,8 +30,8 @@ Report Mirror::report() const {
   pledges_.describe(report);
   founding_.describe(report);
   recovery_.describe(report);
-  report.fit =
-      report.standing == Standing::follower && whole() && ticks_ >= calm_at_ && !replica_.short_of_space();
+  report.fit = report.standing == Standing::follower && whole() && ticks_ >= calm_at_ &&
+               !replica_.short_of_space() && !leaving_;
   report.has_room = replica_.has_log() && !replica_.short_of_space();
   report.bids = rank_ == 0 && ticks_ >= bid_at_ && load_.usual().rests == 0 &&
                 (shunned_at_ == 0 || seekers_.last() > shunned_at_ + options_.tuning.bid);
