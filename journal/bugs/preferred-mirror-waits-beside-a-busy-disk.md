@@ -29,3 +29,4 @@ These three need mirror 0 to lead, so each pauses any other leader until mirror 
 - `StewardsOfMirrors.ASpareTakesTheOfficeOfOneThatIsKilledAndIsItselfReplaced` waited for mirror 0.
 
 The last two seldom need it, since mirror 0 has the only file and leads first. We ran each with mirror 0 deposed beforehand.
+An election may go to the third mirror, so a try can fail. Beside the six writers, 16 copies of the three tests all passed, each whole test in 9 to 27 s, where the wait alone may take 60.
