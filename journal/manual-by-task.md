@@ -32,7 +32,7 @@ A model that tried 0.5.0 as a platform engineer read 19,000 words on 18 pages be
 
 ## What a newcomer found
 
-Another model followed the pages on the pipeline, monitoring, keys and growing. All ran to their ends as written. It then tried mistakes of its own.
+Another model followed the pages on the pipeline, monitoring, keys and growing. All ran to their ends as written. It then tried mistakes of its own. The table has the first answers, and [the trial's entry](newcomers-trial.md) what was mended in the program afterwards.
 
 | Finding | Outcome |
 |---|---|

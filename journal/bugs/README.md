@@ -966,6 +966,7 @@ The first is only partly fixed.
 - [cancelled-snapshot-keeps-its-hold](cancelled-snapshot-keeps-its-hold.md)
 - [cat-fails-beside-one-truncation](cat-fails-beside-one-truncation.md)
 - [change-across-stripes-keeps-locks-in-outage](change-across-stripes-keeps-locks-in-outage.md)
+- [changed-file-at-another-path-doubles-rows](changed-file-at-another-path-doubles-rows.md)
 - [changing-workers-never-expire-rows](changing-workers-never-expire-rows.md)
 - [check-passes-page-that-went-back](check-passes-page-that-went-back.md)
 - [check-passes-wiped-sources](check-passes-wiped-sources.md)
@@ -1065,10 +1066,12 @@ The first is only partly fixed.
 - [held-snapshot-overruns-its-timeout](held-snapshot-overruns-its-timeout.md)
 - [held-snapshot-slows-writers-to-a-crawl](held-snapshot-slows-writers-to-a-crawl.md)
 - [held-snapshots-end-stops-event-loop](held-snapshots-end-stops-event-loop.md)
+- [import-leaves-refused-rows](import-leaves-refused-rows.md)
 - [independent-heartbeat-frees-leaders-thread](independent-heartbeat-frees-leaders-thread.md)
 - [inner-block-hears-for-deposed-leader](inner-block-hears-for-deposed-leader.md)
 - [joint-row-misses-the-circle](joint-row-misses-the-circle.md)
 - [joint-rows-and-truncations-hang-distant-reader](joint-rows-and-truncations-hang-distant-reader.md)
+- [keep-drops-a-consumers-cursors](keep-drops-a-consumers-cursors.md)
 - [keep-holds-lock-through-outage](keep-holds-lock-through-outage.md)
 - [keep-stalls-expiry-in-large-region](keep-stalls-expiry-in-large-region.md)
 - [keep-walks-every-block-under-lock](keep-walks-every-block-under-lock.md)

@@ -1,6 +1,6 @@
 # keep-drops-a-consumers-cursors
 
-State: fixed in the command.
+State: fixed.
 
 Found by a model that followed the manual as a newcomer.
 
@@ -8,6 +8,6 @@ Found by a model that followed the manual as a newcomer.
 
 **Cause.** A consumer's cursors are the rows of an ordinary column.
 
-**Fix.** The command refuses to give that column a limit. The library's `keep` still takes it, as do `append` and `truncate`, and the manual warns of those.
+**Fix.** `Column::keep` and `Column::open_all` refuse to give that column a limit, and so every language and the command do. `append` and `truncate` still take it, and the manual warns of those.
 
 **Test.** `test_keep_spares_a_consumers_cursors`.

@@ -2,11 +2,14 @@
 
 #include <fmt/core.h>
 #include <sys/resource.h>
+#include <unistd.h>
 
 #include <charconv>
 #include "fabric/locate.hpp"
+#include "platform/fail.hpp"
 #include "platform/system.hpp"
 #include "table/assemble.hpp"
+#include "wire/url.hpp"
 
 namespace fablock::cli {
 namespace {
@@ -28,6 +31,15 @@ std::string check_size(std::string& word) {
   const auto found = take_decimal(word);
   if (found && found->second.find_first_of("0123456789") == std::string::npos) return {};
   return fmt::format("needs a whole number, which may end in K, M, G or T, not '{}'", word);
+}
+
+bool is_address(const std::string& word) {
+  return bool(detail::attempt([&] { return detail::word::split_address(word); }));
+}
+
+std::string check_region(const std::string& word) {
+  if (word.find('/') != std::string::npos || !is_address(word) || access(word.c_str(), F_OK) == 0) return {};
+  return fmt::format("there is no file '{0}'. For a server, write tcp://{0}", word);
 }
 
 }  // namespace
@@ -61,7 +73,8 @@ Table open_as_tool(const RegionArguments& region, Deadline deadline) {
 
 void add_region(CLI::App& command, RegionArguments& region) {
   command.add_option("REGION", region.path, "A path, tcp://HOST:PORT[,...], or tcp://A+B+C for mirrors")
-      ->required();
+      ->required()
+      ->check(CLI::Validator(check_region, ""));
   command
       .add_option("--secret-file", region.options.secret_file,
                   "The secret shared with a word server (default: $FABLOCK_SECRET_FILE)")
@@ -129,6 +142,14 @@ CLI::Validator number_between(double least, double most) {
     const bool good = !word.empty() && *end == '\0' && number >= least && number <= most;
     return good ? std::string()
                 : fmt::format("needs a number from {} to {:.0f}, not '{}'", least, most, word);
+  };
+  return {complaint, ""};
+}
+
+CLI::Validator host_and_port() {
+  const auto complaint = [](const std::string& word) {
+    return is_address(word) ? std::string()
+                            : fmt::format("needs HOST:PORT, such as 127.0.0.1:9100, not '{}'", word);
   };
   return {complaint, ""};
 }

@@ -85,6 +85,7 @@ void add_seconds(CLI::App& command, const std::string& name, std::chrono::nanose
 CLI::Validator whole_number(std::uint64_t most = UINT32_MAX);
 // Checks for a number, which may have a fraction.
 CLI::Validator number_between(double least, double most);
+CLI::Validator host_and_port();
 void add_json_flag(CLI::App& command, bool& json);
 // Declares an option that takes a number of bytes, such as 4096, 64K or 2T.
 CLI::Option* add_size_option(CLI::App& command, const std::string& name, std::uint64_t& bytes,

@@ -9,6 +9,7 @@
 #include "cli/transfer/import_sources.hpp"
 #include "cli/transfer/progress.hpp"
 #include "dataset/snapshot.hpp"
+#include "platform/hash.hpp"
 
 namespace fablock::cli {
 namespace {
@@ -35,7 +36,12 @@ Schema schema_so_far(const ImportArguments& arguments) {
 }
 
 std::unique_ptr<FileRows> rows_of(const InputFile& file, const Schema& known, const ReadOptions& options) {
-  constexpr std::string_view kParquetMark = "PAR1";
+  constexpr std::string_view kParquetMark = "PAR1", kZipMark = "PK\x03\x04";
+  if (file.has_at(0, kZipMark)) {
+    fail(Errc::corrupt, file.name(),
+         " is a workbook, such as .xlsx, or another zip archive. Save the sheet as ",
+         "CSV in UTF-8, or unpack the archive");
+  }
   // A CSV file may begin so too. One of Parquet that is cut short still has its first page's header next.
   const bool is_parquet =
       file.has_at(0, kParquetMark) && (file.has_at(kParquetMark.size(), "\x15") ||
@@ -43,27 +49,35 @@ std::unique_ptr<FileRows> rows_of(const InputFile& file, const Schema& known, co
   return is_parquet ? parquet_rows(file, known, options) : csv_rows(file, known, options);
 }
 
+// What the check of a file has found.
+struct Contents {
+  std::uint64_t rows = 0, bytes = 0;
+  std::uint64_t hash_of_first_row = 0;
+};
+
 // Adds the rows that the file's source does not have yet.
 class Loading {
  public:
-  Loading(const Dataset& dataset, const InputFile& file, FileRows& rows, std::uint64_t total,
-          bool shows_progress)
+  Loading(const Dataset& dataset, const InputFile& file, FileRows& rows, const Contents& contents,
+          const ImportArguments& arguments)
       : dataset_(dataset),
         file_(file),
         rows_(rows),
-        total_(total),
-        progress_("imported", shows_progress, total) {
+        total_(contents.rows),
+        bytes_(contents.bytes),
+        may_grow_(arguments.size == 0),
+        progress_("imported", arguments.progress, total_) {
     export_schema(rows.schema(), schema_).value();
   }
 
   // Gives how many were there before. After a failure, the source's next opening tells what has landed.
-  std::uint64_t run(const std::string& source, bool may_grow) {
+  std::uint64_t run(const std::string& source) {
     for (int tries = 1;; ++tries) {
       const std::uint64_t before = done_;
       const Result<> loaded = attempt([&] { go_on(open_import_source(dataset_, source)); });
       if (loaded) return at_first_.value();
       if (done_ != before) tries = 0;
-      const bool has_grown = loaded.is(Errc::column_full) && may_grow && grow();
+      const bool has_grown = loaded.is(Errc::column_full) && grow(2 * dataset_.domain().size());
       if (!has_grown && (!loaded.error().transient() || tries == kMostTriesWithNoProgress))
         give_up(loaded.error());
     }
@@ -71,10 +85,22 @@ class Loading {
 
  private:
   // A growth holds up other writers, so only a dataset that has nothing but this file's rows gets one.
-  bool grow() const {
+  bool grow(std::uint64_t size) const {
+    if (!may_grow_) return false;
     const RowRange rows = dataset_.bounds().value();
     if (rows.end - rows.first != done_) return false;
-    return bool(across_lives([&] { return dataset_.domain().grow(2 * dataset_.domain().size()); }));
+    return bool(across_lives([&] { return dataset_.domain().grow(size); }));
+  }
+
+  // A batch that finds the dataset full counts as refused rows, on which operators alert.
+  void grow_ahead() const {
+    std::uint64_t size = dataset_.domain().size();
+    const std::uint64_t needed = bytes_ + bytes_ / 8;  // The log and the blocks' heads take the rest.
+    if (size >= needed) return;
+    const Result<Retention> limits = dataset_.retention();
+    if (!limits || limits->bytes) return;  // With that limit it drops rows to make room.
+    while (size < needed) size *= 2;
+    grow(size);
   }
 
   [[noreturn]] void give_up(const Error& error) const {
@@ -90,6 +116,7 @@ class Loading {
     done_ = std::min(source.offset(), total_);
     at_first_ = at_first_.value_or(done_);
     if (source.offset() >= kFinishedImport) return;
+    grow_ahead();
     const std::size_t batch_bytes =
         std::min<std::uint64_t>(dataset_.domain().size() / 16, kMostBytesOfABatch);
     rows_.read(done_, batch_bytes, [&](std::vector<Array> columns, std::size_t count) {
@@ -109,21 +136,36 @@ class Loading {
   const Dataset& dataset_;
   const InputFile& file_;
   FileRows& rows_;
-  const std::uint64_t total_;
+  const std::uint64_t total_, bytes_;
+  const bool may_grow_;
   Progress progress_;
   Released<ArrowSchema> schema_;
   std::uint64_t done_ = 0;
   std::optional<std::uint64_t> at_first_;
 };
 
-std::uint64_t check_every_row(FileRows& rows, bool shows_progress) {
+// It goes by the values, so a file that is saved in another way, or with its columns in another order,
+// agrees.
+std::uint64_t hash_first_row(const Schema& schema, std::span<const Array> columns) {
+  std::uint64_t sum = 0;
+  for (std::size_t i = 0; i < columns.size(); ++i) {
+    if (const std::optional<Bytes> value = columns[i].view().at(*columns[i].type, 0))
+      sum += hash(*value, hash(std::span(schema[i].name)));
+  }
+  return sum;
+}
+
+Contents check_every_row(FileRows& rows, bool shows_progress) {
   Progress progress("checked", shows_progress);
-  std::uint64_t total = 0;
-  rows.read(0, kMostBytesOfABatch, [&](const std::vector<Array>& /*columns*/, std::size_t count) {
-    progress.reach(total += count);
+  Contents contents;
+  rows.read(0, kMostBytesOfABatch, [&](const std::vector<Array>& columns, std::size_t count) {
+    if (contents.rows == 0) contents.hash_of_first_row = hash_first_row(rows.schema(), columns);
+    for (const Array& column : columns)
+      contents.bytes += column.validity.size() + column.offsets.size() + column.values.size();
+    progress.reach(contents.rows += count);
   });
   for (const std::string& remark : rows.remarks()) complain(remark);
-  return total;
+  return contents;
 }
 
 void report(const ImportArguments& arguments, const Schema& made, std::uint64_t total,
@@ -147,7 +189,7 @@ int import_file(const ImportArguments& arguments) {
   const Schema known = schema_so_far(arguments);
   const InputFile file(arguments.file);
   const std::unique_ptr<FileRows> rows = rows_of(file, known, arguments.reading);
-  const std::uint64_t total = check_every_row(*rows, arguments.progress);
+  const Contents contents = check_every_row(*rows, arguments.progress);
   const std::string checksum = file.checksum();
   file.require_unchanged();
 
@@ -158,12 +200,12 @@ int import_file(const ImportArguments& arguments) {
                                        : Dataset::find(table, arguments.name);
                           }).value();
   std::uint64_t earlier = 0;
-  if (total != 0) {
-    const std::string source = choose_import_source(dataset, file, checksum, arguments.again);
-    earlier = Loading(dataset, file, *rows, total, arguments.progress)
-                  .run(source, /*may_grow=*/arguments.size == 0);
+  if (contents.rows != 0) {
+    const std::string source =
+        choose_import_source(dataset, file, checksum, contents.hash_of_first_row, arguments.again);
+    earlier = Loading(dataset, file, *rows, contents, arguments).run(source);
   }
-  report(arguments, known.empty() ? rows->schema() : Schema(), total, earlier);
+  report(arguments, known.empty() ? rows->schema() : Schema(), contents.rows, earlier);
   return EX_OK;
 }
 

@@ -4,7 +4,6 @@
 #include "cli/command.hpp"
 #include "cli/limits.hpp"
 #include "cli/retry.hpp"
-#include "fablock/consumer.hpp"
 #include "fablock/dataset.hpp"
 #include "platform/fail.hpp"
 
@@ -47,10 +46,6 @@ int keep(const KeepArguments& arguments) {
                  "give --age, --bytes, --no-age or --no-bytes. `fablock describe` shows the limits");
   if (arguments.has_bytes && arguments.bytes == 0)
     detail::fail(Errc::invalid_argument, "--bytes must be above zero. --no-bytes removes the limit");
-  if (arguments.name.starts_with(kConsumerPrefix) && (arguments.age || arguments.has_bytes)) {
-    detail::fail(Errc::invalid_argument, "'", arguments.name,
-                 "' holds a consumer's cursors, which a limit would drop");
-  }
   const Deadline deadline = deadline_after(arguments.patience);
   const Table table = open_as_tool(arguments.region, deadline);
   const Domain domain = across_lives([&] { return table.find(arguments.name, deadline); }).value();

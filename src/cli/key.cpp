@@ -92,6 +92,7 @@ void change(const KeyArguments& arguments, void (*step)(Keys&, const KeyArgument
   step(keys, arguments);
   replace(file, word::key_file_of(keys));
   if (fsync(folder.get()) != 0) fail_errno("cannot sync the folder of " + arguments.file);
+  if (is_new) fmt::print("made the key file {}, since there was none\n", arguments.file);
 }
 
 void list(const Keys& keys) {

@@ -209,6 +209,7 @@ Action declare_serve(CLI::App& command) {
       ->needs("--listen")
       ->excludes(mirror);
   command.add_option("--metrics", arguments->metrics, "Answer Prometheus here, and log what is slow")
+      ->check(host_and_port())
       ->type_name("HOST:PORT");
   command.add_flag("--no-steward", arguments->no_steward, "Start no steward beside the server");
   command.add_option("--threads", options.threads, "The most threads for sockets (default: up to 16)")

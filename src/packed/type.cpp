@@ -173,7 +173,10 @@ std::optional<Type> parse_format(std::string_view format) {
 }  // namespace
 
 void refuse_type(std::string_view column, std::string_view type) {
-  fail(Errc::invalid_argument, "column '", column, "' has the type ", type, ", which a dataset cannot hold");
+  fail(Errc::invalid_argument, "column '", column, "' has the type ", type, ", which a dataset cannot hold. ",
+       "Its types are bool, int8 to int64, uint8 to uint64, float16 to float64, string, binary, date32, "
+       "date64, ",
+       "and such as timestamp[us, tz=UTC], decimal128(10, 2) and fixed_size_binary[16]");
 }
 
 Type Type::named(std::string_view column, std::string_view name) {

@@ -24,6 +24,12 @@ RetentionPolicy policy_for(const Retention& wanted) {
           std::chrono::ceil<Micros>(std::min<Duration>(wanted.age.value_or(Duration{}), kLongest))};
 }
 
+void spare_cursors(std::string_view name, const Retention& wanted) {
+  constexpr std::string_view kOfCursors = ".consumer/";  // kConsumerPrefix, which is of a higher layer.
+  if (name.starts_with(kOfCursors) && (wanted.age || wanted.bytes))
+    fail(Errc::invalid_argument, "'", name, "' holds a consumer's cursors, which a limit would drop");
+}
+
 // The thread's later calls to other stripes do not wait for a bell that is still on its way.
 void tell_timekeeper(Member& member) {
   unordered_if_it_fails(member.fabric, [&] {
@@ -191,7 +197,10 @@ void detail::post_new_limits(Member& member, Fabric& writes, const DomainEntry& 
 }
 
 Result<> Column::keep(const Retention& retention, Deadline deadline) const {
-  return attempt([&] { Keeping(*this, policy_for(retention), deadline).run().value(); });
+  return attempt([&] {
+    spare_cursors(domain_.name(), retention);
+    Keeping(*this, policy_for(retention), deadline).run().value();
+  });
 }
 
 Result<std::vector<Column>> Column::open_all(const Table& table, std::span<const std::string> names,
@@ -200,6 +209,7 @@ Result<std::vector<Column>> Column::open_all(const Table& table, std::span<const
   Peer& peer = Access::peer(table);
   CallDoubt doubt;
   const auto open = [&] {
+    for (const std::string& name : names) spare_cursors(name, retention);
     const RetentionPolicy policy = policy_for(retention);
     const Time until = deadline.from(peer.platform().now());
     std::vector<std::size_t> others;

@@ -33,7 +33,8 @@ def test_keys_are_added_chosen_and_removed_and_the_file_keeps_its_mode(secret):
     fablock("key", "remove", secret, "original")
     assert fablock("key", "list", secret).stdout == b"next\twrite\tin use\nreports\tread\n"
     assert secret.stat().st_mode == mode and os.listdir(secret.parent) == ["secret"]
-    fablock("key", "add", secret.parent / "new", "first")
+    assert b"made the key file" in fablock("key", "add", secret.parent / "new", "first").stdout
+    assert fablock("key", "add", secret.parent / "new", "second").stdout == b""
     assert (secret.parent / "new").stat().st_mode & 0o777 == 0o600
 
 

@@ -17,10 +17,6 @@ class NullBecameEmpty(Exception):
     pass
 
 
-class RowsWereDoubled(Exception):
-    pass
-
-
 class Command:
     def __init__(self, region, folder):
         self.region, self.file = region, folder / "in.csv"
@@ -149,6 +145,9 @@ def test_a_new_column_is_text_unless_a_type_prints_it_as_it_is(command, local):
     done = subprocess.run(["fablock", "import", command.region, "sums", "-"], input=b"n\n1\n2\nTotal\n",
                           capture_output=True, check=True)
     assert b"'n' stays text, because of 'Total' in line 4" in done.stderr
+    done = subprocess.run(["fablock", "import", command.region, "euros", "-"], input=b"a;b\n1;1.234,50\n",
+                          capture_output=True, check=True)
+    assert b"--decimal-comma" in done.stderr
     assert command.rows("typed") == [("1", "2024-01-31T12:00:00Z")]
 
 
@@ -171,10 +170,12 @@ def test_a_bad_row_is_named_and_no_row_is_added(command, local, row, words):
 def test_bad_headers_and_arguments_are_named(command, local):
     local.dataset("it", {"id": "int64 not null", "name": "string"}), local.column("rows").append(b"row")
     for text, words in [("id,more\n1,2", "no column 'more'"), ("name\na", "'id' is missing"), ("", "empty"),
-                        ("id,ID\n1,2", "two columns"), ("id\n1".encode("utf-16"), "UTF-8")]:
+                        ("id,ID\n1,2", "two columns"), ("id\n1".encode("utf-16"), "UTF-8"),
+                        (b"PK\x03\x04\x14\0", ".xlsx")]:
         assert words in command.load(text, status=BAD_DATA)
     assert "not a dataset" in command.load("id\n1", name="rows", status=USAGE)
     assert "no column 'other'" in command.load("id\n1", "--type", "other=int8", name="new", status=USAGE)
+    assert "int8 to int64" in command.load("id\n1", "--type", "id=integer", name="new", status=USAGE)
     assert "no file" in command("import", "it", "absent.csv", status=66)
     said = command("import", "it", "-", input=b"PAR1PAR1", status=69,
                    env=os.environ | {"FABLOCK_PYTHON": "absent"})
@@ -205,23 +206,39 @@ def test_a_full_dataset_stops_it_and_it_goes_on_after_a_growth(command):
     assert command("cat", "it") == text + more.partition("\n")[2]
 
 
-@pytest.mark.xfail(reason="a known issue", strict=True, raises=RowsWereDoubled)
 def test_changed_file_at_another_path_doubles_no_row(command):
     text = numbers(20_000)
     assert "run this again to go on" in command.load(text, "--size", "1M", status=73)
     command("grow", "it", "16M")
     moved = command.file.with_name("moved.csv")
     moved.write_text(text + "20000,x\n")
-    subprocess.run(["fablock", "import", command.region, "it", moved], capture_output=True)
-    rows = command.rows()
-    if len(set(rows)) < len(rows):
-        raise RowsWereDoubled
+    before = command("cat", "it")
+    assert "Finish that import, or give --again" in command("import", "it", moved, status=73)
+    assert "first row" in command("import", "it", "-", input=b"padding;n\r\n" + b"x" * 100 + b";0", status=73)
+    command("import", "it", "-", input=b"n,padding\n-1,other\n")
+    command("import", "it", "-", "--again", input=numbers(1).encode())
+    assert "were in already" in command.load(text), "neither has made it forget the first import"
+    assert command("cat", "it") == f"{before}-1,other\n0,{'x' * 100}\n{text.removeprefix(before)}"
 
 
 def test_a_new_dataset_grows_to_fit(command, local):
     text = numbers(200_000)
     command.load(text)
     assert command("export", "it", "-") == text and local.list()["it"] > local.domain("share").size
+
+
+def test_an_import_that_grows_its_dataset_has_no_row_refused(command, local):
+    local.dataset("it", {"n": "int64", "padding": "string"}, size=2**18)
+    command.load(numbers(20_000))
+    assert json.loads(command("describe", "it", "--json"))["refused_rows"] == 0
+    assert len(command.rows()) == 20_000
+
+
+def test_a_dataset_with_a_limit_of_bytes_does_not_grow(command, local):
+    local.dataset("it", {"n": "int64", "padding": "string"}, size=2**20)
+    command("keep", "it", "--bytes", "512K")
+    command.load(numbers(20_000))
+    assert local.list()["it"] == 2**20
 
 
 def test_no_row_is_doubled_by_kills_revocations_or_rivals(served, table):

@@ -46,6 +46,13 @@ def test_keep_spares_a_consumers_cursors(region):
     with fablock.Table(region) as table:
         table.column("orders")
         table.consumer("billing", ["orders"])
+        with pytest.raises(fablock.errors.InvalidArgument, match="a consumer's cursors"):
+            table.column(".consumer/billing").keep(seconds=1)
     for limit in ["--age", "1s"], ["--bytes", "4K"]:
         assert "a consumer's cursors" in said_by("keep", region, ".consumer/billing", *limit, succeeds=False)
     said_by("keep", region, ".consumer/billing", "--no-age", "--no-bytes")
+
+
+def test_half_an_address_is_told_what_it_lacks(region):
+    assert "write tcp://127.0.0.1:9431" in said_by("status", "127.0.0.1:9431", succeeds=False)
+    assert "--metrics: needs HOST:PORT" in said_by("serve", region, "--metrics", "11449", succeeds=False)

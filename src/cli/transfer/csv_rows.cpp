@@ -129,8 +129,12 @@ class CsvRows final : public FileRows {
       if (!options_.wants(field.name)) continue;
       field.type = guesses[column].type();
       if (guesses[column].is_surprising() && !options_.types.contains(field.name)) {
-        about_types_.push_back(text("the column '", field.name, "' stays text, because of ",
-                                    first_texts[column], ": --type gives it another type"));
+        about_types_.push_back(
+            text("the column '", field.name, "' stays text, because of ", first_texts[column],
+                 ": --type gives it another type",
+                 first_texts[column].find(',') != std::string::npos && !options_.spelling.decimal_comma
+                     ? ", and --decimal-comma reads numbers like 1.234,5"
+                     : ""));
       }
       ++column;
     }

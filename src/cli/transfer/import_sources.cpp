@@ -48,8 +48,9 @@ std::uint64_t offset_of_an_import_that_ends_now() {
 }
 
 std::string choose_import_source(const Dataset& dataset, const InputFile& file, const std::string& checksum,
-                                 bool again) {
+                                 std::uint64_t hash_of_first_row, bool again) {
   const std::string of_contents = text(kPrefix, checksum);
+  const std::string of_first_row = fmt::format("-{:016x}", hash_of_first_row);
   const std::string of_path =
       file.full_path().empty() ? "" : fmt::format(" {:016x}", hash(std::span(file.full_path())));
   const std::vector<SourceInfo> imports = imports_of(dataset);
@@ -60,8 +61,16 @@ std::string choose_import_source(const Dataset& dataset, const InputFile& file, 
     return same->name;
   }
   for (const SourceInfo& import : imports) {
-    if (of_path.empty() || !import.name.ends_with(of_path) || is_finished(import)) continue;
-    if (!again && import.offset != 0) {
+    if (is_finished(import)) continue;
+    const bool may_double_rows = !again && import.offset != 0;
+    if (of_path.empty() || !import.name.ends_with(of_path)) {
+      // It is never forgotten here, since it may be of another file, which is yet to go on.
+      if (!may_double_rows || import.name.find(of_first_row) == std::string::npos) continue;
+      fail(Errc::already_exists, file.name(), " has the first row of another file, whose import has added ",
+           import.offset, " rows and is not finished, so rows may be doubled. Finish that import, or give ",
+           "--again to add all of this one's rows");
+    }
+    if (may_double_rows) {
       fail(Errc::already_exists, file.name(), " has changed since an import of it stopped after ",
            import.offset,
            " rows. Put the old file back to finish that, or give --again to add all of this one's rows");
@@ -69,7 +78,7 @@ std::string choose_import_source(const Dataset& dataset, const InputFile& file, 
     forget(dataset, import);
   }
   forget_oldest_beyond(dataset, imports, kMostFinishedImports - 1);
-  return of_contents + of_path;
+  return of_contents + of_first_row + of_path;
 }
 
 Dataset::Source open_import_source(const Dataset& dataset, const std::string& name) {

@@ -11,11 +11,11 @@ namespace fablock::cli {
 inline constexpr std::uint64_t kFinishedImport = 1'000'000'000'000'000'000;
 std::uint64_t offset_of_an_import_that_ends_now();
 
-// Gives the name of the file's source, and makes room for it if it is new. With `again`, it forgets that the
-// file has been imported, and that other contents of the same path were imported in part. Without, it refuses
-// those.
+// Gives the name of the file's source, and makes room for it if it is new. It refuses the file while other
+// contents with the same path or first row are imported in part. With `again` it takes the file, and forgets
+// that the file has been imported, and that other contents of its path were in part.
 std::string choose_import_source(const Dataset& dataset, const InputFile& file, const std::string& checksum,
-                                 bool again);
+                                 std::uint64_t hash_of_first_row, bool again);
 // As Dataset::source(), but a finished import gives way if the dataset has room for no more sources.
 Dataset::Source open_import_source(const Dataset& dataset, const std::string& name);
 
