@@ -23,9 +23,6 @@ void add_rows(Rows& rows, Rows more, Position end = 0);
 // With the position of the first row for a head.
 Bounds without_leading_gap(const Ring& ring, const Bounds& bounds);
 
-// The whole, intact rows with which those lines start.
-Rows unframe(const Ring& ring, Position from, std::vector<std::byte> window);
-
 // For the owner, whose bounds cannot move.
 Rows read_owned(const Ring& ring, const Bounds& bounds, const Range& range, const FrameVisitor& visit = {});
 std::size_t read_backwards(const Ring& ring, const Bounds& bounds, std::span<std::byte> into);

@@ -31,12 +31,6 @@ bool has_pins(Platform& platform) {
   return std::ranges::any_of(platform.locals().get<Pins>(), [](const auto& pin) { return pin->held.load(); });
 }
 
-void hand_pins(Platform& platform, const Caller& from, const Caller& to) {
-  for (const auto& pin : platform.locals().get<Pins>()) {
-    if (pin->caller == from.serial) pin->caller = to.serial;
-  }
-}
-
 const Pin* own_pin(const Peer& peer, const DomainEntry& entry, Waiter waiter) {
   for (const auto& pin : peer.platform().locals().get<Pins>()) {
     if (pin->held && pin->peer == &peer && pin->index == entry.index && pin->generation == entry.generation &&

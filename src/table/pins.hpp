@@ -25,8 +25,6 @@ struct Pin {
 std::shared_ptr<Pin> add_pin(const Peer& peer, const DomainEntry& entry, Waiter holder = Waiter::thread,
                              bool is_shared = false);
 bool has_pins(Platform& platform);
-// For a caller of this thread that goes on as another.
-void hand_pins(Platform& platform, const Caller& from, const Caller& to);
 
 // Null unless the waiter itself holds the domain.
 const Pin* own_pin(const Peer& peer, const DomainEntry& entry, Waiter waiter = Waiter::thread);

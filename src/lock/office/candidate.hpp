@@ -19,9 +19,6 @@ class Candidate {
   // For a peer, which can also stand in: see Term::stand_in().
   explicit Candidate(Member& member);
 
-  // Whether a thread of this life has the office, or is trying for it.
-  bool is_in(OfficeId office) const;
-
  private:
   friend class Term;
 
@@ -33,7 +30,7 @@ class Candidate {
   Fabric& fabric_;
   const SeatedLife who_;
   Member* member_ = nullptr;
-  mutable std::mutex mutex_;
+  std::mutex mutex_;
   std::set<OfficeId> entered_;
 };
 

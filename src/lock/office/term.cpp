@@ -22,11 +22,6 @@ Candidate::Candidate(Member& member)
   member_ = &member;
 }
 
-bool Candidate::is_in(OfficeId office) const {
-  const std::lock_guard lock(mutex_);
-  return entered_.contains(office);
-}
-
 bool Candidate::enter(OfficeId office) {
   const std::lock_guard lock(mutex_);
   return entered_.insert(office).second;
