@@ -13,5 +13,6 @@ Our first guess was that the question about the revocation gave up on a silent l
 **Fix.** A repairer's signs shut rivals out as surely as a dead claimer's do. So a reader that finds both now reads every slot, as the repairer does.
 
 **The remnant.** A live caller that comes after the revocation overwrites the claim, and hides the proof until its own repair has written its signs. Nobody has run that.
+A reader cannot simply read every slot then. On memory the last claimer may have seen the door open, and have yet to write its slot. To a reader it looks the same as a rival that has given up, so nothing shows that rivals are shut out. This too is by reading, and no fix was tried.
 
 **Test.** `LongSweep.PeekDuringARepairMissesTheDeath`.
