@@ -840,6 +840,7 @@ The first is only partly fixed.
 
 ### Partly fixed
 
+- [changed-file-at-another-path-doubles-rows](changed-file-at-another-path-doubles-rows.md)
 - [added-column-changes-a-named-tuples-meaning](added-column-changes-a-named-tuples-meaning.md)
 - [added-columns-first-row-ignores-deadline](added-columns-first-row-ignores-deadline.md)
 - [append-after-death-reads-every-record](append-after-death-reads-every-record.md)
@@ -966,7 +967,6 @@ The first is only partly fixed.
 - [cancelled-snapshot-keeps-its-hold](cancelled-snapshot-keeps-its-hold.md)
 - [cat-fails-beside-one-truncation](cat-fails-beside-one-truncation.md)
 - [change-across-stripes-keeps-locks-in-outage](change-across-stripes-keeps-locks-in-outage.md)
-- [changed-file-at-another-path-doubles-rows](changed-file-at-another-path-doubles-rows.md)
 - [changing-workers-never-expire-rows](changing-workers-never-expire-rows.md)
 - [check-passes-page-that-went-back](check-passes-page-that-went-back.md)
 - [check-passes-wiped-sources](check-passes-wiped-sources.md)

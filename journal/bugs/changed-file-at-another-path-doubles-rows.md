@@ -1,6 +1,6 @@
 # changed-file-at-another-path-doubles-rows
 
-State: fixed, unless the first row has changed too.
+State: partly fixed. A copy whose first row has changed too is not recognised.
 
 Found by a model that followed the manual as a newcomer.
 
@@ -17,4 +17,4 @@ Found by a model that followed the manual as a newcomer.
 | Many first rows | An edit among them hides a copy, and so does a cut |
 | **Its path or its first row** | Different files with one first row must go in one after the other. A copy at another path whose first row differs is not recognised, which the manual says |
 
-**Test.** `test_changed_file_at_another_path_doubles_no_row`.
+**Test.** `test_changed_file_at_another_path_doubles_no_row`. What is left is the expected failure `test_copy_with_another_first_row_doubles_no_row`.

@@ -17,6 +17,10 @@ class NullBecameEmpty(Exception):
     pass
 
 
+class RowsWereDoubled(Exception):
+    pass
+
+
 class Command:
     def __init__(self, region, folder):
         self.region, self.file = region, folder / "in.csv"
@@ -219,6 +223,18 @@ def test_changed_file_at_another_path_doubles_no_row(command):
     command("import", "it", "-", "--again", input=numbers(1).encode())
     assert "were in already" in command.load(text), "neither has made it forget the first import"
     assert command("cat", "it") == f"{before}-1,other\n0,{'x' * 100}\n{text.removeprefix(before)}"
+
+
+@pytest.mark.xfail(reason="a known issue", strict=True, raises=RowsWereDoubled)
+def test_copy_with_another_first_row_doubles_no_row(command):
+    text = numbers(20_000)
+    assert "run this again to go on" in command.load(text, "--size", "1M", status=73)
+    command("grow", "it", "16M")
+    subprocess.run(["fablock", "import", command.region, "it", "-"], capture_output=True,
+                   input=text.replace("\n0,", "\n-1,").encode())
+    rows = command.rows()
+    if len(set(rows)) < len(rows):
+        raise RowsWereDoubled
 
 
 def test_a_new_dataset_grows_to_fit(command, local):
