@@ -1032,6 +1032,7 @@ The first is only partly fixed.
 - [failed-commit-spoils-next-token](failed-commit-spoils-next-token.md)
 - [failed-disk-strands-readers](failed-disk-strands-readers.md)
 - [failed-grow-unlocks-clean](failed-grow-unlocks-clean.md)
+- [first-revocation-in-outage-shuts-out-newcomers](first-revocation-in-outage-shuts-out-newcomers.md)
 - [first-row-after-restore-is-skipped-as-damage](first-row-after-restore-is-skipped-as-damage.md)
 - [first-serve-with-waiting-worker-condemns-stripe](first-serve-with-waiting-worker-condemns-stripe.md)
 - [first-takeover-needs-every-stripe](first-takeover-needs-every-stripe.md)

@@ -66,6 +66,22 @@ def test_dead_stripe_shuts_out_newcomers(scene):
     promised(ending == (0, ""), ending)
 
 
+def test_first_revocation_in_outage_shuts_out_newcomers(scene):
+    """The same, once the revocation of seat 0 has replaced the sign that the region is in use."""
+    servers = serve_stripes(scene, peers=2)
+    url = url_of(*servers)
+    holder, survivor = sorted((Peer(scene, url), Peer(scene, url)), key=lambda peer: peer.seat)
+    survivor.run("table.domains(['out', 'healthy', 'unused', 'rows'])")
+    survivor.run("table.column('rows').append(b'a row')")
+    assert holder.seat == 0 and survivor.can_lock("healthy") and holder.can_lock("healthy")
+    servers[1].process.end()
+    holder.holding("healthy").process.end()
+    scene.spawn("revoke", "--grace", 0, "--wait", 600, url, 0)
+    assert survivor.can_lock("healthy", None)
+    ending = scene.attempt("cat", url, "rows")
+    promised(ending == (0, "a row"), ending)
+
+
 @pytest.mark.parametrize("file", ["region", "unused"])
 def test_a_stripe_that_was_out_at_the_opening_is_checked_before_its_first_use(scene, file):
     region = scene.region("--stripes", 2)

@@ -55,14 +55,15 @@ WordPool::WordPool(Platform& platform, Network& network, const std::string& url,
 FirstUse WordPool::stage_of(std::uint32_t stripe, const LinkRequest& revocations) const {
   // Format 2 announced nothing. But a revocation reaches stripe 0 last, and a seat's second peer joins only
   // after that.
-  const Life proof = stripe == 0 ? 1 : region_.restore != 0 ? kLifeStep : 2 * kLifeStep;
+  const Life proof = region_.restore != 0 ? kLifeStep : 2 * kLifeStep;
   FirstUse stage = FirstUse::none;
   Reader answer(revocations.answer());
   for (Seat seat = 0; seat < spec_.seats; ++seat) {
     const auto ended = answer.take<Ended>();
-    stage = std::max(stage, complete_part_of(ended).life >= proof ? FirstUse::begun
-                            : ended.life != 0                     ? FirstUse::announced
-                                                                  : static_cast<FirstUse>(ended.cause));
+    const bool proves_use = ended.life >= proof || (stripe == 0 && complete_part_of(ended).life != 0);
+    stage = std::max(stage, proves_use        ? FirstUse::begun
+                            : ended.life != 0 ? FirstUse::announced
+                                              : static_cast<FirstUse>(ended.cause));
   }
   return stage;
 }
