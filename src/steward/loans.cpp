@@ -1,5 +1,7 @@
 #include "steward/loans.hpp"
 
+#include "steward/round.hpp"
+
 namespace fablock::detail {
 namespace {
 
@@ -9,6 +11,8 @@ constexpr Duration kLeastPatience = 1ms, kMostPatience = 200ms;
 constexpr int kHoldsToWaitFor = 4;
 // A turn is this long only if a sender that has been bounced does not come back.
 constexpr Duration kLeastTimeForATurn = 50ms;
+// A sender whose run has so much has fallen behind with that column.
+constexpr std::size_t kBytesOfABacklog = 32 << 10;
 // A column that no run has wanted for so long is left to its lockers.
 constexpr Duration kWantedFor = 1s;
 // Going through thousands at each step would leave the steward no time for its other columns.
@@ -45,6 +49,14 @@ void Loans::note_back(Loan& loan, bool has_waiters, Time now) const {
   const SeatSet skipped = std::exchange(loan.hurried, {}) & ~loan.passed_over;
   loan.unserved &= ~skipped;
   loan.passed_over |= skipped;
+}
+
+void Loans::note_commit(Loan& loan, Seat sender, std::size_t bytes) {
+  const bool may_be_a_probe = loan.bounced[sender] && bytes > kBytesOfAProbe / 2 && bytes <= kBytesOfAProbe;
+  const bool has_more = may_be_a_probe || bytes >= kBytesOfABacklog;
+  loan.bounced.reset(sender);
+  loan.served[sender] = !has_more;
+  if (has_more) loan.unserved.set(sender);
 }
 
 // A turn that waits for bounced senders is long and commits few rows, so it makes a queue of lockers longer.

@@ -26,6 +26,7 @@ struct Loan {
   // Senders that were bounced for being borrowers. A turn does not wait for one, unless the last did not
   // either.
   SeatSet hurried{}, passed_over{};
+  SeatSet bounced{};  // Senders whose last run was.
 };
 
 // Not thread-safe.
@@ -43,6 +44,9 @@ class Loans {
   Loan& note_out(DomainIndex index, Time now);
   Loan& note_request(DomainIndex index) { return loans_[index]; }
   void note_back(Loan& loan, bool has_waiters, Time now) const;
+  // For a run that has been committed, and joins calls of so many bytes. If its sender seems to have more,
+  // the turn goes on. Or a sender that got one run in each turn would stay behind for good.
+  static void note_commit(Loan& loan, Seat sender, std::size_t bytes);
   // Whether a parcel should wait for a column that is out.
   bool is_worth_waiting(const Loan& loan, Time now) const;
   // Whether a locker waits for that sender's rows to be judged. They must then wait for no column, which that

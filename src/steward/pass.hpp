@@ -80,7 +80,8 @@ class StewardPass {
   RunVerdict place(ServedColumn& column, const RunHeader& run, PackedRows rows, OfferName name, Time now);
   RunVerdict add_run(ServedColumn& column, const RunHeader& run, const PlacedRun& placed, std::uint64_t count,
                      std::uint64_t lines);
-  void give_verdict(ServedColumn* column, Seat sender, const RunVerdict& verdict, Time now);
+  void give_verdict(ServedColumn* column, Seat sender, const RunVerdict& verdict, std::size_t bytes,
+                    Time now);
 
   // pass_parts.cpp
   bool may_take_a_part(const ServedColumn& column) const;

@@ -73,7 +73,7 @@ void StewardPass::judge_parts(Seat sender, Epoch floor, Time now) {
                              .first_link = first_link + i * count};
       verdict = add_run(*column, run, placed, count, plan_for(*column, /*is_part=*/true).add_all(rows));
     }
-    give_verdict(column, sender, verdict, now);
+    give_verdict(column, sender, verdict, 0, now);
   }
   parts_.clear();
 }

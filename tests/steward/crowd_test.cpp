@@ -274,6 +274,29 @@ TEST_F(CrowdOfSenders, AnAppendThatRunsOutOfTimeDoesNotQueueForTheLock) {
   EXPECT_EQ(queued.size(), 0);
 }
 
+// The rows bounce until their sender sends only a short run.
+TEST_F(CrowdOfSenders, ASendersBacklogGoesInOneTurn) {
+  start_sending();
+  join(kSenders + 1);
+  for (int locker = 0; locker < 2; ++locker) start_locking(200ms, 0ms);
+  world.run_until([&] { return grants_to_lockers != 0; }, 1s);
+  Sender& sender = senders.back();
+  sender.process
+      .async([&] {
+        const auto submit = [&] {
+          return sender.column.submit(bytes(detail::text(sender.process.number(), ":", sender.sent++)))
+              .value();
+        };
+        const Submission first = submit();
+        while (sender.sent < 1000) submit();
+        const Submission last = submit();
+        const auto turn = first.wait()->epoch;
+        EXPECT_EQ(last.wait()->epoch, turn);
+      })
+      .get(10s);
+  expect_each_row_once_and_in_order();
+}
+
 TEST_F(CrowdOfSenders, OneSenderRepairsAColumnForAll) {
   start_sending();
   sim::Process& dying = world.start_process();
