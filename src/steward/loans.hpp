@@ -36,8 +36,8 @@ class Loans {
   void note_pace(Duration time_to_send_again);
   // A parcel waits so long for one holder, and a few times as long in all. That is about what a bounce costs.
   Duration patience() const { return patience_; }
-  // So long, too, the office lets a queue of lockers finish their round. Each of its turns costs them four
-  // writes, and a queue that outgrew the time between turns would never get shorter.
+  // So long, too, the office of a crowd lets a queue of lockers finish their round. Each of its turns costs
+  // them four writes, and a queue that outgrew the time between turns would never get shorter.
   Duration longest_absence() const;
 
   // The result lasts until review() ends the loan.
