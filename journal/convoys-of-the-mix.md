@@ -13,10 +13,10 @@ One machine collapsed in the same way, but with up to 365 threads waiting for it
 | Change | The loop that it breaks |
 |---|---|
 | **Order.** A joint row tries five times to take the busiest column last, and its first read may take 16 times as long | One read of over 40 ms, or one wait of 0.64 s, sent it to the order of indices. It then kept the hottest column through three more loans, so the next row waited longer |
-| **Round.** The office lets the lockers finish their round for four times as long | It cut in after three grants, and each turn costs four writes. That left the lockers 7 grants a second where they want 11 |
+| **Round.** In a crowd the office lets the lockers finish their round for four times as long | It cut in after three grants, and each turn costs four writes. That left the lockers 7 grants a second where they want 11 |
 | **Appends.** In a crowd whose rows are behind, a late `append` times out at home | It queued for the lock, and so did its sender's other rows |
 | **Looks.** Among more than 64 peers, only the heir reads the slots. Waiters nap for up to 4 ms, and repeat their requests less often | Every look read up to 16 KiB from the leader that commits the rows |
-| **Trial runs.** A backlog that bounces once is not sent again until 1 KiB has been committed, and a large row rests longer unless an `append` waits behind it | Every loan had each backlog sent four times |
+| **Trial runs.** In a crowd, a backlog that bounces once is not sent again until 1 KiB has been committed, and a large row rests longer unless an `append` waits behind it | Every loan had each backlog sent four times |
 | **Turn.** A trial run, or one of 32 KiB, does not count as its sender's turn | A sender got 1 KiB in a turn, and its backlog came just as the column left |
 
 Each by itself, with writes of about 29 ms: `--sync-ms 14 --rows 3000 --wide-rows 8000 --appends 160 --seconds 6`.
@@ -72,3 +72,8 @@ The hottest column is wanted for about 24 writes a second: one for each of 5 hol
 `RowForSeveralColumns.DoesNotHoldTheBusiestWhileItWaitsForAnother` now holds the other column for 1.5 s, where it did for 0.3. The new ones are `CrowdOfSenders.AnAppendThatRunsOutOfTimeDoesNotQueueForTheLock` and `ASendersBacklogGoesInOneTurn`. Each of the three fails without its change. The round, the looks and the trial runs have no test of their own.
 
 **A promise is narrower.** In a crowd, an `append` that is in its last 50 ms behind late rows may miss a turn. [The manual](../docs/stewards.md#loans) says so.
+
+## A seed that the round moved
+
+At first the longer round applied to few senders too. `swarm/growth/292/2/1000` then failed with "the office was passed 3 times, among 2 peers". The office had lent the column without queueing. It queued 0.5 ms after the borrower's dash had won, while the record still read as lent. The search's checker took it for a lender that had queued, and counted that grant too. Two grants passed it after it had queued.
+The round is now longer only in a crowd, and **the seed passes only because its schedule moved back.** We did not change the checker, so another seed can meet the same count.
