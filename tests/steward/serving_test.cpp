@@ -142,6 +142,19 @@ TEST_P(Stewarding, NoRowGetsAnEpochBelowItsSendersFloor) {
   scene.expect_all_committed();
 }
 
+TEST(SendersFloors, CostAColumnOneTakeHoweverTheyDiffer) {
+  StewardScene scene;
+  const detail::DomainEntry x = scene.column("x"), y = scene.column("y");
+  PlainSender& lower = scene.add_sender(1000);
+  PlainSender& higher = scene.add_sender(2000);
+  scene.start_steward();
+  scene.verdict_of(higher.send(y, {"shows its floor"}));
+  const std::uint64_t first = scene.verdict_of(lower.send(x, {"first"})).epoch;
+  EXPECT_GE(first, 2000U);
+  EXPECT_LE(scene.verdict_of(higher.send(x, {"second"})).epoch, first + 1);
+  scene.expect_all_committed();
+}
+
 TEST_P(Stewarding, ARunWithAFlagOfALaterReleaseIsSentToTheLock) {
   TestRun& run = ann.send(x, {"strange"});
   run.header.unknown = 1;
