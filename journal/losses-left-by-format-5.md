@@ -9,8 +9,8 @@ The last round named fixes that nobody had built, and leads that nobody had run.
 | [Another user's run](bugs/recreated-file-runs-two-commands.md), [root and an owner](bugs/disk-snapshot-passes-for-another-user.md), [a mounted file](bugs/mounted-file-confirms-after-deletion.md), [a page that went back](bugs/page-that-went-back-repeats-epochs.md), [a dead writer's row](bugs/power-loss-brings-back-dead-writers-row.md) and [a server's file](bugs/restore-of-servers-file-spares-command.md) | The named fix is built, and a narrower known issue is left |
 | [A new host name](bugs/new-host-name-forgets-set-aside-folder.md) | No rule can tell it from a second machine |
 | [A container's restore](bugs/containers-restore-is-hidden-from-hosts-note.md) | Real, and a new known issue |
-| [A dataset's numbers](bugs/dataset-numbers-jump-with-no-restore.md) and [backups under load](bugs/backups-run-out-of-time-under-load.md) | Real, but no wrong answer |
-| [Rows that were not erased](bugs/dropped-rows-once-not-erased.md) | It did not come back |
+| [A dataset's numbers](bugs/dataset-numbers-jump-with-no-restore.md) and [backups under load](bugs/backups-run-out-of-time-under-load.md) | Real, but no wrong answer. Two attempts to speed the backups failed |
+| [Rows that were not erased](bugs/dropped-rows-once-not-erased.md) | It did not come back. The recorder waits 4 s, where the manual allows 30 |
 
 ## Existing tests that changed
 

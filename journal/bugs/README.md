@@ -802,6 +802,7 @@ The first is only partly fixed.
 
 ### Open
 
+- [backups-run-out-of-time-under-load](backups-run-out-of-time-under-load.md)
 - [command-runs-before-mirrors-have-a-leader](command-runs-before-mirrors-have-a-leader.md)
 - [connection-fenced-for-good-by-flow-control](connection-fenced-for-good-by-flow-control.md)
 - [containers-restore-is-hidden-from-hosts-note](containers-restore-is-hidden-from-hosts-note.md)
@@ -910,7 +911,6 @@ The first is only partly fixed.
 ### Neither open nor fixed
 
 - [append-under-guard-refused-behind-others-joint-row](append-under-guard-refused-behind-others-joint-row.md)
-- [backups-run-out-of-time-under-load](backups-run-out-of-time-under-load.md)
 - [dataset-numbers-jump-with-no-restore](dataset-numbers-jump-with-no-restore.md)
 - [dropped-rows-once-not-erased](dropped-rows-once-not-erased.md)
 - [flush-fails-for-good-after-ended-threads-loss](flush-fails-for-good-after-ended-threads-loss.md)

@@ -1,6 +1,6 @@
 # backups-run-out-of-time-under-load
 
-State: traced. It is slowness and no wrong answer, and nothing was changed.
+State: open. It is slowness and no wrong answer. It is traced, and two attempts at a fix failed.
 
 **Who found it.** A model that recorded a whole pipeline under faults, with seed 73019. Of 14 backups, 7 gave up with status 75.
 
@@ -18,4 +18,13 @@ State: traced. It is slowness and no wrong answer, and nothing was changed.
 
 A round ends if one lock outlasts its patience. That is ordinary here, where leaders hold a domain while they append to others, and the next round takes that lock first. The one backup that we gave 36 s, under faults, finished in its third round, after 33 s.
 
-**What is left.** Each round repeats the first three steps, which are most of its time, and writers wait during the fourth. A second round that reused the first one's list of long holds would be shorter. That was not tried, and nothing was timed on a quiet machine.
+**Two attempts, on format 6.** The recorder ran with the same seed through one server and no faults, and gave each backup 60 s. Backups with and without the change took turns in one run, at loads of 70 to 260.
+
+| Change | Finished, with it | Without it | Within 12 s, with and without |
+|---|---|---|---|
+| After a busy lock, every other round reuses the list of long holds (`bench/alternatives/backup-reuses-long-holds.patch`) | 2 of 4, in 8 and 30 s | 3 of 4, in 41 to 55 s | 1 and 0 |
+| A first lock that outlasts its second counts as a long hold, and the round goes on (`bench/alternatives/backup-first-lock-is-long-hold.patch`) | 8 of 9, in a median of 21 s | 8 of 8, in 20 s | 1 and 2 |
+
+The first did shorten the steps before the locks, from 2 to 4 s to about 1. But every round that reused the list then failed on a lock, and the backup of 8 s had needed no second round. The second rule applied in five backups, and in three of them that round still failed on another lock. Three of the four backups that did not finish ended with status 69, when the recorder's proxy or the server fell silent. The samples are small, and neither change shows a gain.
+
+**What is left.** Most rounds end on a leader's lock. The recorder's leaders hold one for up to 1.5 s, or for 3 to 6 s, and a backup takes a hold for long after 1 s. So a hold often begins after the search for long ones, and then outlasts the wait. A backup would have to take a lock for long-held while it has others, without making their writers wait for that second. Nothing was timed on a quiet machine.

@@ -10,6 +10,6 @@ Found by a model whose part was not recorded.
 
 **Fix.** That error now ends the hold's offers as `unknown`, with `corrupt` and their tokens.
 
-**Test.** `Offers.DamagedRecordStrandsOffer`.
+**Test.** `Offers.DamagedRecordStrandsOffer`, until [offers were deleted](../no-offers.md).
 
 **Cost.** None.

@@ -10,6 +10,6 @@ Found by a model whose part was not recorded.
 
 **Fix.** A parcel has eight bits that only change its checksum, and the sender turns them until the slot's old words fail. Ignoring words that had not changed would have left a hole: a true intent can equal the old word.
 
-**Test.** `Parcels.OldVerdictPassesForNew`.
+**Test.** `Parcels.OldVerdictPassesForNew`, until [offers were deleted](../no-offers.md).
 
 **Cost.** Two more short hashes for each parcel. The header's index has 24 bits, of which 21 are used.
