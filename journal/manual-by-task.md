@@ -40,7 +40,7 @@ Another model followed the pages on the pipeline, monitoring, keys and growing. 
 | `keep` drops a consumer's cursors | [Refused by the command](bugs/keep-drops-a-consumers-cursors.md) |
 | The refusal of a read-only key was garbled, and the help showed no URL for mirrors | Both are reworded |
 | "Take the first row that fits" blamed a busy server for a client's holds. `its office`, `shim fabric`, `second mark`, a finished import's offset and its refused rows, `run -s`, and that `key add` makes a missing file were not explained | The pages say so now |
-| A bad `--metrics` address does not name the option. An address with no `tcp://` is taken for a missing file. `import` gives poor hints for `.xlsx`, an unknown type and a decimal comma. A removed plain secret gets a vague refusal | **Not mended** |
+| A bad `--metrics` address does not name the option. An address with no `tcp://` is taken for a missing file. `import` gives poor hints for `.xlsx`, an unknown type and a decimal comma. A removed plain secret gets a vague refusal | See [the trial's own entry](newcomers-trial.md), which also has the later fixes of the first two |
 
 ## What went wrong
 
