@@ -51,8 +51,10 @@ def sit(peer: Peer) -> None:
     """Holds the kept domains until told to go on. Then it awaits the notice, and tries its dead guards."""
     identity = peer.table.identity
     grants = [insist(peer, name, 1.0) for name in KEPT]
-    for grant in grants:
-        peer.work(grant)
+    # With guards of two lives, the dead ones would refuse the others' writes. Such a holder is replaced.
+    if peer.table.identity == identity:
+        for grant in grants:
+            peer.work(grant)
     called, descriptor = threading.Event(), grants[1].guard.loss_fileno()
     grants[0].guard.on_loss(lambda _: called.set())
     await_revocation(peer.table, identity)

@@ -95,15 +95,25 @@ class Peer:
             seen = domain.peek([(BLOCK_OFFSET, BLOCK_WORDS * 8)], USUAL_TIMEOUT)
             outputs.update(words=list(array("Q", seen[0])), epoch=seen.epoch, dirty=seen.dirty)
 
-    def check(self, grant: Grant) -> None:
-        with self.call("check", guard=grant.call):
+    def check(self, grant: Grant) -> Fields:
+        with self.call("check", guard=grant.call) as outputs:
             grant.guard.check()
+        return outputs
 
     def work(self, grant: Grant) -> None:
         self.read(grant)
         self.stamp(grant, 1)
         self.stamp(grant, 2)
         self.read(grant)
+
+    def work_and_unlock(self, grants: list[Grant]) -> None:
+        """The dead guards go first, since one that is open refuses the writes of a later life's guards.
+
+        The judge would take such a refusal for the death of the later guard.
+        """
+        for grant in sorted(grants, key=lambda grant: self.check(grant).get("result") != "revoked"):
+            self.work(grant)
+            self.unlock(grant)
 
     def unlock(self, grant: Grant, *, clean: bool = True) -> None:
         if clean:

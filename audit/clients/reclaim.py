@@ -40,9 +40,7 @@ def time_taking(
             with holder.ended(ending, peer.recorder) as unrevoked:
                 grants = [each.result() for each in asked or ask()]
                 outputs.update(unrevoked=unrevoked, taken=time.monotonic_ns())
-    for grant in grants:
-        peer.work(grant)
-        peer.unlock(grant)
+    peer.work_and_unlock(grants)
 
 
 def reclaim(peer: Peer, folder: Path) -> None:

@@ -942,6 +942,7 @@ The first is only partly fixed.
 - [append-says-absent-row-may-commit](append-says-absent-row-may-commit.md)
 - [appends-confirmed-into-deleted-file](appends-confirmed-into-deleted-file.md)
 - [asyncio-holder-waits-for-itself](asyncio-holder-waits-for-itself.md)
+- [audits-dead-guards-refuse-its-live-ones](audits-dead-guards-refuse-its-live-ones.md)
 - [audits-thread-is-taken-for-a-stray](audits-thread-is-taken-for-a-stray.md)
 - [backup-drops-rows-past-old-record](backup-drops-rows-past-old-record.md)
 - [backup-hides-old-record-from-append](backup-hides-old-record-from-append.md)
