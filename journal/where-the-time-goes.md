@@ -604,7 +604,7 @@ at the start. That misses the goal of 1.5 million mixed rows a second with no wa
 
 ### The questions
 
-Each is about 256 or more peers on separate servers, which one machine cannot carry. The first sitting has the code of stage 3, on the 44 machines.
+Each is about 256 or more peers on separate servers, which one machine cannot carry. The sitting begins with the code of stage 3, on the 44 machines.
 
 1. What are the main job's figures in three runs, in turn with NATS?
 2. Does the rule for heavy stripes gain anything, in runs in turn with and without it?
@@ -612,6 +612,153 @@ Each is about 256 or more peers on separate servers, which one machine cannot ca
 4. How long do rows wait at 2 M/s when a steward is killed, a leader is stopped, a machine is cut off, and a disk is slow?
 5. Do 1,024 peers still start with a backlog?
 
-The second has the stage's fixes, and four more servers.
+It goes on with the stage's fixes, and four more servers.
 
 6. Does the long run hold, and is every row verified?
+
+### How long it took
+
+All were on the same machines, with 12 stripes, relays and no leader placed by hand. A run took 30 s after a warm-up of 3, and the lines are in the order of the runs. The rate counts the time to drain. Times are in ms, and no run had a violation.
+
+| Code | Committed a second, of 4 M | p50 | p99 | First second's p99 | Servers' µs for a row | Most stolen from a server, cores |
+|---|---|---|---|---|---|---|
+| Stage 3 | 3.97 M | 69 | 975 | 1,879 | 7.5 | 1.3 |
+| The same, without the rule for heavy stripes | 3.94 M | 77 | 1,481 | 2,567 | 7.4 | 1.5 |
+| NATS | 3.86 M | 30 | 1,026 | 355 | | |
+| Without the rule | 3.97 M | 53 | 253 | 1,875 | 7.9 | 1.1 |
+| Stage 3 | 3.91 M | 56 | 2,135 | 1,233 | 7.9 | 0.6 |
+| Without the rule, and traced | 3.54 M, and one timeout | 82 | 5,167 | 3,263 | 8.7 | 1.5 |
+| NATS | 3.87 M | 24 | 1,397 | 481 | | |
+| **With [one take for all floors](senders-floors.md),** and traced | 3.57 M | 80 | 1,787 | 1,359 | 7.8 | 2.3 |
+| **The same** | 3.61 M | 50 | 3,968 | 2,559 | 8.3 | 2.3 |
+| NATS | 3.76 M | 26 | 1,648 | 395 | | |
+| **The same** | 3.95 M | 60 | 248 | 707 | 7.6 | 0.5 |
+
+**The median of the last three misses the Musts:** 3.61 M a second, a p50 of 60 for 40, and a p99 of 1,787 for NATS's 1,397. The limit is still about 8 ms, and 20 at the p99, so the best run is 7 and 12 times those. NATS suffered on these machines too: its p99 was 265 in stage 3's sitting.
+The rule for heavy stripes was deleted on the first four of our runs. The fifth came after that verdict and was the worst, so **the rule is not shown to lose either.** It only has no gain that these machines could show.
+
+A sender received 11 to 12 bytes for a row, and a mirror wrote 167 to 181. Both meet their Musts. Creating the columns took 5 to 19 s, and starting the peers 2 to 4.
+
+### The table for 4 M rows a second
+
+This is the last run, which is the best of the three. The kernel's workers and the tunnel's two programs count as sending.
+
+| Committed a second | p50, ms | p99, ms | Timeouts | Violations |
+| --- | --- | --- | --- | --- |
+| 3,952,977 | 59.9 | 248 | 0 | 0 |
+
+| A row's phases, ms | queued | sent | judged | committed | answered |
+| --- | --- | --- | --- | --- | --- |
+| At the p50 | 7.45 | 5.76 | 14.3 | 23.7 | 9.58 |
+| At the p99 | 41.9 | 24.7 | 32.9 | 48.5 | 94.8 |
+
+| Stripe | 0 | 1 | 2 | 3 | 4 | 5 | 6 | 7 | 8 | 9 | 10 | 11 |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| p99, ms | 218 | 268 | 403 | 218 | 201 | 201 | 218 | 336 | 168 | 218 | 185 | 302 |
+
+| Hosts | Half | 90% | The last |
+| --- | --- | --- | --- |
+| Its peers were ready, s | 3.36 | 3.41 | 3.43 |
+| Its rows were answered, s | 36.7 | 36.7 | 36.7 |
+| It had audited, s | 62.9 | 65.2 | 82.1 |
+| p50, ms | 57.7 | 66.2 | 156 |
+| p99, ms | 199 | 211 | 521 |
+| The first second's p99, ms | 705 | 742 | 877 |
+
+| Servers | Median | 90% | Most |
+| --- | --- | --- | --- |
+| Computing, cores | 1.45 | 1.75 | 1.79 |
+| Sending | 1.14 | 1.26 | 1.26 |
+| Waiting for the disk | 0.13 | 0.24 | 0.50 |
+| Stolen | 0.07 | 0.32 | 0.51 |
+| Idle | 0.97 | 1.79 | 2.39 |
+| Threads that wait for a core | 4.10 | 5.95 | 6.09 |
+| Packets a second | 10,294 | 11,978 | 13,050 |
+| Of those, sent again | 0.48 | 1.26 | 2.70 |
+| Sent, MB/s | 60.9 | 113 | 133 |
+| Disk, MB/s | 154 | 197 | 203 |
+| Disk busy, % | 35.8 | 49.0 | 50.2 |
+| `fablock/fablock-ckpt` | 0.13 | 0.16 | 0.16 |
+| `fablock/fablock-log` | 0.14 | 0.17 | 0.18 |
+| `fablock/fablock-mirror` | 0.33 | 0.37 | 0.38 |
+| `fablock/fablock-server` | 0.22 | 0.41 | 0.41 |
+| `fablock/fablock-ticks` | 0.00 | 0.01 | 0.04 |
+| `fablock/fablock-warm` | 0.14 | 0.20 | 0.23 |
+| `fablock-steward/fablock-tasks` | 0.25 | 0.38 | 0.40 |
+| `fablock/fablock-net` | 0.24 | 0.29 | 0.29 |
+
+| Servers together | Processor, µs | Bytes sent | Bytes received | Bytes on disks |
+| --- | --- | --- | --- | --- |
+| For a row | 7.59 | 202 | 274 | 501 |
+
+| Hosts | Median | 90% | Most |
+| --- | --- | --- | --- |
+| Computing, cores | 0.74 | 0.90 | 1.23 |
+| Sending | 0.22 | 0.24 | 0.32 |
+| Waiting for the disk | 0.00 | 0.00 | 0.00 |
+| Stolen | 0.02 | 0.10 | 0.34 |
+| Idle | 0.89 | 1.10 | 1.12 |
+| Threads that wait for a core | 4.63 | 6.64 | 10.9 |
+| Packets a second | 1,795 | 1,901 | 2,078 |
+| Of those, sent again | 0.04 | 0.67 | 2.07 |
+| Sent, MB/s | 10.4 | 10.4 | 10.4 |
+| Disk, MB/s | 0.00 | 0.00 | 0.00 |
+| Disk busy, % | 0.00 | 0.01 | 0.01 |
+| `bench-peer/bench-peer` | 0.35 | 0.39 | 0.52 |
+| `bench-peer/fablock-tasks` | 0.48 | 0.52 | 0.57 |
+| `fablock/fablock-tasks` | 0.16 | 0.17 | 0.18 |
+| `fablock-bench/fablock-bench` | 0.02 | 0.02 | 0.03 |
+
+| Hosts together | Processor, µs | Bytes sent | Bytes received | Bytes on disks |
+| --- | --- | --- | --- | --- |
+| For a row | 7.99 | 83.6 | 11.9 | 0.00 |
+
+| Machine | computing | sending | stolen | idle | queued | disk_busy | packets |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| m0 | 0.61 | 0.67 | 0.07 | 2.39 | 0.49 | 0.33 | 3,690 |
+| m1 | 1.57 | 1.14 | 0.51 | 0.63 | 6.09 | 0.49 | 9,920 |
+| m2 | 1.70 | 1.26 | 0.06 | 0.84 | 4.54 | 0.36 | 10,558 |
+| m3 | 1.79 | 1.24 | 0.08 | 0.81 | 5.36 | 0.26 | 11,978 |
+| m4 | 1.44 | 1.12 | 0.30 | 0.97 | 4.10 | 0.38 | 10,294 |
+| m5 | 1.51 | 1.23 | 0.05 | 1.03 | 4.17 | 0.36 | 10,796 |
+| m6 | 0.71 | 0.65 | 0.32 | 1.79 | 0.85 | 0.49 | 3,479 |
+| m7 | 1.24 | 1.09 | 0.01 | 1.48 | 2.43 | 0.27 | 10,306 |
+| m8 | 1.28 | 1.11 | 0.03 | 1.43 | 2.54 | 0.26 | 10,223 |
+| m9 | 1.75 | 1.26 | 0.07 | 0.83 | 5.25 | 0.29 | 13,050 |
+| m10 | 1.45 | 1.21 | 0.09 | 1.06 | 3.72 | 0.38 | 10,602 |
+| m11 | 1.75 | 1.23 | 0.19 | 0.66 | 5.95 | 0.50 | 8,276 |
+| m27 | 0.90 | 0.26 | 0.06 | 0.69 | 6.64 | 0.00 | 2,001 |
+| m14 | 0.80 | 0.24 | 0.34 | 0.53 | 7.03 | 0.00 | 1,833 |
+| m28 | 1.23 | 0.32 | 0.08 | 0.33 | 10.9 | 0.00 | 1,795 |
+
+### Why the last were last
+
+1. **In the two bad runs, one stripe.** In the worse, stripe 8 had two of its three mirrors on machines that lost 2.2 and 2.3 of their four cores. Its lead moved to the healthy third, but a commit needs one of the other two. Its p99 was 6.4 s, and eight stripes had 170 to 200 ms.
+2. **In the good run, one host and the start.** That host had 0.3 cores idle, and a median of 156 ms. No stripe stood out.
+3. **Everybody waits for a core.** The median server had one core idle, and yet four threads waiting for one. A row's median passes through five phases of 6 to 24 ms, where the network and the disk need 4.3 in all.
+
+### What stands in the way
+
+- **Two slow machines under one stripe.** Only moving a mirror helps, and a move takes seconds and is the operator's decision. Nothing moves one by itself.
+- **A row costs the servers 7.6 µs,** of which sending takes 3.3. The busy servers are three-quarters full, so each of a row's hops queues. No thread has over 0.41 cores, so no one of them is left to cut.
+- **The mix** has [its own entry](convoys-of-the-mix.md).
+
+### The mixed load
+
+| Code | Ingredients beside limits and followers | Offered | Result |
+|---|---|---|---|
+| Stage 3 | All | 2 M/s | 0.73 M/s, with 14.8 million timeouts. The old checker made [one accusation](bugs/growth-run-accused.md) |
+| | Appends, large rows and creations | 2 M/s | Held, with a p50 of 44 ms and a p99 of 481 |
+| | Cold locks and truncations | 2 M/s | The eight hosts with a follower fell behind. Every host had twice the packets |
+| | Hot locks and joint rows | 2 M/s | 0.52 M/s. Peers revoked healthy stewards |
+| The first four changes to loans | All | 1.5 M/s | 0.77 M/s, with 18,732 timeouts |
+| The same | All but joint rows | 1.5 M/s | It fell behind from its first second, and we stopped it after 27 s |
+
+So joint rows are not the only obstacle: **locks of served columns sink the load too.** The last two changes to loans never ran on machines with any lock.
+
+### Faults, and 1,024 peers
+
+One run of stage 3's code at 2 M rows a second had a p50 of 36 ms and a p99 of 104, with no timeout and no violation. The longest wait was 337 ms in the second in which a steward was killed, and 227 ms when a server was stopped on purpose.
+A server was also killed and erased, with a longest wait of 136 ms, but it had probably handed its lead on before. Seconds with no fault had longest waits of 135 to 540 ms, so the faults did not stand out. No machine was cut off, and no disk was slowed.
+
+1,024 peers at 400,000 rows a second had a p50 of 78 ms and a p99 of 1.9 s, with no timeout and no violation. Most hosts' backlog ended in 3 s, and their later p99s were 100 to 400 ms. One host was 12 s behind at the end, and one life was revoked. We did not trace either.
