@@ -1,13 +1,13 @@
 # The plan
 
-This round grows the system, in four stages. **Stages 1 to 3 have landed, and none met its goal. Stage 4 comes next, and begins with [what stage 3 left](#left-by-stage-3-in-order).** [The plan of format 5](plan-of-format-5.md) has the round before, and its leads that nobody has run.
+This round grows the system, in four stages. **All four have landed, and the round missed its goal. The next round begins with [what is left](#what-is-left-in-order).** [The plan of format 5](plan-of-format-5.md) has the round before, and its leads that nobody has run.
 
 | Stage | What | State |
 |---|---|---|
 | 1 | No fall-back, the light sender, dense rows, leaders that move, and locks beside busy programs | Landed. 44 machines carried 3 M rows a second, but the start's backlog lasted 18 s, where there should be none |
 | 2 | Loans, no mailboxes, hard traffic, followers, trunks, membership by stripe and failover | Landed. 44 machines carry 4 M rows a second, but with a p99 of 0.7 to 7.1 s, and the mixed load collapsed |
 | 3 | Growth, shared holds, and the operator's remaining tools | Landed. Six servers became twelve on separate machines, but the load on them collapsed |
-| 4 | No new protocol or format. The long run, the misses, the last check and the manual | Next |
+| 4 | No new protocol or format. The long run, the misses, the last check and the manual | Landed. The long run was made at half its rate, and without the mix's locks and joint rows |
 
 ## What was decided
 
@@ -39,22 +39,24 @@ This round grows the system, in four stages. **Stages 1 to 3 have landed, and no
 | Shorter loans, and shared holds | [quick-loans.md](quick-loans.md), [shared-holds.md](shared-holds.md) |
 | Consumers; import and export | [consumers.md](consumers.md), [import-and-export.md](import-and-export.md) |
 | Stage 3 against stage 2, on one machine | [stage-3-on-one-machine.md](stage-3-on-one-machine.md) |
-| The independent checks | [check-of-stage-1.md](check-of-stage-1.md), [changed-tests-of-format-6.md](changed-tests-of-format-6.md), [check-of-stage-2.md](check-of-stage-2.md), [changed-tests-of-stage-2.md](changed-tests-of-stage-2.md), [check-of-stage-3.md](check-of-stage-3.md), [changed-tests-of-stage-3.md](changed-tests-of-stage-3.md) |
+| One take for all senders' floors | [senders-floors.md](senders-floors.md) |
+| Why the mix falls behind | [convoys-of-the-mix.md](convoys-of-the-mix.md) |
+| What was released still works; a newcomer's trial; tidying | [last-check-of-format-6.md](last-check-of-format-6.md), [newcomers-trial.md](newcomers-trial.md), [tidying-of-stage-4.md](tidying-of-stage-4.md) |
+| The independent checks | [check-of-stage-1.md](check-of-stage-1.md), [changed-tests-of-format-6.md](changed-tests-of-format-6.md), [check-of-stage-2.md](check-of-stage-2.md), [changed-tests-of-stage-2.md](changed-tests-of-stage-2.md), [check-of-stage-3.md](check-of-stage-3.md), [changed-tests-of-stage-3.md](changed-tests-of-stage-3.md), [check-of-stage-4.md](check-of-stage-4.md), [changed-tests-of-stage-4.md](changed-tests-of-stage-4.md) |
 
-## Left by stage 3, in order
+## What is left, in order
 
-1. **The growth run on machines collapsed, and its audit accused the product.** [Its entry](bugs/growth-run-accused.md) says what is shown. Five stripes starved for minutes there. Repeat it with a steward's trace, on 12 stripes too.
-2. **The default of 24 stripes is slower than 12** on every set of machines, and on one machine it held only 93% of the headline ([many-stripes.md](many-stripes.md)). Twelve would still spread over 12 servers. Changing the default changes no format. No old fault test runs on it.
-3. **The mixed load.** It holds on one machine, with a p99 of 82 to 94 ms for a Must of 60, and has not held on 44. A joint row across stripes keeps the hottest column for three writes, which is too long once a write takes 25 ms. While a guard is new or unlocking, its sender walks all waiting columns at each packet. A steward behind a backlog walks every blocked parcel at each step.
-4. **The large load** misses its waits wherever leaders are robbed. [The table](where-the-time-goes.md#stage-3) has the runs. The rule for heavy stripes has not shown its gain.
-5. **Open bugs of this round.** [An erasure clears the office's ring](bugs/erasure-clears-the-offices-ring.md), which breaks promise 5 for a steward. A `lock` times out too late during a loss of power. [The independent check](check-of-stage-3.md) has its own.
-6. **Weaker checks and narrower promises** are [listed](changed-tests-of-stage-3.md). One removal in four has no catcher. The simulator has neither trunks nor machines, and the searches cover neither consumers nor another table's guard.
-7. **Faults miss their Musts,** as in stage 2, and were not run on machines again. Beats are still durable and on stripe 0, and the crowd factor is only partly gone. 1,024 peers were not run.
-8. **On memory,** 8 M/s, 16 M/s on `direct`, the large load at 4 M/s and `lock` miss their Musts. [One run](time-on-memory.md#the-large-load-again) held the large load with three throwaway changes.
-9. **CI** is still over 30 minutes, and nothing was done for that.
-10. **Not run:** the long run, whose script exists; the cases as a whole; `costs`; and most new features' times through C and the command. Some cases count three mirrors in `status`, and need `--stripes 1`. `old-machine-ousts-moved-mirror` runs out of time on the default, and `history/pipeline` still counts positions of 64 bytes.
-11. **The manual.** The older sections of `docs/performance.md` are of 0.4.0, and issue 67's pages are not written.
-12. **From stage 1.** The identifiers that end in `_lines` count a column's units. A peek [may still miss a death](bugs/peek-during-a-repair-misses-the-death.md). Rows that were once [not erased](bugs/dropped-rows-once-not-erased.md) are untraced, and [backups under load](bugs/backups-run-out-of-time-under-load.md) have no fix.
+1. **The mixed load has never held on separate machines.** A joint row holds popular columns while it queues for the busiest, and only one that needs no loan would end that ([convoys-of-the-mix.md](convoys-of-the-mix.md)). Without joint rows the locks still sank it at 1.5 M rows a second. A cold lock cost about 500 packets there and 20 in the simulator, and nobody has traced that.
+2. **The large load** has a p50 of 50 to 80 ms, and falls behind when two of a stripe's machines are robbed. [The table](where-the-time-goes.md#stage-4) says what stands in the way. Taking 5,461 columns costs a new steward about a second, which is the start and part of every failover.
+3. **Promises that this round narrowed, and that stay so.** [A damaged journal can halve a joint row](bugs/damaged-journal-halves-joint-row.md), and [a stray write can hide a slot](bugs/stray-write-hides-a-slot.md). Both need a new format. `append`'s bound has four exceptions, and in a crowd a late one times out at its sender. [The lists](changed-tests-of-stage-4.md) have the laxer checks.
+4. **The search's checker seems to miscount** grants past an office that queues just after a loan. `swarm/growth/292` showed it, and [passes only because its schedule moved](convoys-of-the-mix.md#a-seed-that-the-round-moved).
+5. **Two runs on machines stay unverified.** The benchmark's checker [accused them](bugs/growth-run-accused.md), by a fault that is now mended and was reproduced on one machine.
+6. **Faults miss their Musts.** A cut-off machine and a slow disk were not run on the final code, and no reclaim has been timed on machines. Beats are still durable and on stripe 0. Among 1,024 peers one host fell 12 s behind, which is untraced.
+7. **On memory,** the highest rates miss their Musts. [One run](time-on-memory.md#the-large-load-again) held the large load with three throwaway changes.
+8. **Open bugs.** A `lock` times out too late behind a silent steward and server. A peek [may miss a death](bugs/peek-during-a-repair-misses-the-death.md). `Scenario.AFirstLeaderNeverHasTheOnlyFile` failed once, and 26,140 seeds did not repeat it. What [the lower memory limits](bugs/long-log-fills-memory.md) cost was never timed by itself.
+9. **Checks.** One removal in four has no catcher. The simulator has neither trunks nor machines, and the searches cover neither consumers nor another table's guard. [The last check of the cases](last-check-of-format-6.md) names the stale ones.
+10. **CI** takes 29 minutes with a warm compiler cache and 40 without, where it should take under 30.
+11. The identifiers that end in `_lines` count a column's units.
 
 ## How the work went
 
@@ -65,10 +67,4 @@ Stage 1's last commit was refused for [one test](bugs/backup-test-met-a-life-tha
 
 In stage 3 the lanes had growth working by minute 35. The machines then found that logs which grow under load cost a quarter of the rate, which no local run had shown. But two of five sittings had servers that lost half of their time, and only runs in turn with the old code told a regression from a bad day. Three runs were lost to our own time limits.
 
-## Found by stage 3's last full run
-
-- Growth held on 12 stripes and collapsed on 24 (`where-the-time-goes.md`). `docs/performance.md` lacks the run
-  on 12.
-- Time what [the lower memory limits](bugs/long-log-fills-memory.md) cost.
-- On a crowded machine the lead did not return to the preferred mirror within 60 s. The cause is not known.
-  `test_revoked_peer_hangs_after_move` needs that mirror to lead, so it now forces an election.
+In stage 4 the best find came from one figure in a trace that nobody had read: a count of held columns that should never fall. Three stages had blamed the start on other things. Five runs in turn could not judge a rule for leaders, because steal moved a p99 between 0.25 and 5 s.
