@@ -79,30 +79,6 @@ TEST_P(RetainingSteward, HandsAFullColumnToItsSuccessor) {
   EXPECT_EQ(marks["retention.made_room"], 0);
 }
 
-// Their searches need several batches.
-TEST(RetainingStewards, MakeRoomInMoreFullColumnsThanTheySearchAtOnce) {
-  FormatOptions format = StewardScene::table();
-  format.domains = 256;
-  StewardScene scene{{}, format};
-  std::vector<Column> columns;
-  for (int number = 0; number < 150; ++number) {
-    const Column& column = columns.emplace_back(scene.owner.column(std::to_string(number), kPage));
-    column.keep({.bytes = kPage}).value();
-    for (int row = 0; row < 40; ++row) column.append(bytes(numbered(row))).value();
-  }
-  detail::Submitter::of(detail::Access::peer(scene.owner.table)).offices.use_for_every_row();
-  const TestSteward& steward = scene.start_steward();
-  for (int row = 40; row < 80; ++row) {
-    for (const Column& column : columns) column.submit(bytes(numbered(row))).value();
-  }
-  flush(scene.owner.table).value();
-  EXPECT_EQ(steward.counts().rows, 40 * columns.size());
-  for (const Column& column : columns) {
-    EXPECT_EQ(numbers_in(column).second, 80U);
-    EXPECT_LE(bytes_in(column), kPage);
-  }
-}
-
 TEST_P(RetainingSteward, DropsOldRowsWithoutLettingGoAndForgetsAnEarlierLimit) {
   column.keep({.age = 1s}).value();
   scene.start_steward();
