@@ -7,7 +7,7 @@ This round grows the system, in four stages. **All four have landed, and the rou
 | 1 | No fall-back, the light sender, dense rows, leaders that move, and locks beside busy programs | Landed. 44 machines carried 3 M rows a second, but the start's backlog lasted 18 s, where there should be none |
 | 2 | Loans, no mailboxes, hard traffic, followers, trunks, membership by stripe and failover | Landed. 44 machines carry 4 M rows a second, but with a p99 of 0.7 to 7.1 s, and the mixed load collapsed |
 | 3 | Growth, shared holds, and the operator's remaining tools | Landed. Six servers became twelve on separate machines, but the load on them collapsed |
-| 4 | No new protocol or format. The long run, the misses, the last check and the manual | Landed. The long run was made at half its rate, and without the mix's locks and joint rows |
+| 4 | No new protocol or format. The long run, the misses, the last check and the manual | Landed. The long run failed, even at half its rate and without the mix's locks and joint rows |
 
 ## What was decided
 
@@ -40,23 +40,25 @@ This round grows the system, in four stages. **All four have landed, and the rou
 | Consumers; import and export | [consumers.md](consumers.md), [import-and-export.md](import-and-export.md) |
 | Stage 3 against stage 2, on one machine | [stage-3-on-one-machine.md](stage-3-on-one-machine.md) |
 | One take for all senders' floors | [senders-floors.md](senders-floors.md) |
+| The release against stage 4, on one machine | [stage-4-on-one-machine.md](stage-4-on-one-machine.md) |
 | Why the mix falls behind | [convoys-of-the-mix.md](convoys-of-the-mix.md) |
 | What was released still works; a newcomer's trial; tidying | [last-check-of-format-6.md](last-check-of-format-6.md), [newcomers-trial.md](newcomers-trial.md), [tidying-of-stage-4.md](tidying-of-stage-4.md) |
 | The independent checks | [check-of-stage-1.md](check-of-stage-1.md), [changed-tests-of-format-6.md](changed-tests-of-format-6.md), [check-of-stage-2.md](check-of-stage-2.md), [changed-tests-of-stage-2.md](changed-tests-of-stage-2.md), [check-of-stage-3.md](check-of-stage-3.md), [changed-tests-of-stage-3.md](changed-tests-of-stage-3.md), [check-of-stage-4.md](check-of-stage-4.md), [changed-tests-of-stage-4.md](changed-tests-of-stage-4.md) |
 
 ## What is left, in order
 
-1. **The mixed load has never held on separate machines.** A joint row holds popular columns while it queues for the busiest, and only one that needs no loan would end that ([convoys-of-the-mix.md](convoys-of-the-mix.md)). Without joint rows the locks still sank it at 1.5 M rows a second. A cold lock cost about 500 packets there and 20 in the simulator, and nobody has traced that.
-2. **The large load** has a p50 of 50 to 80 ms, and falls behind when two of a stripe's machines are robbed. [The table](where-the-time-goes.md#stage-4) says what stands in the way. Taking 5,461 columns costs a new steward about a second, which is the start and part of every failover.
-3. **Promises that this round narrowed, and that stay so.** [A damaged journal can halve a joint row](bugs/damaged-journal-halves-joint-row.md), and [a stray write can hide a slot](bugs/stray-write-hides-a-slot.md). Both need a new format. `append`'s bound has four exceptions, and in a crowd a late one times out at its sender. [The lists](changed-tests-of-stage-4.md) have the laxer checks.
-4. **The search's checker seems to miscount** grants past an office that queues just after a loan. `swarm/growth/292` showed it, and [passes only because its schedule moved](convoys-of-the-mix.md#a-seed-that-the-round-moved).
-5. **Two runs on machines stay unverified.** The benchmark's checker [accused them](bugs/growth-run-accused.md), by a fault that is now mended and was reproduced on one machine.
-6. **Faults miss their Musts.** A cut-off machine and a slow disk were not run on the final code, and no reclaim has been timed on machines. Beats are still durable and on stripe 0. Among 1,024 peers one host fell 12 s behind, which is untraced.
-7. **On memory,** the highest rates miss their Musts. [One run](time-on-memory.md#the-large-load-again) held the large load with three throwaway changes.
-8. **Open bugs.** A `lock` times out too late behind a silent steward and server. A peek [may miss a death](bugs/peek-during-a-repair-misses-the-death.md). `Scenario.AFirstLeaderNeverHasTheOnlyFile` failed once, and 26,140 seeds did not repeat it. What [the lower memory limits](bugs/long-log-fills-memory.md) cost was never timed by itself.
-9. **Checks.** One removal in four has no catcher. The simulator has neither trunks nor machines, and the searches cover neither consumers nor another table's guard. [The last check of the cases](last-check-of-format-6.md) names the stale ones.
-10. **CI** takes 29 minutes with a warm compiler cache and 40 without, where it should take under 30.
-11. The identifiers that end in `_lines` count a column's units.
+1. **The long run failed,** and was not repeated after [its cause](bugs/long-step-starves-stewards-links.md) was mended. That fix has no test, and nobody independent has read it. A new steward still walks every waiting parcel at each step, the hottest stripe still fell behind, and its copy never ended under load.
+2. **The mixed load has never held on separate machines.** A joint row holds popular columns while it queues for the busiest, and only one that needs no loan would end that ([convoys-of-the-mix.md](convoys-of-the-mix.md)). Without joint rows the locks still sank it at 1.5 M rows a second. A cold lock cost about 500 packets there and 20 in the simulator, and nobody has traced that.
+3. **The large load** has a p50 of 50 to 80 ms, and falls behind when two of a stripe's machines are robbed. [The table](where-the-time-goes.md#stage-4) says what stands in the way. Taking 5,461 columns costs a new steward about a second, which is the start and part of every failover.
+4. **Promises that this round narrowed, and that stay so.** [A damaged journal can halve a joint row](bugs/damaged-journal-halves-joint-row.md), and [a stray write can hide a slot](bugs/stray-write-hides-a-slot.md). Both need a new format. `append`'s bound has four exceptions, and in a crowd a late one times out at its sender. [The lists](changed-tests-of-stage-4.md) have the laxer checks.
+5. **The search's checker seems to miscount** grants past an office that queues just after a loan. `swarm/growth/292` showed it, and [passes only because its schedule moved](convoys-of-the-mix.md#a-seed-that-the-round-moved).
+6. **Two runs on machines stay unverified.** The benchmark's checker [accused them](bugs/growth-run-accused.md), by a fault that is now mended and was reproduced on one machine.
+7. **Faults miss their Musts.** A cut-off machine and a slow disk were not run on the final code, and no reclaim has been timed on machines. Beats are still durable and on stripe 0. Among 1,024 peers one host fell 12 s behind, which is untraced.
+8. **On memory,** [most Musts are missed](stage-4-on-one-machine.md), and `submit` beside busy programs may have regressed. [One run](time-on-memory.md#the-large-load-again) held the large load with three throwaway changes.
+9. **Open bugs.** A `lock` times out too late behind a silent steward and server. A peek [may miss a death](bugs/peek-during-a-repair-misses-the-death.md). `Scenario.AFirstLeaderNeverHasTheOnlyFile` failed once, and 26,140 seeds did not repeat it. What [the lower memory limits](bugs/long-log-fills-memory.md) cost was never timed by itself.
+10. **Checks.** One removal in four has no catcher. The simulator has neither trunks nor machines, and the searches cover neither consumers nor another table's guard. [The last check of the cases](last-check-of-format-6.md) names the stale ones.
+11. **CI** takes 29 minutes with a warm compiler cache and 40 without, where it should take under 30.
+12. The identifiers that end in `_lines` count a column's units.
 
 ## How the work went
 

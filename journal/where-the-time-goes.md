@@ -762,3 +762,8 @@ One run of stage 3's code at 2 M rows a second had a p50 of 36 ms and a p99 of 1
 A server was also killed and erased, with a longest wait of 136 ms, but it had probably handed its lead on before. Seconds with no fault had longest waits of 135 to 540 ms, so the faults did not stand out. No machine was cut off, and no disk was slowed.
 
 1,024 peers at 400,000 rows a second had a p50 of 78 ms and a p99 of 1.9 s, with no timeout and no violation. Most hosts' backlog ended in 3 s, and their later p99s were 100 to 400 ms. One host was 12 s behind at the end, and one life was revoked. We did not trace either.
+
+### The long run
+
+It failed twice, at 1.5 M rows a second and without the mix's locks and joint rows. Until 325 s the median host's p99 was 62 ms in the first minute, 140 once the columns were filling, and 180 during the drain. [The bug's entry](bugs/long-step-starves-stewards-links.md) has the rest.
+The two further runs there asked one more question, which we had not written down beforehand: does a stripe recover when its steward is killed among full columns?

@@ -841,7 +841,6 @@ The first is only partly fixed.
 
 ### Partly fixed
 
-- [changed-file-at-another-path-doubles-rows](changed-file-at-another-path-doubles-rows.md)
 - [added-column-changes-a-named-tuples-meaning](added-column-changes-a-named-tuples-meaning.md)
 - [added-columns-first-row-ignores-deadline](added-columns-first-row-ignores-deadline.md)
 - [append-after-death-reads-every-record](append-after-death-reads-every-record.md)
@@ -852,6 +851,7 @@ The first is only partly fixed.
 - [brief-callers-never-reclaim-dead-leader](brief-callers-never-reclaim-dead-leader.md)
 - [callbacks-drop-lets-leader-lock-untold](callbacks-drop-lets-leader-lock-untold.md)
 - [change-in-outage-keeps-locks](change-in-outage-keeps-locks.md)
+- [changed-file-at-another-path-doubles-rows](changed-file-at-another-path-doubles-rows.md)
 - [cloned-machine-takes-paused-holder-for-dead](cloned-machine-takes-paused-holder-for-dead.md)
 - [crashed-job-in-namespace-blocks-next-run](crashed-job-in-namespace-blocks-next-run.md)
 - [damaged-revocation-keeps-dead-holders-lock](damaged-revocation-keeps-dead-holders-lock.md)
@@ -870,6 +870,7 @@ The first is only partly fixed.
 - [later-faulthandler-dies-of-sigbus](later-faulthandler-dies-of-sigbus.md)
 - [lone-survivor-frees-200000-late](lone-survivor-frees-200000-late.md)
 - [lone-survivor-reclaims-late](lone-survivor-reclaims-late.md)
+- [long-step-starves-stewards-links](long-step-starves-stewards-links.md)
 - [mirror-outgrows-its-gigabyte](mirror-outgrows-its-gigabyte.md)
 - [mounted-file-confirms-after-deletion](mounted-file-confirms-after-deletion.md)
 - [new-host-name-forgets-set-aside-folder](new-host-name-forgets-set-aside-folder.md)
@@ -899,6 +900,7 @@ The first is only partly fixed.
 - [senders-queue-for-full-column](senders-queue-for-full-column.md)
 - [server-refuses-service-in-its-group](server-refuses-service-in-its-group.md)
 - [signal-lets-later-row-pass](signal-lets-later-row-pass.md)
+- [stray-write-hides-a-slot](stray-write-hides-a-slot.md)
 - [submit-all-deadlocks-lock-all](submit-all-deadlocks-lock-all.md)
 - [thousands-held-reclaim-late-on-gigabit](thousands-held-reclaim-late-on-gigabit.md)
 - [unreadable-path-confirms-after-move](unreadable-path-confirms-after-move.md)
@@ -906,7 +908,6 @@ The first is only partly fixed.
 - [with-many-locks-takes-quadratic-time](with-many-locks-takes-quadratic-time.md)
 - [zeroed-flag-of-running-peer-stops-office](zeroed-flag-of-running-peer-stops-office.md)
 - [zeroed-record-halves-transaction](zeroed-record-halves-transaction.md)
-- [stray-write-hides-a-slot](stray-write-hides-a-slot.md)
 
 ### Neither open nor fixed
 
