@@ -18,7 +18,7 @@ In the traces, answers stopped just when the steps grew past 4 ms.
 | Stewards killed at 150, 165 and 185 s | Result |
 |---|---|
 | With 64 searches in a batch, and not 2,048 | No stripe that lost its steward recovered, and all rows had stopped by 180 s |
-| With the fix alone | The first two stripes recovered, with longest waits of 1.7 and 2.1 s. But from 169 s the hottest stripe fell behind, and its lead moved away and back. It was 14 s behind at 183 s, where this record ends. That is untraced |
+| With the fix alone | The first two stripes recovered, with longest waits of 1.7 and 2.1 s. But from 169 s the hottest stripe fell behind, and its lead moved away and back. It then committed half of its load, on a thread that another stripe shared, and was 38 s behind at the end. The walk is the suspect. The stewards that were killed at 185 s came back too |
 
 **Wrong guesses.** We first blamed the drain's copies, and then one huge batch of reads from a cold disk. `bench/alternatives/fewer-probes-in-a-batch.patch` is that attempt. Earlier in the stage the walk had been [judged harmless](../convoys-of-the-mix.md#wrong-guesses), from a profile of runs in which no column was full.
 Stage 3's growth on 24 stripes starved five stripes for minutes, and was probably the same.
