@@ -1305,6 +1305,7 @@ The first is only partly fixed.
 - [trial-restore-accuses-latest-copy](trial-restore-accuses-latest-copy.md)
 - [truncation-erases-dead-truncators-rows-in-one-hold](truncation-erases-dead-truncators-rows-in-one-hold.md)
 - [tuple-goes-to-anothers-added-column](tuple-goes-to-anothers-added-column.md)
+- [two-heap-trimmers-crash-a-server](two-heap-trimmers-crash-a-server.md)
 - [two-moves-leave-leader-without-steward](two-moves-leave-leader-without-steward.md)
 - [two-moves-strand-running-peers](two-moves-strand-running-peers.md)
 - [two-pauses-drop-submitted-row](two-pauses-drop-submitted-row.md)

@@ -4,6 +4,7 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <atomic>
 #include <fstream>
 #include <limits>
 
@@ -22,10 +23,15 @@ std::size_t resident_bytes() {
 
 }  // namespace
 
+// One thread at a time does it. In a program with another allocator, the first call of mallinfo2() sets up
+// the C library's heap, which is not safe from two threads.
 void give_back_spare_heap() {
+  static std::atomic_flag is_under_way;
+  if (is_under_way.test_and_set()) return;
   const struct mallinfo2 heap = mallinfo2();
   const std::size_t used = heap.uordblks + heap.hblkhd;
   if (resident_bytes() > used + std::clamp(used / 8, kAlwaysKeptBytes, kMostKeptBytes)) malloc_trim(0);
+  is_under_way.clear();
 }
 
 }  // namespace fablock::detail::server
